@@ -1,0 +1,6 @@
+package dev.shunt.admin;
+
+import java.util.Optional;
+
+public record PlanOptions(
+        boolean fullRefresh, boolean allowRebuild, boolean allowDataLoss, Optional<Long> windowMillis) {}

@@ -1,0 +1,96 @@
+package dev.shunt.admin;
+
+import dev.shunt.algebra.SourceFile;
+import java.util.List;
+import java.util.Optional;
+
+/** Each command's request and reply. Every command may be repeated, on any node. */
+public interface Protocol {
+    /** Takes a {@link PlanRequest} and gives a {@link PlanReply}. */
+    String PLAN = "plan";
+    /** Takes an {@link ApplyRequest} and gives an {@link ApplyReply} as soon as the migration is in the journal. */
+    String APPLY = "apply";
+    /** Takes a {@link Watch} and gives a {@link MigrationReport} when it has ended, or after about half a second. */
+    String WATCH = "watch";
+    /** Takes {@code {}} and gives a {@link Status}. */
+    String STATUS = "status";
+    /** Takes {@code {}} and gives a {@link History}. */
+    String HISTORY = "history";
+    /** Takes a {@link Watch}, rolls that migration back unless it has ended, and gives its {@link MigrationReport}. */
+    String CANCEL = "cancel";
+    /** Takes {@code {}} and gives the {@link Sources} of the version before the live one, for revert to apply. */
+    String PRIOR = "prior";
+
+    record PlanRequest(List<SourceFile> sources, PlanOptions options) {}
+
+    /** Holds a problem or a plan. {@code untouched} counts the live tables and views that the plan does not list. */
+    record PlanReply(
+            Optional<Problem> problem,
+            long liveVersion,
+            List<TableChange> tables,
+            int untouched,
+            double estimatedSeconds) {}
+
+    /**
+     * @param token chosen by the caller, so that a repeated request finds the migration that it started
+     * @param expectedVersion the live version that the user saw a plan for, if any
+     */
+    record ApplyRequest(PlanRequest plan, String token, String author, Optional<Long> expectedVersion) {}
+
+    /** Holds a problem, or the migration that was started or attached to, or neither if there is nothing to do. */
+    record ApplyReply(Optional<Problem> problem, Optional<MigrationReport> migration) {}
+
+    record Problem(Kind kind, String message) {
+        public enum Kind {
+            BAD_INPUT,
+            REFUSED
+        }
+    }
+
+    record Watch(long migration) {}
+
+    /** {@code detail} says why it was rolled back. The times are the coordinator's, and only for show. */
+    record MigrationReport(
+            long id,
+            String author,
+            Phase phase,
+            String detail,
+            List<TableChange> tables,
+            List<TableWork> work,
+            double estimatedSeconds,
+            long startedAtMillis,
+            long elapsedMillis,
+            int refusedSteps) {}
+
+    /** DONE means that the new version is readable, and fresh, from every node. */
+    enum Phase {
+        FILLING,
+        SWAPPING,
+        DONE,
+        ROLLED_BACK
+    }
+
+    record TableWork(String name, long rowsRead, long rowsWritten) {}
+
+    record Status(
+            int coordinator,
+            long term,
+            boolean healthy,
+            long liveVersion,
+            int tables,
+            int views,
+            long committedPoint,
+            long publishedPoint,
+            long generation,
+            long checkpoint,
+            List<NodeStatus> nodes,
+            Optional<MigrationReport> migration) {}
+
+    record NodeStatus(
+            int node, String host, boolean up, boolean seat, int shardsLed, int replicas, int replicasBehind) {}
+
+    record History(List<MigrationReport> migrations) {}
+
+    /** Empty if there is no earlier version. */
+    record Sources(Optional<List<SourceFile>> files) {}
+}

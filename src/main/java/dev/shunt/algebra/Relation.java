@@ -1,0 +1,80 @@
+package dev.shunt.algebra;
+
+import dev.shunt.expression.Expression;
+import dev.shunt.value.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+
+/** A multiset of rows. Subqueries have been turned into joins, so an expression sees only its own input. */
+public sealed interface Relation {
+    List<Type> types();
+
+    /** All columns of a table or view, in their declared order. */
+    record Scan(String name, List<Type> types) implements Relation {}
+
+    /** Rows of expressions that use no column. A SELECT without FROM reads one empty row. */
+    record Values(List<List<Expression>> rows, List<Type> types) implements Relation {}
+
+    record Filter(Relation input, Expression condition) implements Relation {
+        @Override
+        public List<Type> types() {
+            return input.types();
+        }
+    }
+
+    record Project(Relation input, List<Expression> columns) implements Relation {
+        @Override
+        public List<Type> types() {
+            return columns.stream().map(Expression::type).toList();
+        }
+    }
+
+    /** The condition sees the left columns, then the right. */
+    record Join(JoinKind kind, Relation left, Relation right, Expression condition) implements Relation {
+        @Override
+        public List<Type> types() {
+            return kind.keepsRightColumns() ? concatenate(left.types(), right.types()) : left.types();
+        }
+    }
+
+    /** Gives the keys, then the calls. With no keys there is always one row. DISTINCT is keys and no calls. */
+    record Aggregate(Relation input, List<Expression> keys, List<AggregateCall> calls) implements Relation {
+        @Override
+        public List<Type> types() {
+            return concatenate(
+                    keys.stream().map(Expression::type).toList(),
+                    calls.stream().map(AggregateCall::type).toList());
+        }
+    }
+
+    /** Gives the input's columns, then one BIGINT. */
+    record Rank(Relation input, RankKind kind, List<Expression> partition, List<SortKey> order) implements Relation {
+        @Override
+        public List<Type> types() {
+            return concatenate(input.types(), List.of(Type.BIGINT));
+        }
+    }
+
+    /** Both sides have the same types. */
+    record SetOperation(SetOperator operator, boolean all, Relation left, Relation right) implements Relation {
+        @Override
+        public List<Type> types() {
+            return left.types();
+        }
+    }
+
+    /** ORDER BY, OFFSET and LIMIT. The order survives only projections, up to the top of a query. */
+    record Sort(Relation input, List<SortKey> order, long offset, OptionalLong limit) implements Relation {
+        @Override
+        public List<Type> types() {
+            return input.types();
+        }
+    }
+
+    private static List<Type> concatenate(List<Type> first, List<Type> second) {
+        var types = new ArrayList<>(first);
+        types.addAll(second);
+        return List.copyOf(types);
+    }
+}

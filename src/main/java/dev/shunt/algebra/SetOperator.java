@@ -1,0 +1,7 @@
+package dev.shunt.algebra;
+
+public enum SetOperator {
+    UNION,
+    INTERSECT,
+    EXCEPT
+}

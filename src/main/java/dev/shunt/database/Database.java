@@ -1,0 +1,38 @@
+package dev.shunt.database;
+
+import dev.shunt.dataflow.Catalog;
+
+/** Every method may block, is safe from any thread, and reports trouble as a {@code SqlException}. */
+public interface Database {
+    /** A recent catalog, without a round trip. If a name is missing, or a commit finds it stale, take a snapshot's. */
+    Catalog recentCatalog();
+
+    /** Pins the newest published point, first waiting until that covers {@code atLeast}. */
+    Snapshot snapshot(CommitPoint atLeast);
+
+    /** Pins a point that covers every write acknowledged before this call, on any node. */
+    Snapshot flushedSnapshot();
+
+    /**
+     * Returns once a majority has flushed the write, waiting first if the cluster is behind. Throws
+     * SERIALIZATION_FAILURE if the cluster was not reached and nothing was committed, and OUTCOME_UNKNOWN if that is
+     * not known.
+     */
+    Outcome commit(Write write);
+
+    /** The most bytes of keys and rows that one write may hold. */
+    long maxWriteBytes();
+
+    /** Runs one of the command line's requests. Both texts are JSON. */
+    String administer(String command, String request);
+
+    sealed interface Outcome {
+        record Committed(CommitPoint point) implements Outcome {}
+
+        /** A key that the write depends on was written since it was read. Nothing was committed. */
+        record Conflict() implements Outcome {}
+
+        /** A table was redefined since the rows were checked. Nothing was committed. */
+        record StaleCatalog() implements Outcome {}
+    }
+}

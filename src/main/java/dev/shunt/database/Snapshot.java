@@ -1,0 +1,32 @@
+package dev.shunt.database;
+
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.RowFailure;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.value.RowCursor;
+import java.util.List;
+
+/** One committed point and one version of the graph. If the point is lost, reads throw SERIALIZATION_FAILURE. */
+public interface Snapshot extends AutoCloseable {
+    CommitPoint point();
+
+    Catalog catalog();
+
+    Store store(StoreId id);
+
+    /** One row for each check that is not empty at this point. */
+    List<RowFailure> failures();
+
+    /**
+     * Streams a flow's rows, in no particular order.
+     *
+     * @param keyPrefix values of the first key columns of the flow's store, or of its join's key; only rows with these
+     *     are read. One shard is asked if they cover the partition columns, and otherwise all
+     */
+    RowCursor scan(Flow flow, List<Object> keyPrefix);
+
+    @Override
+    void close();
+}

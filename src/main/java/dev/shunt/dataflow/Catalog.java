@@ -1,0 +1,33 @@
+package dev.shunt.dataflow;
+
+import dev.shunt.algebra.Field;
+import dev.shunt.algebra.Schema;
+import dev.shunt.algebra.TableDefinition;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The names of one version of the graph, and how to read and write each over that version's dataflow. */
+public record Catalog(Map<String, Writable> tables, Map<String, Readable> relations) implements Schema {
+    public static final Catalog EMPTY = new Catalog(Map.of(), Map.of());
+
+    /** {@code slots} gives each column's slot in the store. A write leaves NULL in the slots of dropped columns. */
+    public record Writable(TableDefinition definition, Store.Table store, List<Integer> slots) {}
+
+    /**
+     * A table or view: the sum of some flows.
+     *
+     * @param checks the checks of this view and of all above it; while one holds a row, reads fail
+     */
+    public record Readable(List<Field> fields, List<Flow> flows, List<StoreId> checks) {}
+
+    @Override
+    public Optional<List<Field>> fields(String name) {
+        return Optional.ofNullable(relations.get(name)).map(Readable::fields);
+    }
+
+    @Override
+    public Optional<TableDefinition> table(String name) {
+        return Optional.ofNullable(tables.get(name)).map(Writable::definition);
+    }
+}

@@ -1,0 +1,23 @@
+package dev.shunt.dataflow;
+
+import dev.shunt.algebra.JoinKind;
+import dev.shunt.expression.Expression;
+import java.util.List;
+
+/** Rows that each shard can list, and find the changes of, from its own state alone. */
+public sealed interface Source {
+    /** One row of no columns, which lives on shard 0 and never changes. */
+    record Unit() implements Source {}
+
+    record Stored(StoreId store) implements Source {}
+
+    /**
+     * Pairs the rows whose first {@code keyWidth} key columns are equal, NULL matching NULL, and for which the condition
+     * holds. Both stores have the same partition width, of at most {@code keyWidth}, so matching rows share a shard.
+     * The condition and the result see the left side's columns, then the right side's.
+     */
+    record Joined(JoinKind kind, int keyWidth, Side left, Side right, Expression condition) implements Source {}
+
+    /** A table, groups or an index, filtered and projected before the join. */
+    record Side(StoreId store, Expression filter, List<Expression> columns) {}
+}

@@ -1,0 +1,113 @@
+package dev.shunt.dataflow;
+
+import dev.shunt.algebra.RankKind;
+import dev.shunt.algebra.SortKey;
+import dev.shunt.expression.Expression;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+
+/** Keyed state, spread over the shards by a hash of the first {@link #partitionWidth} key columns. */
+public sealed interface Store {
+    StoreId id();
+
+    /** Positions of the key in the store's rows. Each shard holds the rows in this order. */
+    List<Integer> keyColumns();
+
+    int partitionWidth();
+
+    /** A store whose contents are a function of the rows fed to it. */
+    sealed interface Derived extends Store {
+        List<Feed> feeds();
+
+        /**
+         * If present, a shard that first meets this store starts it as a copy-on-write fork of that one, as it stands
+         * before the epoch. The two have the same shape, but for accumulators that only one of them names.
+         */
+        Optional<StoreId> forkOf();
+    }
+
+    /**
+     * A base table. Its rows are slots: a column keeps its slot for life, and a new column takes a new one.
+     *
+     * @param missingValues for each slot, what a row written before the slot existed holds there
+     */
+    record Table(StoreId id, List<Integer> keyColumns, List<Expression.Constant> missingValues) implements Store {
+        @Override
+        public int partitionWidth() {
+            return keyColumns.size();
+        }
+    }
+
+    /**
+     * Aggregated groups. A row is the key, in the canonical form of {@code KeyCodec}, then each accumulator's value.
+     * The first accumulator is a BIGINT total, and a group has a row while that is not zero.
+     */
+    record Groups(
+            StoreId id,
+            int keyWidth,
+            int partitionWidth,
+            List<Accumulator> accumulators,
+            List<Feed> feeds,
+            Optional<StoreId> forkOf)
+            implements Derived {
+        @Override
+        public List<Integer> keyColumns() {
+            return leading(keyWidth);
+        }
+    }
+
+    /** The rows exactly as fed, as a multiset that is found by its first {@code keyWidth} columns. */
+    record Index(StoreId id, int keyWidth, int partitionWidth, List<Feed> feeds, Optional<StoreId> forkOf)
+            implements Derived {
+        @Override
+        public List<Integer> keyColumns() {
+            return leading(keyWidth);
+        }
+    }
+
+    /**
+     * The rows as fed, each followed by its rank among those that share its first {@code keyWidth} columns. Rows ranked
+     * beyond {@code limit} are kept but not shown. ROW_NUMBER breaks ties by the rows' bytes, so that it is repeatable.
+     */
+    record Ranking(
+            StoreId id,
+            int keyWidth,
+            RankKind kind,
+            List<SortKey> order,
+            OptionalLong limit,
+            List<Feed> feeds,
+            Optional<StoreId> forkOf)
+            implements Derived {
+        @Override
+        public List<Integer> keyColumns() {
+            return leading(keyWidth);
+        }
+
+        @Override
+        public int partitionWidth() {
+            return keyWidth;
+        }
+    }
+
+    /**
+     * The rows that make a view fail, as a multiset. A fed row is the text from FAILURE_OF, then values that help to
+     * find the row. Nothing reads a check; every epoch reports those that are not empty.
+     */
+    record Check(StoreId id, List<Feed> feeds, Optional<StoreId> forkOf) implements Derived {
+        @Override
+        public List<Integer> keyColumns() {
+            return leading(1);
+        }
+
+        @Override
+        public int partitionWidth() {
+            return 1;
+        }
+    }
+
+    private static List<Integer> leading(int count) {
+        return IntStream.range(0, count).boxed().toList();
+    }
+}

@@ -1,0 +1,25 @@
+package dev.shunt.log;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+
+/** The state that the log replicates. Calls come one at a time. An exception from one stops the process. */
+public interface LogApplier {
+    /** Applies a committed entry, which the leader of {@code term} appended. */
+    byte[] apply(long term, byte[] entry);
+
+    /** Captures the state after the last applied entry. The log is trimmed behind a snapshot. */
+    Snapshot snapshot();
+
+    void restore(InputStream snapshot) throws IOException;
+
+    /** This node leads in {@code term} and has applied all earlier entries. It may already be out of date. */
+    void elected(long term);
+
+    void deposed();
+
+    interface Snapshot {
+        void writeTo(OutputStream output) throws IOException;
+    }
+}

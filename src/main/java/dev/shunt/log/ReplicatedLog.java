@@ -1,0 +1,26 @@
+package dev.shunt.log;
+
+import dev.shunt.topology.NodeId;
+import java.util.SortedSet;
+import java.util.concurrent.CompletableFuture;
+
+/** This node's part in the log. A node without a seat runs one too, and may be given a seat later. */
+public interface ReplicatedLog {
+    int MAX_ENTRY_BYTES = 15 << 20;
+
+    /**
+     * Appends through this node, if it leads, without blocking. Entries keep the order of the calls, though any may be
+     * missing. The future gives what {@link LogApplier#apply} returned here, after a majority has flushed the entry.
+     * Failure means that the outcome is unknown.
+     */
+    CompletableFuture<byte[]> append(byte[] entry);
+
+    /** The voting members, as far as this node knows. */
+    SortedSet<NodeId> seats();
+
+    /** On the leader, the seats that are up to date and may vote. */
+    SortedSet<NodeId> seatsCaughtUp();
+
+    /** On the leader, moves the seats to these nodes, which catch up before they count. */
+    CompletableFuture<Void> reseat(SortedSet<NodeId> seats);
+}

@@ -1,0 +1,62 @@
+package dev.shunt.replica;
+
+import dev.shunt.storage.CheckpointId;
+import dev.shunt.storage.ShardState;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.ShardId;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * This node's copies of shards. A checkpoint is an immutable file of the changes since its parent. It is first staged,
+ * and becomes part of a replica only once the log has recorded it, so a replica never has to undo anything. No method
+ * blocks.
+ */
+public interface ShardReplicas {
+    /**
+     * Whether the replica is at this checkpoint or can reach it through staged files, all flushed and undamaged. A
+     * shard with nothing on this disk holds only {@link CheckpointId#ORIGIN}.
+     */
+    boolean holds(ShardId shard, CheckpointId checkpoint);
+
+    /**
+     * Moves every replica that holds this recorded checkpoint up to it, and frees the staged files and the memory that
+     * it makes needless. Harmless if repeated, or if a replica is already beyond it.
+     */
+    CompletableFuture<Void> install(CheckpointId recorded);
+
+    /** Opens a replica for work at this recorded checkpoint, closing any earlier state. Fails unless it holds it. */
+    CompletableFuture<ShardState> lead(ShardId shard, CheckpointId recorded);
+
+    /**
+     * Cuts a checkpoint of a led shard at its last seal, before returning. Then, while work goes on, stages it here and
+     * on the followers. A follower that lacks the parent stages it too, for the repair that is under way. There is one
+     * save at a time for each state, and {@code parent} is the one before, which the log has recorded.
+     *
+     * @return the nodes, this one included, that now hold it; a follower that fails or falls silent is left out
+     */
+    CompletableFuture<SortedSet<NodeId>> save(
+            ShardId shard, CheckpointId parent, CheckpointId checkpoint, Set<NodeId> followers);
+
+    /**
+     * Replaces this node's replica with a copy of another's, keeping the staged files, which carry it onward. The old
+     * replica stays until the copy is whole and flushed, and also if the copy turns out to be older.
+     */
+    CompletableFuture<Void> repair(ShardId shard, NodeId from);
+
+    /** The shards with anything on this disk. */
+    Set<ShardId> present();
+
+    CompletableFuture<Void> discard(ShardId shard);
+
+    Pressure pressure();
+
+    /**
+     * Shares of the memory that is allowed for each purpose; 1 is the limit.
+     *
+     * @param unsaved changes that no installed checkpoint holds yet
+     * @param pinned changes that only open snapshots keep alive
+     */
+    record Pressure(double unsaved, double pinned, long freeDiskBytes) {}
+}

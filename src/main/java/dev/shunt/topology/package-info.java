@@ -1,0 +1,2 @@
+/** Names for the parts of a cluster. */
+package dev.shunt.topology;

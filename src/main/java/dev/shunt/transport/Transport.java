@@ -1,0 +1,32 @@
+package dev.shunt.transport;
+
+import dev.shunt.topology.NodeId;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Requests to any node, this one too. No method blocks, and nothing is sent twice. A call fails once its connection
+ * breaks or its peer has been silent for some seconds, and that never says whether the request was handled.
+ */
+public interface Transport {
+    NodeId self();
+
+    /** A {@code SqlException} from the handler arrives as one, with its state. */
+    <Q, R> CompletableFuture<R> call(NodeId to, Endpoint<Q, R> endpoint, Q request);
+
+    /** Like {@link #call}, but nothing comes back: the future only says that the request was written out. */
+    <Q> CompletableFuture<Void> send(NodeId to, Endpoint<Q, Void> endpoint, Q request);
+
+    /** The handler runs on a network thread and must not block. */
+    <Q, R> void serve(Endpoint<Q, R> endpoint, Handler<Q, R> handler);
+
+    /** The peers that have not answered this node's pings for some seconds. */
+    Set<NodeId> silentPeers();
+
+    /** How many connections have broken so far. Whatever was passed to {@link #send} just before may be lost. */
+    long brokenConnections(NodeId peer);
+
+    interface Handler<Q, R> {
+        CompletableFuture<R> handle(NodeId from, Q request);
+    }
+}

@@ -1,0 +1,2 @@
+/** Messages between nodes. */
+package dev.shunt.transport;
