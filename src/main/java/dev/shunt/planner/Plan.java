@@ -1,0 +1,23 @@
+package dev.shunt.planner;
+
+import dev.shunt.admin.TableChange;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.StoreId;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The way from one version of the graph to the next.
+ *
+ * @param tables what changes; empty if there is nothing to do
+ * @param transition the live dataflow, over which the live catalog stays valid, with the hidden state added. Once its
+ *     fills have finished, {@code next} may be swapped in; if it has none, at once
+ * @param nextFreeNumber the first number that no store, accumulator or fill has used
+ * @param work for each view that is not a matter of metadata, what is done on its account
+ */
+public record Plan(
+        List<TableChange> tables, Dataflow transition, GraphVersion next, int nextFreeNumber, Map<String, Work> work) {
+
+    /** The scans, the stores that are written and the new checks. No two views list the same one. */
+    public record Work(List<Integer> fills, List<StoreId> stores, List<StoreId> checks) {}
+}
