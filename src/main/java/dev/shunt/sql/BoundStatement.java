@@ -1,0 +1,73 @@
+package dev.shunt.sql;
+
+import dev.shunt.algebra.Field;
+import dev.shunt.algebra.Relation;
+import dev.shunt.algebra.TableDefinition;
+import dev.shunt.expression.Expression;
+import dev.shunt.value.Type;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A statement whose names and types are resolved. Running it needs only a relation to be run.
+ *
+ * <p>New rows are complete, with defaults and assignment casts applied. NOT NULL is left to whoever writes them.
+ */
+public sealed interface BoundStatement {
+    /** The type of each parameter, as declared or inferred; never UNKNOWN. */
+    List<Type> parameterTypes();
+
+    /**
+     * Whether a LIMIT or OFFSET depends on a parameter. If so this statement is good only for describing its parameters
+     * and columns, and must be bound again with the values before it is run.
+     */
+    boolean needsValues();
+
+    record Query(Relation rows, List<Field> fields, List<Type> parameterTypes, boolean needsValues)
+            implements BoundStatement {}
+
+    /** {@code rows} gives the new rows. */
+    record Insert(
+            TableDefinition table,
+            Relation rows,
+            OnConflict onConflict,
+            Optional<Returning> returning,
+            List<Type> parameterTypes,
+            boolean needsValues)
+            implements BoundStatement {}
+
+    /**
+     * {@code rows} gives each old row followed by its new row. With FROM, an old row comes once for each match, and any
+     * one of them may be taken. The key may change.
+     */
+    record Update(
+            TableDefinition table,
+            Relation rows,
+            Optional<Returning> returning,
+            List<Type> parameterTypes,
+            boolean needsValues)
+            implements BoundStatement {}
+
+    /** {@code rows} gives the old rows, each once. */
+    record Delete(
+            TableDefinition table,
+            Relation rows,
+            Optional<Returning> returning,
+            List<Type> parameterTypes,
+            boolean needsValues)
+            implements BoundStatement {}
+
+    /** The expressions see one row of the table: the new row, or for DELETE the old. */
+    record Returning(List<Expression> columns, List<Field> fields) {}
+
+    /** What an INSERT does when the key exists. */
+    sealed interface OnConflict {
+        /** There is no ON CONFLICT clause. */
+        record Overwrite() implements OnConflict {}
+
+        record DoNothing() implements OnConflict {}
+
+        /** Both parts see the existing row, then the proposed one. {@code newRow} has every column. */
+        record DoUpdate(List<Expression> newRow, Expression condition) implements OnConflict {}
+    }
+}
