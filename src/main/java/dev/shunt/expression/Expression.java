@@ -6,6 +6,7 @@ import java.util.List;
 /** A typed, deterministic scalar expression over one row. All implicit casts have been made explicit. */
 public sealed interface Expression {
     Constant TRUE = new Constant(true, Type.BOOLEAN);
+    Constant FALSE = new Constant(false, Type.BOOLEAN);
     Constant ONE = new Constant(1L, Type.BIGINT);
 
     Type type();
@@ -18,5 +19,9 @@ public sealed interface Expression {
     /** {@code $1} has index 0. It is replaced by a constant before evaluation. */
     record Parameter(int index, Type type) implements Expression {}
 
-    record Call(Function function, List<Expression> arguments, Type type) implements Expression {}
+    record Call(Function function, List<Expression> arguments, Type type) implements Expression {
+        public Expression argument(int position) {
+            return arguments.get(position);
+        }
+    }
 }

@@ -34,10 +34,44 @@ public record Type(Kind kind, int precision, int scale) {
         TIMESTAMP,
         INTERVAL,
         /** A quoted literal, NULL or parameter whose context has not yet given it a type. */
-        UNKNOWN
+        UNKNOWN;
+
+        public boolean integral() {
+            return this == SMALLINT || this == INT || this == BIGINT;
+        }
+
+        public boolean number() {
+            return integral() || this == NUMERIC || this == DOUBLE;
+        }
+
+        public boolean textual() {
+            return this == TEXT || this == VARCHAR;
+        }
     }
 
     public static Type of(Kind kind) {
         return new Type(kind, UNCONSTRAINED, UNCONSTRAINED);
+    }
+
+    public Type unconstrained() {
+        return precision == UNCONSTRAINED ? this : of(kind);
+    }
+
+    /** The name that PostgreSQL prints. */
+    public String sqlName() {
+        return switch (kind) {
+            case BOOLEAN -> "boolean";
+            case SMALLINT -> "smallint";
+            case INT -> "integer";
+            case BIGINT -> "bigint";
+            case NUMERIC -> precision == UNCONSTRAINED ? "numeric" : "numeric(" + precision + "," + scale + ")";
+            case DOUBLE -> "double precision";
+            case TEXT -> "text";
+            case VARCHAR -> precision == UNCONSTRAINED ? "character varying" : "character varying(" + precision + ")";
+            case DATE -> "date";
+            case TIMESTAMP -> "timestamp without time zone";
+            case INTERVAL -> "interval";
+            case UNKNOWN -> "unknown";
+        };
     }
 }

@@ -1,0 +1,125 @@
+package dev.shunt.expression;
+
+import dev.shunt.expression.Expression.Call;
+import dev.shunt.expression.Expression.Column;
+import dev.shunt.expression.Expression.Constant;
+import dev.shunt.expression.Expression.Parameter;
+import dev.shunt.value.Type;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/** Builds, takes apart and rewrites expressions that are typed already. */
+public final class Expressions {
+    private Expressions() {}
+
+    /** Flat, and without the operands that are TRUE. Of none, it is TRUE. */
+    public static Expression and(List<? extends Expression> operands) {
+        return connect(Function.AND, operands, Expression.TRUE);
+    }
+
+    /** Flat, and without the operands that are FALSE. Of none, it is FALSE. */
+    public static Expression or(List<? extends Expression> operands) {
+        return connect(Function.OR, operands, Expression.FALSE);
+    }
+
+    public static Expression not(Expression operand) {
+        return new Call(Function.NOT, List.of(operand), Type.BOOLEAN);
+    }
+
+    /** The operands of nested ANDs. TRUE has none. */
+    public static List<Expression> conjuncts(Expression condition) {
+        return operands(Function.AND, List.of(condition), Expression.TRUE);
+    }
+
+    /** The operands of nested ORs. FALSE has none. */
+    public static List<Expression> disjuncts(Expression condition) {
+        return operands(Function.OR, List.of(condition), Expression.FALSE);
+    }
+
+    public static BitSet columns(Expression expression) {
+        var columns = new BitSet();
+        collectColumns(expression, columns);
+        return columns;
+    }
+
+    /** Puts the given expressions in place of the columns with their positions. */
+    public static Expression substitute(Expression expression, List<? extends Expression> columns) {
+        return replaceLeaves(expression, leaf -> leaf instanceof Column column ? columns.get(column.index()) : leaf);
+    }
+
+    public static Expression shift(Expression expression, int offset) {
+        return remap(expression, index -> index + offset);
+    }
+
+    public static Expression remap(Expression expression, IntUnaryOperator newIndex) {
+        return replaceLeaves(
+                expression,
+                leaf -> leaf instanceof Column(int index, Type type)
+                        ? new Column(newIndex.applyAsInt(index), type)
+                        : leaf);
+    }
+
+    /** Each value must be of its parameter's type. */
+    public static Expression bindParameters(Expression expression, List<?> values) {
+        return replaceLeaves(
+                expression,
+                leaf -> leaf instanceof Parameter(int index, Type type) ? new Constant(values.get(index), type) : leaf);
+    }
+
+    /** One column for each type, in order. */
+    public static List<Expression> identity(List<Type> types) {
+        return IntStream.range(0, types.size())
+                .<Expression>mapToObj(index -> new Column(index, types.get(index)))
+                .toList();
+    }
+
+    /** As SQL, for people to read. A column without a name is shown by its position. */
+    public static String describe(Expression expression, List<String> columnNames) {
+        return new Describer(columnNames).describe(expression);
+    }
+
+    private static Expression replaceLeaves(Expression expression, UnaryOperator<Expression> replacement) {
+        if (!(expression instanceof Call call)) {
+            return replacement.apply(expression);
+        }
+        var arguments = new Expression[call.arguments().size()];
+        for (int i = 0; i < arguments.length; i++) {
+            arguments[i] = replaceLeaves(call.argument(i), replacement);
+        }
+        return new Call(call.function(), List.of(arguments), call.type());
+    }
+
+    private static void collectColumns(Expression expression, BitSet columns) {
+        if (expression instanceof Column column) {
+            columns.set(column.index());
+        } else if (expression instanceof Call call) {
+            call.arguments().forEach(argument -> collectColumns(argument, columns));
+        }
+    }
+
+    private static Expression connect(Function connective, List<? extends Expression> nested, Expression neutral) {
+        List<Expression> operands = operands(connective, nested, neutral);
+        return switch (operands.size()) {
+            case 0 -> neutral;
+            case 1 -> operands.getFirst();
+            default -> new Call(connective, operands, Type.BOOLEAN);
+        };
+    }
+
+    private static List<Expression> operands(
+            Function connective, List<? extends Expression> nested, Expression neutral) {
+        var operands = new ArrayList<Expression>();
+        for (Expression operand : nested) {
+            if (operand instanceof Call call && call.function() == connective) {
+                operands.addAll(operands(connective, call.arguments(), neutral));
+            } else if (!operand.equals(neutral)) {
+                operands.add(operand);
+            }
+        }
+        return List.copyOf(operands);
+    }
+}

@@ -1,0 +1,210 @@
+package dev.shunt.value;
+
+import static dev.shunt.value.Gregorian.MICROS_PER_HOUR;
+import static dev.shunt.value.Gregorian.MICROS_PER_MINUTE;
+import static dev.shunt.value.Gregorian.MICROS_PER_SECOND;
+
+import java.time.Month;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Reads and prints dates and timestamps. It prints ISO, and reads ISO, month/day/year and the forms with a month's name.
+ * A zone is ignored, as it is by PostgreSQL's types without one; JDBC always sends it.
+ */
+final class DateTimeText {
+    private static final String TIME_AND_ZONE = "(?:(?:t|\\s+)(?<hour>\\d{1,2}):(?<minute>\\d{1,2})"
+            + "(?::(?<second>\\d{1,2})(?<fraction>\\.\\d*)?)?(?:\\s*(?<half>am|pm))?)?(?<era>\\s+(?:bc|ad))?"
+            + "(?:\\s*(?:[+-]\\d{1,2}(?::?\\d{2}){0,2}|z|utc|gmt|[ecmp][sd]t|ces?t|[a-z]+/[a-z_/]+))?"
+            + "(?<lateEra>\\s+(?:bc|ad))?";
+    private static final List<Pattern> FORMS = List.of(
+            form("(?<year>\\d{3,9})[-/.](?<month>\\d{1,2}|[a-z]{3,9})[-/.](?<day>\\d{1,2})"),
+            form("(?<year>\\d{4})(?<month>\\d{2})(?<day>\\d{2})"),
+            form("(?<month>\\d{1,2})[-/.](?<day>\\d{1,2})[-/.](?<year>\\d{1,9})"),
+            form("(?<month>[a-z]{3,9})[ -]+(?<day>\\d{1,2})[ ,-]+(?<year>\\d{1,9})"),
+            form("(?<day>\\d{1,2})[ -]+(?<month>[a-z]{3,9})[ ,-]+(?<year>\\d{1,9})"));
+    private static final long NOT_PLAIN = Long.MIN_VALUE;
+    private static final int DATE_LENGTH = "2000-01-01".length();
+    private static final int SECONDS_END = "2000-01-01 00:00:00".length();
+    private static final int FRACTION_DIGITS = 6;
+
+    private record Moment(long days, long micros) {}
+
+    private DateTimeText() {}
+
+    static Date parseDate(String text) {
+        long days = text.length() == DATE_LENGTH ? plainDays(text) : NOT_PLAIN;
+        return Gregorian.date(days == NOT_PLAIN ? parse(text, "date").days() : days);
+    }
+
+    static Timestamp parseTimestamp(String text) {
+        long time = plainTime(text);
+        long days = time == NOT_PLAIN ? NOT_PLAIN : plainDays(text);
+        if (days != NOT_PLAIN) {
+            return new Timestamp(days * Gregorian.MICROS_PER_DAY + time);
+        }
+        Moment moment = parse(text, "timestamp");
+        return Gregorian.timestamp(moment.days(), moment.micros());
+    }
+
+    static String format(Date date) {
+        Gregorian.Day day = Gregorian.day(date.days());
+        return withEra(appendDay(new StringBuilder(), day), day);
+    }
+
+    static String format(Timestamp timestamp) {
+        Gregorian.Day day = Gregorian.day(Gregorian.daysOf(timestamp));
+        StringBuilder out = appendDay(new StringBuilder(32), day).append(' ');
+        appendTime(out, Gregorian.timeOf(timestamp));
+        return withEra(out, day);
+    }
+
+    /** Appends hours, minutes and seconds, without a sign. */
+    static void appendTime(StringBuilder out, long micros) {
+        pad(out, Math.abs(micros / MICROS_PER_HOUR), 2).append(':');
+        pad(out, Math.abs(micros / MICROS_PER_MINUTE % 60), 2).append(':');
+        pad(out, Math.abs(micros / MICROS_PER_SECOND % 60), 2);
+        long fraction = Math.abs(micros % MICROS_PER_SECOND);
+        if (fraction != 0) {
+            int digits = FRACTION_DIGITS;
+            for (; fraction % 10 == 0; fraction /= 10) {
+                digits--;
+            }
+            pad(out.append('.'), fraction, digits);
+        }
+    }
+
+    /** Takes the point and the digits after it, or null. */
+    static long fractionMicros(String fraction) {
+        return fraction == null ? 0 : (long) Math.rint(Double.parseDouble("0" + fraction) * MICROS_PER_SECOND);
+    }
+
+    private static StringBuilder appendDay(StringBuilder out, Gregorian.Day day) {
+        pad(out, day.year() > 0 ? day.year() : 1 - day.year(), 4).append('-');
+        pad(out, day.month(), 2).append('-');
+        return pad(out, day.day(), 2);
+    }
+
+    private static String withEra(StringBuilder out, Gregorian.Day day) {
+        return (day.year() > 0 ? out : out.append(" BC")).toString();
+    }
+
+    private static StringBuilder pad(StringBuilder out, long value, int width) {
+        for (int digits = width - 1; digits > 0 && value < Numerics.powerOfTen(digits); digits--) {
+            out.append('0');
+        }
+        return out.append(value);
+    }
+
+    private static long plainDays(String text) {
+        int year = digits(text, 0, 4);
+        int month = digits(text, 5, 7);
+        int day = digits(text, 8, 10);
+        boolean plain =
+                year > 0 && text.charAt(4) == '-' && text.charAt(7) == '-' && Gregorian.exists(year, month, day);
+        return plain ? Gregorian.days(year, month, day) : NOT_PLAIN;
+    }
+
+    private static long plainTime(String text) {
+        int decimals = text.length() - SECONDS_END - 1;
+        if (decimals < -1 || decimals > FRACTION_DIGITS || (decimals >= 0 && text.charAt(SECONDS_END) != '.')) {
+            return NOT_PLAIN;
+        }
+        int hour = digits(text, 11, 13);
+        int minute = digits(text, 14, 16);
+        int second = digits(text, 17, 19);
+        int fraction = digits(text, SECONDS_END + 1, text.length());
+        char separator = text.charAt(DATE_LENGTH);
+        boolean punctuated = (separator == ' ' || separator == 'T') && text.charAt(13) == ':' && text.charAt(16) == ':';
+        if (!punctuated || (hour | minute | second | fraction) < 0 || hour > 23 || minute > 59 || second > 59) {
+            return NOT_PLAIN;
+        }
+        return ((hour * 60L + minute) * 60 + second) * MICROS_PER_SECOND
+                + fraction * Numerics.powerOfTen(FRACTION_DIGITS - decimals);
+    }
+
+    /** Negative if there is anything but digits. */
+    private static int digits(String text, int start, int end) {
+        int value = 0;
+        for (int i = start; i < end; i++) {
+            int digit = text.charAt(i) - '0';
+            if (digit < 0 || digit > 9) {
+                return -1;
+            }
+            value = 10 * value + digit;
+        }
+        return value;
+    }
+
+    private static Pattern form(String date) {
+        return Pattern.compile(date + TIME_AND_ZONE);
+    }
+
+    private static Moment parse(String text, String typeName) {
+        String lower = text.trim().toLowerCase(Locale.ROOT);
+        for (Pattern form : FORMS) {
+            Matcher fields = form.matcher(lower);
+            if (fields.matches() && month(fields.group("month")) >= 0) {
+                return new Moment(days(fields, text), time(fields, text));
+            }
+        }
+        return switch (lower) {
+            case "epoch" -> new Moment(0, 0);
+            case "infinity", "-infinity", "now", "today", "tomorrow", "yesterday" ->
+                throw new SqlException(
+                        SqlState.FEATURE_NOT_SUPPORTED, "the " + typeName + " \"" + lower + "\" is not supported");
+            default -> throw ValueText.invalid(SqlState.INVALID_DATETIME_FORMAT, typeName, text);
+        };
+    }
+
+    private static long days(Matcher fields, String text) {
+        int written = number(fields, "year");
+        boolean beforeChrist = (fields.group("era") + fields.group("lateEra")).contains("bc");
+        boolean abbreviated = !beforeChrist && fields.group("year").length() <= 2;
+        int year = abbreviated ? written + (written < 70 ? 2000 : 1900) : beforeChrist ? 1 - written : written;
+        int month = month(fields.group("month"));
+        int day = number(fields, "day");
+        if ((written == 0 && !abbreviated) || !Gregorian.exists(year, month, day)) {
+            throw fieldOutOfRange(text);
+        }
+        return Gregorian.days(year, month, day);
+    }
+
+    private static long time(Matcher fields, String text) {
+        int hour = number(fields, "hour");
+        int minute = number(fields, "minute");
+        int second = number(fields, "second");
+        String half = fields.group("half");
+        int hourOfDay = half == null ? hour : hour % 12 + (half.equals("pm") ? 12 : 0);
+        long micros = ((hourOfDay * 60L + minute) * 60 + second) * MICROS_PER_SECOND
+                + fractionMicros(fields.group("fraction"));
+        if (minute > 59 || second > 60 || micros > Gregorian.MICROS_PER_DAY || (half != null && hour > 12)) {
+            throw fieldOutOfRange(text);
+        }
+        return micros;
+    }
+
+    /** Negative for a word that names no month. */
+    private static int month(String field) {
+        if (Character.isDigit(field.charAt(0))) {
+            return Integer.parseInt(field);
+        }
+        for (Month month : Month.values()) {
+            String name = month.name().toLowerCase(Locale.ROOT);
+            if (name.equals(field) || (name.startsWith(field) && (field.length() == 3 || field.equals("sept")))) {
+                return month.getValue();
+            }
+        }
+        return -1;
+    }
+
+    private static int number(Matcher fields, String name) {
+        return fields.group(name) == null ? 0 : Integer.parseInt(fields.group(name));
+    }
+
+    private static SqlException fieldOutOfRange(String text) {
+        return new SqlException(SqlState.DATETIME_OUT_OF_RANGE, "date/time field value out of range: \"" + text + "\"");
+    }
+}

@@ -1,0 +1,149 @@
+package dev.shunt.value;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads and prints numbers. The plain forms that a bulk load sends never reach a regular expression. */
+final class NumberText {
+    private static final long NOT_PLAIN = Long.MIN_VALUE;
+    private static final Pattern INTEGER = Pattern.compile("[+-]?[0-9]+");
+    private static final Pattern DECIMAL = Pattern.compile("[+-]?([0-9]+\\.?[0-9]*|\\.[0-9]+)(?:[eE][+-]?[0-9]+)?");
+    private static final Pattern SPECIAL = Pattern.compile("[+-]?(?:nan|inf|infinity)", Pattern.CASE_INSENSITIVE);
+    private static final int LONGEST_FIXED_EXPONENT = 14;
+    private static final int SHORTEST_FIXED_EXPONENT = -4;
+
+    private NumberText() {}
+
+    static long parseInteger(String text, Type type) {
+        long value = plainDigits(text, -1);
+        if (value == NOT_PLAIN) {
+            Matcher digits = INTEGER.matcher(text.trim());
+            boolean found = digits.lookingAt();
+            if (found && new BigInteger(digits.group()).bitLength() >= bits(type)) {
+                throw outOfRange(text, type);
+            }
+            if (!found || !digits.matches()) {
+                throw invalid(text, type);
+            }
+            return Long.parseLong(digits.group());
+        }
+        if (Long.SIZE - Long.numberOfLeadingZeros(value < 0 ? ~value : value) >= bits(type)) {
+            throw outOfRange(text, type);
+        }
+        return value;
+    }
+
+    static BigDecimal parseNumeric(String text) {
+        int point = text.indexOf('.');
+        long digits = plainDigits(text, point);
+        if (digits != NOT_PLAIN) {
+            return BigDecimal.valueOf(digits, point < 0 ? 0 : text.length() - point - 1);
+        }
+        String trimmed = text.trim();
+        if (SPECIAL.matcher(trimmed).matches()) {
+            throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "numeric " + trimmed + " is not supported");
+        }
+        if (!DECIMAL.matcher(trimmed).matches()) {
+            throw invalid(text, Type.NUMERIC);
+        }
+        try {
+            var value = new BigDecimal(trimmed);
+            if (value.scale() > Numerics.MAX_SCALE
+                    || (long) value.precision() - value.scale() > Numerics.MAX_INTEGER_DIGITS) {
+                throw outOfRange(text, Type.NUMERIC);
+            }
+            return value.scale() < 0 ? value.setScale(0) : value;
+        } catch (NumberFormatException hugeExponent) {
+            throw outOfRange(text, Type.NUMERIC);
+        }
+    }
+
+    static double parseDouble(String text) {
+        String trimmed = text.trim();
+        Matcher decimal = DECIMAL.matcher(trimmed);
+        if (decimal.matches()) {
+            double value = Double.parseDouble(trimmed);
+            if (Double.isInfinite(value) || (value == 0 && new BigDecimal(decimal.group(1)).signum() != 0)) {
+                throw outOfRange(text, Type.DOUBLE);
+            }
+            return value;
+        }
+        if (!SPECIAL.matcher(trimmed).matches()) {
+            throw invalid(text, Type.DOUBLE);
+        }
+        if (trimmed.toLowerCase(Locale.ROOT).endsWith("nan")) {
+            return Double.NaN;
+        }
+        return trimmed.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
+    }
+
+    static String format(double value) {
+        if (!Double.isFinite(value)) {
+            return Double.toString(value);
+        }
+        String sign = Double.doubleToRawLongBits(value) < 0 ? "-" : "";
+        BigDecimal shortest = shortest(Math.abs(value)).stripTrailingZeros();
+        int exponent = shortest.precision() - shortest.scale() - 1;
+        if (exponent >= SHORTEST_FIXED_EXPONENT && exponent <= LONGEST_FIXED_EXPONENT) {
+            return sign + shortest.toPlainString();
+        }
+        return sign + shortest.scaleByPowerOfTen(-exponent) + String.format(Locale.ROOT, "e%+03d", exponent);
+    }
+
+    /**
+     * The fewest digits that read back as this value. Java differs at both ends of the range: it never gives a single
+     * digit, and it accepts a decimal exactly halfway to the next double.
+     */
+    private static BigDecimal shortest(double value) {
+        if (value == 0 || (value >= Double.MIN_NORMAL && value < 0x1p53)) {
+            return BigDecimal.valueOf(value);
+        }
+        var exact = new BigDecimal(value);
+        for (int digits = 1; ; digits++) {
+            BigDecimal candidate = exact.round(new MathContext(digits, RoundingMode.HALF_EVEN));
+            BigDecimal error = candidate.subtract(exact);
+            double gap = error.signum() < 0 ? value - Math.nextDown(value) : Math.ulp(value);
+            if (error.abs().multiply(BigDecimal.TWO).compareTo(new BigDecimal(gap)) < 0) {
+                return candidate;
+            }
+        }
+    }
+
+    /** The digits of a short text that has nothing else but a minus, and a point at the given position. */
+    private static long plainDigits(String text, int point) {
+        int length = text.length();
+        int start = text.startsWith("-") ? 1 : 0;
+        int count = length - start - (point < 0 ? 0 : 1);
+        if (count < 1 || count > Numerics.COMPACT_DIGITS) {
+            return NOT_PLAIN;
+        }
+        long value = 0;
+        for (int i = start; i < length; i++) {
+            int digit = text.charAt(i) - '0';
+            if (digit >= 0 && digit <= 9) {
+                value = 10 * value + digit;
+            } else if (i != point) {
+                return NOT_PLAIN;
+            }
+        }
+        return start == 1 ? -value : value;
+    }
+
+    private static int bits(Type type) {
+        return type.kind() == Type.Kind.BIGINT ? Long.SIZE : type.kind() == Type.Kind.INT ? Integer.SIZE : Short.SIZE;
+    }
+
+    private static SqlException invalid(String text, Type type) {
+        return ValueText.invalid(SqlState.INVALID_TEXT_REPRESENTATION, type.sqlName(), text);
+    }
+
+    private static SqlException outOfRange(String text, Type type) {
+        return new SqlException(
+                SqlState.NUMERIC_OUT_OF_RANGE, "value \"" + text + "\" is out of range for type " + type.sqlName());
+    }
+}

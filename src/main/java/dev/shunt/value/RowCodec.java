@@ -1,0 +1,185 @@
+package dev.shunt.value;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * The compact and exact form of values and rows, for storage and the network. A value is a tag and a payload; small
+ * integers, short lengths and usual scales live in the tag. A row is its width and then its values.
+ */
+public final class RowCodec {
+    private static final int NULL = 0;
+    private static final int FALSE = 1;
+    private static final int TRUE = 2;
+    private static final int INTEGER = 3;
+    private static final int DOUBLE = 4;
+    private static final int DATE = 5;
+    private static final int TIMESTAMP = 6;
+    private static final int INTERVAL = 7;
+    private static final int TEXT = 8;
+    private static final int NUMERIC = 9;
+
+    // Each of these starts a range of tags, which ends at the next.
+    private static final int NUMERIC_OF_SCALE = 32;
+    private static final int TEXT_OF_LENGTH = 64;
+    private static final int SMALL_INTEGER = 128;
+    private static final int TAGS = 256;
+
+    private RowCodec() {}
+
+    public static byte[] encode(Object[] row) {
+        var out = new ByteWriter(16 + 12 * row.length);
+        writeRow(out, row);
+        return out.toByteArray();
+    }
+
+    public static Object[] decode(byte[] bytes) {
+        return readRow(new ByteReader(bytes));
+    }
+
+    public static void writeRow(ByteWriter out, Object[] row) {
+        out.writeVarLong(row.length);
+        for (Object value : row) {
+            write(out, value);
+        }
+    }
+
+    public static Object[] readRow(ByteReader in) {
+        var row = new Object[in.readVarInt()];
+        for (int i = 0; i < row.length; i++) {
+            row[i] = read(in);
+        }
+        return row;
+    }
+
+    public static void write(ByteWriter out, Object value) {
+        if (value instanceof Long integer) {
+            writeInteger(out, integer);
+        } else if (value instanceof String text) {
+            writeText(out, text);
+        } else if (value instanceof BigDecimal numeric) {
+            writeNumeric(out, numeric);
+        } else if (value == null) {
+            out.writeByte(NULL);
+        } else if (value instanceof Date date) {
+            out.writeByte(DATE);
+            out.writeSignedVarLong(date.days());
+        } else if (value instanceof Timestamp timestamp) {
+            out.writeByte(TIMESTAMP);
+            out.writeLong(timestamp.micros());
+        } else if (value instanceof Boolean truth) {
+            out.writeByte(truth ? TRUE : FALSE);
+        } else if (value instanceof Double real) {
+            out.writeByte(DOUBLE);
+            out.writeLong(Double.doubleToLongBits(real));
+        } else {
+            var interval = (Interval) value;
+            out.writeByte(INTERVAL);
+            out.writeSignedVarLong(interval.months());
+            out.writeSignedVarLong(interval.days());
+            out.writeSignedVarLong(interval.micros());
+        }
+    }
+
+    public static Object read(ByteReader in) {
+        int tag = in.readByte();
+        if (tag >= SMALL_INTEGER) {
+            return (long) (tag - SMALL_INTEGER);
+        }
+        if (tag >= TEXT_OF_LENGTH) {
+            return in.readUtf8(tag - TEXT_OF_LENGTH);
+        }
+        if (tag >= NUMERIC_OF_SCALE) {
+            return BigDecimal.valueOf(in.readSignedVarLong(), tag - NUMERIC_OF_SCALE);
+        }
+        return switch (tag) {
+            case NULL -> null;
+            case FALSE -> false;
+            case TRUE -> true;
+            case INTEGER -> in.readSignedVarLong();
+            case DOUBLE -> Double.longBitsToDouble(in.readLong());
+            case DATE -> new Date((int) in.readSignedVarLong());
+            case TIMESTAMP -> new Timestamp(in.readLong());
+            case INTERVAL ->
+                new Interval((int) in.readSignedVarLong(), (int) in.readSignedVarLong(), in.readSignedVarLong());
+            case TEXT -> in.readUtf8(in.readVarInt());
+            case NUMERIC -> new BigDecimal(new BigInteger(in.readBytes(in.readVarInt())), (int) in.readSignedVarLong());
+            default -> throw unknown(tag);
+        };
+    }
+
+    public static void skip(ByteReader in) {
+        int tag = in.readByte();
+        if (tag >= SMALL_INTEGER) {
+            return;
+        }
+        if (tag >= TEXT_OF_LENGTH) {
+            in.skip(tag - TEXT_OF_LENGTH);
+            return;
+        }
+        switch (tag >= NUMERIC_OF_SCALE ? INTEGER : tag) {
+            case NULL, FALSE, TRUE -> {}
+            case INTEGER, DATE -> in.readVarLong();
+            case DOUBLE, TIMESTAMP -> in.skip(Long.BYTES);
+            case TEXT -> in.skip(in.readVarInt());
+            case INTERVAL -> {
+                in.readVarLong();
+                in.readVarLong();
+                in.readVarLong();
+            }
+            case NUMERIC -> {
+                in.skip(in.readVarInt());
+                in.readVarLong();
+            }
+            default -> throw unknown(tag);
+        }
+    }
+
+    private static void writeInteger(ByteWriter out, long value) {
+        if (value >= 0 && value < TAGS - SMALL_INTEGER) {
+            out.writeByte(SMALL_INTEGER + (int) value);
+        } else {
+            out.writeByte(INTEGER);
+            out.writeSignedVarLong(value);
+        }
+    }
+
+    private static void writeText(ByteWriter out, String text) {
+        int start = out.size();
+        writeTextLength(out, text.length());
+        if (!out.tryWriteAscii(text, 0)) {
+            byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+            out.truncate(start);
+            writeTextLength(out, bytes.length);
+            out.writeBytes(bytes);
+        }
+    }
+
+    private static void writeTextLength(ByteWriter out, int length) {
+        if (length < SMALL_INTEGER - TEXT_OF_LENGTH) {
+            out.writeByte(TEXT_OF_LENGTH + length);
+        } else {
+            out.writeByte(TEXT);
+            out.writeVarLong(length);
+        }
+    }
+
+    private static void writeNumeric(ByteWriter out, BigDecimal value) {
+        int scale = value.scale();
+        if (Numerics.isCompact(value) && scale >= 0 && scale < TEXT_OF_LENGTH - NUMERIC_OF_SCALE) {
+            out.writeByte(NUMERIC_OF_SCALE + scale);
+            out.writeSignedVarLong(Numerics.unscaled(value));
+        } else {
+            byte[] digits = value.unscaledValue().toByteArray();
+            out.writeByte(NUMERIC);
+            out.writeVarLong(digits.length);
+            out.writeBytes(digits);
+            out.writeSignedVarLong(scale);
+        }
+    }
+
+    private static IllegalArgumentException unknown(int tag) {
+        return new IllegalArgumentException("No value has the tag " + tag);
+    }
+}
