@@ -1,0 +1,75 @@
+package dev.shunt.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.shunt.topology.NodeId;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** The answering end of a connection that a peer opened. */
+final class Caller implements Connection.Listener {
+    /**
+     * Answering bytes rather than pings shows a peer that it is heard even while its pings wait behind other data. This
+     * is under the interval between pings, so that each is answered.
+     */
+    private static final long ANSWER_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    private final UUID cluster;
+    private final NodeId self;
+    private final Services services;
+    private final Consumer<NodeId> onArrival;
+    private Optional<NodeId> peer = Optional.empty();
+
+    Caller(UUID cluster, NodeId self, Services services, Consumer<NodeId> onArrival) {
+        this.cluster = cluster;
+        this.self = self;
+        this.services = services;
+        this.onArrival = onArrival;
+    }
+
+    @Override
+    public void heard(Connection connection) {
+        if (peer.isPresent() && connection.nanosSinceWrite() > ANSWER_AFTER_NANOS) {
+            connection.write(Message.PING);
+        }
+    }
+
+    @Override
+    public void received(Connection connection, Message message) {
+        if (peer.isEmpty()) {
+            greet(connection, message);
+        } else if (message.kind() == Message.Kind.ONE_WAY) {
+            var _ = services.answer(peer.get(), message);
+        } else if (message.kind() == Message.Kind.REQUEST) {
+            var _ = services.answer(peer.get(), message)
+                    .thenAccept(answer -> connection.execute(() -> connection.write(answer)));
+        }
+    }
+
+    @Override
+    public void closed(Connection connection) {}
+
+    private void greet(Connection connection, Message message) {
+        Optional<Hello> hello = message.kind() == Message.Kind.HELLO ? Hello.read(message.body()) : Optional.empty();
+        if (hello.isEmpty()) {
+            refuse(connection, "it speaks version " + Hello.VERSION + " of the protocol");
+        } else if (!hello.get().cluster().equals(cluster)) {
+            refuse(connection, "it belongs to another cluster");
+        } else if (!hello.get().to().equals(self)) {
+            refuse(connection, "it is " + self);
+        } else {
+            peer = Optional.of(hello.get().from());
+            onArrival.accept(peer.get());
+            connection.write(Message.control(Message.Kind.HELLO, Message.NO_BODY));
+        }
+    }
+
+    private static void refuse(Connection connection, String reason) {
+        var written = new CompletableFuture<Void>();
+        var _ = written.whenComplete((_, _) -> connection.close());
+        connection.write(Message.control(Message.Kind.REFUSAL, reason.getBytes(UTF_8)), written);
+    }
+}

@@ -1,0 +1,198 @@
+package dev.shunt.transport;
+
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.Peer;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/**
+ * The transport over TCP, with one connection from each node to each other. Requests to one endpoint of one node arrive
+ * in order, but may overtake those to another endpoint. A {@code byte[]} is not copied and must not change afterwards.
+ * Futures complete on a network thread, so what is chained to them must not block either.
+ */
+public final class NettyTransport implements Transport, AutoCloseable {
+    private final NodeId self;
+    private final int port;
+    private final String bindAddress;
+    private final UUID clusterId;
+    private final Services services;
+    private final EventLoopGroup threads;
+    private final EventLoop ownCalls;
+    private final Map<NodeId, Link> links = new ConcurrentHashMap<>();
+    private final AtomicLong calls = new AtomicLong();
+    private boolean started;
+
+    /** {@code peers} includes this node. */
+    public NettyTransport(NodeId self, List<Peer> peers, String bindAddress, UUID clusterId) {
+        this.self = self;
+        this.bindAddress = bindAddress;
+        this.clusterId = clusterId;
+        port = peers.stream()
+                .filter(peer -> peer.id().equals(self))
+                .findAny()
+                .orElseThrow(() -> new IllegalArgumentException(self + " is not among the peers"))
+                .transportPort();
+        services = new Services(self);
+        threads = new MultiThreadIoEventLoopGroup(
+                Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 4),
+                new DefaultThreadFactory("transport", true),
+                NioIoHandler.newFactory());
+        ownCalls = threads.next();
+        peers.forEach(this::addPeer);
+    }
+
+    /** Listens, and begins to connect to the peers. */
+    public synchronized void start() {
+        ChannelFuture bound = new ServerBootstrap()
+                .group(threads)
+                .channel(NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childHandler(new ChannelInitializer<SocketChannel>() {
+                    @Override
+                    protected void initChannel(SocketChannel channel) {
+                        var caller = new Caller(clusterId, self, services, NettyTransport.this::peerCalled);
+                        channel.pipeline().addLast(new Connection(caller));
+                    }
+                })
+                .bind(bindAddress, port)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new UncheckedIOException(
+                    "Cannot listen on " + bindAddress + ":" + port, new IOException(bound.cause()));
+        }
+        started = true;
+        links.values().forEach(Link::start);
+    }
+
+    /** Does nothing if the node is known already. */
+    public synchronized void addPeer(Peer peer) {
+        if (peer.id().equals(self) || links.containsKey(peer.id())) {
+            return;
+        }
+        var link = new Link(peer, new Hello(clusterId, self, peer.id()), threads.next());
+        links.put(peer.id(), link);
+        if (started) {
+            link.start();
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        if (!threads.isShuttingDown()) {
+            links.values().forEach(Link::close);
+            threads.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+        }
+    }
+
+    @Override
+    public NodeId self() {
+        return self;
+    }
+
+    @Override
+    public <Q, R> CompletableFuture<R> call(NodeId to, Endpoint<Q, R> endpoint, Q request) {
+        return attempt(() -> {
+            Message message = message(Message.Kind.REQUEST, endpoint, request);
+            CompletableFuture<Message> answer = to.equals(self) ? answerLocally(message) : link(to).call(message);
+            return answer.thenApply(reply -> {
+                if (reply.kind() == Message.Kind.FAILURE) {
+                    throw reply.read(Failure.class).toException();
+                }
+                return reply.read(endpoint.reply());
+            });
+        });
+    }
+
+    @Override
+    public <Q> CompletableFuture<Void> send(NodeId to, Endpoint<Q, Void> endpoint, Q request) {
+        return attempt(() -> {
+            Message message = message(Message.Kind.ONE_WAY, endpoint, request);
+            if (!to.equals(self)) {
+                return link(to).send(message);
+            }
+            return CompletableFuture.runAsync(
+                    () -> {
+                        var _ = services.answer(self, message);
+                    },
+                    ownCalls);
+        });
+    }
+
+    @Override
+    public <Q, R> void serve(Endpoint<Q, R> endpoint, Handler<Q, R> handler) {
+        services.add(endpoint, handler);
+    }
+
+    @Override
+    public Set<NodeId> silentPeers() {
+        var silent = new TreeSet<NodeId>();
+        links.forEach((peer, link) -> {
+            if (link.isSilent()) {
+                silent.add(peer);
+            }
+        });
+        return silent;
+    }
+
+    @Override
+    public long brokenConnections(NodeId peer) {
+        Link link = links.get(peer);
+        return link == null ? 0 : link.brokenConnections();
+    }
+
+    private <Q> Message message(Message.Kind kind, Endpoint<Q, ?> endpoint, Q request) {
+        byte[] body = Message.bodyOf(request, endpoint.request());
+        return new Message(kind, Message.laneOf(endpoint), calls.incrementAndGet(), body);
+    }
+
+    private CompletableFuture<Message> answerLocally(Message request) {
+        return CompletableFuture.completedFuture(request)
+                .thenComposeAsync(message -> services.answer(self, message), ownCalls);
+    }
+
+    private Link link(NodeId peer) {
+        Link link = links.get(peer);
+        if (link == null) {
+            throw new TransportException(peer + " is not a known peer");
+        }
+        return link;
+    }
+
+    private void peerCalled(NodeId peer) {
+        Link link = links.get(peer);
+        if (link != null) {
+            link.peerCalled();
+        }
+    }
+
+    private static <T> CompletableFuture<T> attempt(Supplier<CompletableFuture<T>> call) {
+        try {
+            return call.get();
+        } catch (RuntimeException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+}

@@ -1,0 +1,195 @@
+package dev.shunt.transport;
+
+import static dev.shunt.testing.Eventually.eventually;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunt.testing.Switchboard;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.Peer;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class NettyTransportTest {
+    private static final UUID CLUSTER = new UUID(1, 1);
+    private static final NodeId A = new NodeId(0);
+    private static final NodeId B = new NodeId(1);
+    private static final Endpoint<Integer, NodeId> WHO = new Endpoint<>("who", Integer.class, NodeId.class);
+    private static final Endpoint<byte[], byte[]> ECHO = new Endpoint<>("echo", byte[].class, byte[].class);
+    private static final Endpoint<Integer, Void> NOTE = new Endpoint<>("note", Integer.class, Void.class);
+
+    private final List<Peer> peers = Switchboard.freePeers(2);
+    private final Switchboard switchboard = new Switchboard(peers);
+    private final List<NettyTransport> started = new ArrayList<>();
+
+    @AfterEach
+    void stop() throws IOException {
+        started.forEach(NettyTransport::close);
+        switchboard.close();
+    }
+
+    @Test
+    void aCallWaitsForAPeerThatIsStillStarting() {
+        CompletableFuture<NodeId> early = start(A).call(B, WHO, 0);
+        start(B);
+        assertThat(early.join()).isEqualTo(A);
+    }
+
+    @Test
+    void callsToItselfRunOnAnotherThread() {
+        NettyTransport a = start(A);
+        var thread = new CompletableFuture<Thread>();
+        a.serve(
+                NOTE,
+                (_, _) ->
+                        completedFuture(thread.complete(Thread.currentThread())).thenAccept(_ -> {}));
+
+        a.call(A, NOTE, 1).join();
+        assertThat(thread.join()).isNotSameAs(Thread.currentThread());
+    }
+
+    @Test
+    void keepsTheOrderOfAnEndpoint() {
+        NettyTransport a = start(A);
+        var seen = new ConcurrentLinkedQueue<Integer>();
+        start(B).serve(NOTE, (_, number) -> completedFuture(seen.add(number)).thenAccept(_ -> {}));
+        List<Integer> numbers = IntStream.range(0, 20_000).boxed().toList();
+
+        numbers.forEach(number -> {
+            var _ = a.send(B, NOTE, number);
+        });
+        eventually(() -> assertThat(seen).hasSameSizeAs(numbers));
+        assertThat(List.copyOf(seen)).isEqualTo(numbers);
+    }
+
+    @Test
+    void aSmallCallOvertakesALargeOne() {
+        NettyTransport a = start(A);
+        NettyTransport b = start(B);
+        var arrivals = new ConcurrentLinkedQueue<String>();
+        b.serve(ECHO, (_, bytes) -> completedFuture(arrivals.add("large")).thenApply(_ -> bytes));
+        b.serve(NOTE, (_, _) -> completedFuture(arrivals.add("small")).thenAccept(_ -> {}));
+        byte[] large = new byte[64 << 20];
+        new Random(1).nextBytes(large);
+        a.call(B, WHO, 0).join();
+
+        switchboard.cut(A, B);
+        CompletableFuture<byte[]> echoed = a.call(B, ECHO, large);
+        var _ = a.call(B, NOTE, 0);
+        switchboard.heal();
+
+        assertThat(Arrays.equals(echoed.join(), large)).isTrue();
+        assertThat(arrivals).containsExactly("small", "large");
+    }
+
+    @Test
+    void failuresReachTheCaller() {
+        NettyTransport a = start(A);
+        NettyTransport b = start(B);
+        assertThatThrownBy(a.call(B, NOTE, 0)::join).hasMessageContaining("node-1 does not serve");
+
+        b.serve(NOTE, (_, _) -> {
+            throw new SqlException(SqlState.DISK_FULL, "full");
+        });
+        assertThatThrownBy(a.call(B, NOTE, 0)::join)
+                .cause()
+                .hasMessage("full")
+                .isInstanceOfSatisfying(
+                        SqlException.class, error -> assertThat(error.state()).isEqualTo(SqlState.DISK_FULL));
+    }
+
+    @Test
+    void refusesAnotherCluster() {
+        start(B, new UUID(2, 2));
+        assertThatThrownBy(start(A).call(B, WHO, 0)::join).hasMessageContaining("another cluster");
+    }
+
+    @Test
+    void aPeerThatHearsNothingIsSilentUntilTheLinkHeals() {
+        NettyTransport a = start(A);
+        start(B);
+        a.call(B, WHO, 0).join();
+        assertThat(a.silentPeers()).isEmpty();
+
+        switchboard.cut(A, B);
+        assertThatThrownBy(a.call(B, WHO, 0)::join).hasMessageContaining("node-1 does not answer");
+        assertThat(a.silentPeers()).containsExactly(B);
+        assertThat(a.brokenConnections(B)).isEqualTo(1);
+
+        switchboard.heal();
+        eventually(() -> assertThat(a.silentPeers()).isEmpty());
+        assertThat(a.call(B, WHO, 0).join()).isEqualTo(A);
+    }
+
+    @Test
+    void aStalledNodeDoesNotAccuseItsPeer() {
+        NettyTransport a = start(A);
+        NettyTransport b = start(B);
+        a.call(B, WHO, 0).join();
+        b.serve(NOTE, (_, _) -> new CompletableFuture<Void>().completeOnTimeout(null, 200, TimeUnit.MILLISECONDS));
+
+        // What is chained to a reply runs on the thread that watches the peer.
+        a.call(B, NOTE, 0)
+                .thenRun(() -> new CompletableFuture<Void>()
+                        .completeOnTimeout(null, 4, TimeUnit.SECONDS)
+                        .join())
+                .join();
+
+        assertThat(a.call(B, WHO, 0).join()).isEqualTo(A);
+        assertThat(a.brokenConnections(B)).isZero();
+    }
+
+    @Test
+    void tooMuchQueuedDataBreaksTheConnection() {
+        NettyTransport a = start(A);
+        start(B);
+        a.call(B, WHO, 0).join();
+        switchboard.cut(A, B);
+        byte[] large = new byte[64 << 20];
+
+        CompletableFuture<byte[]> first = a.call(B, ECHO, large);
+        for (long queued = 0; queued < Runtime.getRuntime().maxMemory(); queued += large.length) {
+            var _ = a.call(B, ECHO, large);
+        }
+        assertThatThrownBy(first::join).hasMessageContaining("broke");
+    }
+
+    @Test
+    void reachesAPeerThatWasAddedLater() {
+        var a = new NettyTransport(A, peers.subList(0, 1), Switchboard.BIND_ADDRESS, CLUSTER);
+        started.add(a);
+        a.start();
+        start(B);
+        assertThatThrownBy(a.call(B, WHO, 0)::join).hasMessageContaining("not a known peer");
+
+        a.addPeer(peers.get(1));
+        assertThat(a.call(B, WHO, 0).join()).isEqualTo(A);
+    }
+
+    private NettyTransport start(NodeId node) {
+        return start(node, CLUSTER);
+    }
+
+    private NettyTransport start(NodeId node, UUID cluster) {
+        var transport = new NettyTransport(node, peers, Switchboard.BIND_ADDRESS, cluster);
+        started.add(transport);
+        transport.serve(WHO, (from, _) -> completedFuture(from));
+        transport.start();
+        return transport;
+    }
+}
