@@ -4,6 +4,7 @@ import dev.shunt.expression.Expression.Call;
 import dev.shunt.expression.Expression.Column;
 import dev.shunt.expression.Expression.Constant;
 import dev.shunt.expression.Expression.Parameter;
+import dev.shunt.value.SqlException;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -80,6 +81,15 @@ public final class Expressions {
     /** As SQL, for people to read. A column without a name is shown by its position. */
     public static String describe(Expression expression, List<String> columnNames) {
         return new Describer(columnNames).describe(expression);
+    }
+
+    /** The value of an expression without columns or parameters. If it fails, it is left to fail when it is reached. */
+    public static Expression fold(Expression constant) {
+        try {
+            return new Constant(Evaluator.strict(constant).evaluate(new Object[0]), constant.type());
+        } catch (SqlException failure) {
+            return constant;
+        }
     }
 
     private static Expression replaceLeaves(Expression expression, UnaryOperator<Expression> replacement) {

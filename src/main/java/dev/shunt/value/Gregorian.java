@@ -12,9 +12,8 @@ public final class Gregorian {
     private static final int DAYS_FROM_MARCH_OF_YEAR_ZERO = 719_468;
 
     public static final long FIRST_DAY = days(-4713, 11, 24);
-    public static final long LAST_DAY = days(5_874_897, 12, 31);
-    /** Thirty years short of PostgreSQL's last, as it counts its 64 bits from 2000. */
-    public static final long LAST_TIMESTAMP_DAY = days(294_246, 12, 31);
+    /** Dates end where timestamps do, earlier than in PostgreSQL, so that converting between them cannot fail. */
+    public static final long LAST_DAY = days(294_246, 12, 31);
 
     private Gregorian() {}
 
@@ -76,7 +75,7 @@ public final class Gregorian {
     /** Fails outside the range of TIMESTAMP. The time may be negative, or longer than a day. */
     public static Timestamp timestamp(long days, long micros) {
         long day = days + Math.floorDiv(micros, MICROS_PER_DAY);
-        if (day < FIRST_DAY || day > LAST_TIMESTAMP_DAY) {
+        if (day < FIRST_DAY || day > LAST_DAY) {
             throw new SqlException(SqlState.DATETIME_OUT_OF_RANGE, "timestamp out of range");
         }
         return new Timestamp(day * MICROS_PER_DAY + Math.floorMod(micros, MICROS_PER_DAY));

@@ -92,8 +92,18 @@ public final class Numerics {
 
     public static void requireNonZero(BigDecimal divisor) {
         if (divisor.signum() == 0) {
-            throw new SqlException(SqlState.DIVISION_BY_ZERO, "division by zero");
+            throw divisionByZero();
         }
+    }
+
+    public static SqlException divisionByZero() {
+        return new SqlException(SqlState.DIVISION_BY_ZERO, "division by zero");
+    }
+
+    /** Rounded towards zero. */
+    public static BigDecimal wholeQuotient(BigDecimal dividend, BigDecimal divisor) {
+        requireNonZero(divisor);
+        return dividend.divide(divisor, 0, RoundingMode.DOWN);
     }
 
     /** The power of 10,000 that the first group of digits stands for. */

@@ -57,6 +57,16 @@ public record Type(Kind kind, int precision, int scale) {
         return precision == UNCONSTRAINED ? this : of(kind);
     }
 
+    /** Whether every value of the other type is one of this type as it stands, so that a cast changes nothing. */
+    public boolean includes(Type other) {
+        if (kind.integral() && other.kind.integral()) {
+            return kind.compareTo(other.kind) >= 0;
+        }
+        boolean related = kind == other.kind || (kind.textual() && other.kind.textual());
+        boolean narrower = other.precision != UNCONSTRAINED && other.precision <= precision && other.scale == scale;
+        return related && (precision == UNCONSTRAINED || narrower);
+    }
+
     /** The name that PostgreSQL prints. */
     public String sqlName() {
         return switch (kind) {

@@ -1,0 +1,109 @@
+package dev.shunt.expression;
+
+import dev.shunt.expression.Expression.Call;
+import dev.shunt.expression.Expression.Column;
+import dev.shunt.expression.Expression.Constant;
+import dev.shunt.expression.Expression.Parameter;
+import dev.shunt.expression.Operands.Fixed;
+import dev.shunt.expression.builtin.Casts;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import dev.shunt.value.Type;
+import dev.shunt.value.Values;
+import java.util.List;
+import java.util.Optional;
+
+/** Turns an expression into a tree of closures, each specialised to its types and constants. */
+enum ClosureCompiler {
+    STRICT,
+    LENIENT;
+
+    private static final Object[] NO_ROW = {};
+
+    Evaluator compile(Expression expression) {
+        return switch (expression) {
+            case Constant constant -> new Fixed(constant.value());
+            case Column(int index, Type _) -> row -> row[index];
+            case Parameter parameter ->
+                _ -> {
+                    throw new IllegalStateException("$" + (parameter.index() + 1) + " has not been bound");
+                };
+            case Call call -> compile(call);
+        };
+    }
+
+    private Evaluator compile(Call call) {
+        if (call.function() == Function.FAILURE_OF) {
+            return failureOf(STRICT.compile(call.argument(0)));
+        }
+        Optional<FusedCall> fused = FusedCall.of(call);
+        List<Expression> arguments = fused.map(FusedCall::arguments).orElse(call.arguments());
+        var operands = new Operands(call, arguments.stream().map(this::compile).toList());
+        Evaluator plain = fused.isPresent() ? fused.get().compile(operands) : operation(operands);
+        Evaluator evaluator = this == LENIENT && !LogicOperations.covers(call.function()) ? orNull(plain) : plain;
+        return operands.evaluators().stream().allMatch(Fixed.class::isInstance) ? fold(evaluator) : evaluator;
+    }
+
+    private static Evaluator operation(Operands operands) {
+        Function function = operands.call().function();
+        if (LogicOperations.covers(function)) {
+            return LogicOperations.compile(operands);
+        }
+        Type type = operands.call().type();
+        return switch (function) {
+            case CAST -> operands.unary(value -> Casts.cast(value, type));
+            case ASSIGN -> operands.unary(value -> Values.fit(Casts.toText(value), type));
+            case SINGLE_VALUE -> singleValue(operands.get(0), operands.get(1));
+            case CONCAT, CONCAT_WS, CHR -> TextOperations.compile(operands);
+            case DATE_TRUNC, EXTRACT, DATE_PART, MAKE_DATE, AGE, TO_CHAR -> TimeOperations.compile(operands);
+            default -> {
+                if (operands.kind(0).textual()) {
+                    yield TextOperations.compile(operands);
+                }
+                boolean numbers = operands.kind(0).number() && type.kind().number();
+                yield numbers ? NumberOperations.compile(operands) : TimeOperations.compile(operands);
+            }
+        };
+    }
+
+    /** A constant that fails is left to fail when, and if, it is reached. */
+    private static Evaluator fold(Evaluator constant) {
+        try {
+            return new Fixed(constant.evaluate(NO_ROW));
+        } catch (SqlException failure) {
+            return constant;
+        }
+    }
+
+    private static Evaluator orNull(Evaluator call) {
+        return row -> {
+            try {
+                return call.evaluate(row);
+            } catch (SqlException failure) {
+                return null;
+            }
+        };
+    }
+
+    private static Evaluator failureOf(Evaluator argument) {
+        return row -> {
+            try {
+                argument.evaluate(row);
+                return null;
+            } catch (SqlException failure) {
+                return failure.state().name() + ":" + failure.getMessage();
+            }
+        };
+    }
+
+    private static Evaluator singleValue(Evaluator count, Evaluator value) {
+        return row -> {
+            if (count.evaluate(row) instanceof Long rows && rows > 1) {
+                throw new SqlException(
+                        SqlState.CARDINALITY_VIOLATION,
+                        "more than one row returned by a subquery used as an expression");
+            }
+            return value.evaluate(row);
+        };
+    }
+}

@@ -1,0 +1,24 @@
+package dev.shunt.expression;
+
+/** An expression compiled to closures. It holds no state, so threads may share it. */
+public interface Evaluator {
+    Object evaluate(Object[] row);
+
+    /** Whether a condition is TRUE, and not FALSE or NULL. */
+    default boolean test(Object[] row) {
+        return evaluate(row) instanceof Boolean truth && truth;
+    }
+
+    /** Evaluation throws {@link SqlException} when a call fails. Compiling never does. */
+    static Evaluator strict(Expression expression) {
+        return ClosureCompiler.STRICT.compile(expression);
+    }
+
+    /**
+     * Each call that fails gives NULL in its place, so substituting one expression into another never changes a result.
+     * FAILURE_OF still evaluates its argument strictly.
+     */
+    static Evaluator lenient(Expression expression) {
+        return ClosureCompiler.LENIENT.compile(expression);
+    }
+}

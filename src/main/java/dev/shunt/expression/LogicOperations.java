@@ -1,0 +1,165 @@
+package dev.shunt.expression;
+
+import dev.shunt.expression.Operands.Fixed;
+import dev.shunt.value.KeyCodec;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.Values;
+import java.util.HashSet;
+import java.util.List;
+
+/** Three-valued logic, comparisons and conditionals. None of these fails unless an argument does. */
+final class LogicOperations {
+    private LogicOperations() {}
+
+    static boolean covers(Function function) {
+        return switch (function) {
+            case AND, OR, NOT, IS_NULL, NOT_DISTINCT, IN, CASE, COALESCE, NULLIF, GREATEST, LEAST -> true;
+            default -> function.comparison();
+        };
+    }
+
+    static Evaluator compile(Operands operands) {
+        Evaluator first = operands.get(0);
+        return switch (operands.call().function()) {
+            case AND -> connective(operands.all(), false);
+            case OR -> connective(operands.all(), true);
+            case NOT -> row -> first.evaluate(row) instanceof Boolean truth ? !truth : null;
+            case IS_NULL -> row -> first.evaluate(row) == null;
+            case EQUAL -> equality(first, operands.get(1), true);
+            case NOT_EQUAL -> equality(first, operands.get(1), false);
+            case LESS -> ordering(first, operands.get(1), 0, true);
+            case LESS_OR_EQUAL -> ordering(first, operands.get(1), 1, true);
+            case GREATER -> ordering(first, operands.get(1), 1, false);
+            case GREATER_OR_EQUAL -> ordering(first, operands.get(1), 0, false);
+            case NOT_DISTINCT -> notDistinct(first, operands.get(1));
+            case IN -> in(first, operands.evaluators().subList(1, operands.count()));
+            case CASE -> choice(operands.all());
+            case COALESCE -> coalesce(operands.all());
+            case NULLIF -> nullIf(first, operands.get(1));
+            case GREATEST -> extreme(operands.all(), 1);
+            case LEAST -> extreme(operands.all(), -1);
+            default -> throw new IllegalArgumentException("Not logic: " + operands.call());
+        };
+    }
+
+    /** A failure counts only if no operand decides, so the order of operands never matters. */
+    private static Evaluator connective(Evaluator[] operands, boolean deciding) {
+        return row -> {
+            Boolean result = !deciding;
+            SqlException failure = null;
+            for (Evaluator operand : operands) {
+                try {
+                    Boolean truth = (Boolean) operand.evaluate(row);
+                    if (truth == null) {
+                        result = null;
+                    } else if (truth == deciding) {
+                        return truth;
+                    }
+                } catch (SqlException failed) {
+                    failure = failure == null ? failed : failure;
+                }
+            }
+            if (failure != null) {
+                throw failure;
+            }
+            return result;
+        };
+    }
+
+    private static Evaluator equality(Evaluator left, Evaluator right, boolean wanted) {
+        if (right instanceof Fixed(String constant)) {
+            return row -> left.evaluate(row) instanceof String text ? text.equals(constant) == wanted : null;
+        }
+        return row -> {
+            Object a = left.evaluate(row);
+            Object b = right.evaluate(row);
+            return a == null || b == null ? null : equal(a, b) == wanted;
+        };
+    }
+
+    private static Evaluator ordering(Evaluator left, Evaluator right, int limit, boolean below) {
+        if (right instanceof Fixed(Object constant) && constant != null) {
+            return row -> {
+                Object value = left.evaluate(row);
+                return value == null ? null : (Values.compare(value, constant) < limit) == below;
+            };
+        }
+        return row -> {
+            Object a = left.evaluate(row);
+            Object b = right.evaluate(row);
+            return a == null || b == null ? null : (Values.compare(a, b) < limit) == below;
+        };
+    }
+
+    private static Evaluator notDistinct(Evaluator left, Evaluator right) {
+        return row -> {
+            Object a = left.evaluate(row);
+            Object b = right.evaluate(row);
+            return a == null ? b == null : b != null && equal(a, b);
+        };
+    }
+
+    private static Evaluator in(Evaluator value, List<Evaluator> items) {
+        if (!items.stream().allMatch(Fixed.class::isInstance)) {
+            return connective(
+                    items.stream().map(item -> equality(value, item, true)).toArray(Evaluator[]::new), true);
+        }
+        var members = new HashSet<Object>();
+        items.forEach(item -> members.add(KeyCodec.canonical(((Fixed) item).value())));
+        Boolean absent = members.contains(null) ? null : Boolean.FALSE;
+        return row -> {
+            Object sought = value.evaluate(row);
+            return sought == null ? null : members.contains(KeyCodec.canonical(sought)) ? Boolean.TRUE : absent;
+        };
+    }
+
+    private static Evaluator choice(Evaluator[] arguments) {
+        int otherwise = arguments.length - 1;
+        return row -> {
+            for (int i = 0; i < otherwise; i += 2) {
+                if (arguments[i].evaluate(row) instanceof Boolean truth && truth) {
+                    return arguments[i + 1].evaluate(row);
+                }
+            }
+            return arguments[otherwise].evaluate(row);
+        };
+    }
+
+    private static Evaluator coalesce(Evaluator[] arguments) {
+        return row -> {
+            for (Evaluator argument : arguments) {
+                Object value = argument.evaluate(row);
+                if (value != null) {
+                    return value;
+                }
+            }
+            return null;
+        };
+    }
+
+    private static Evaluator nullIf(Evaluator left, Evaluator right) {
+        return row -> {
+            Object a = left.evaluate(row);
+            Object b = right.evaluate(row);
+            return a != null && b != null && equal(a, b) ? null : a;
+        };
+    }
+
+    /** Of equal values the first wins, which shows in a numeric's scale. */
+    private static Evaluator extreme(Evaluator[] arguments, int direction) {
+        return row -> {
+            Object best = null;
+            for (Evaluator argument : arguments) {
+                Object value = argument.evaluate(row);
+                if (value != null && (best == null || direction * Values.compare(value, best) > 0)) {
+                    best = value;
+                }
+            }
+            return best;
+        };
+    }
+
+    private static boolean equal(Object left, Object right) {
+        return left instanceof String text ? text.equals(right) : Values.compare(left, right) == 0;
+    }
+}

@@ -1,0 +1,116 @@
+package dev.shunt.expression;
+
+import dev.shunt.expression.Expression.Call;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.Type.Kind;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The compiled arguments of a call, and ways to apply a function of values to them. All arguments are evaluated, and if
+ * any is NULL, so is the result. The casts are unchecked because typing has fixed each argument's class.
+ */
+@SuppressWarnings("unchecked")
+record Operands(Call call, List<Evaluator> evaluators) {
+    /** An argument that is known when compiling. */
+    record Fixed(Object value) implements Evaluator {
+        @Override
+        public Object evaluate(Object[] row) {
+            return value;
+        }
+    }
+
+    interface Unary<A> {
+        Object apply(A first);
+    }
+
+    interface Binary<A, B> {
+        Object apply(A first, B second);
+    }
+
+    interface Ternary<A, B, C> {
+        Object apply(A first, B second, C third);
+    }
+
+    int count() {
+        return evaluators.size();
+    }
+
+    Evaluator get(int position) {
+        return evaluators.get(position);
+    }
+
+    Evaluator[] all() {
+        return evaluators.toArray(Evaluator[]::new);
+    }
+
+    Kind kind(int position) {
+        return call.argument(position).type().kind();
+    }
+
+    /** The argument's value, if it is known when compiling and is not NULL. */
+    Optional<Object> fixed(int position) {
+        return get(position) instanceof Fixed(Object value) ? Optional.ofNullable(value) : Optional.empty();
+    }
+
+    /** Fills in an optional last argument. */
+    Operands withDefault(int count, Object value) {
+        return count() == count
+                ? this
+                : new Operands(
+                        call,
+                        Stream.concat(evaluators.stream(), Stream.of(new Fixed(value)))
+                                .toList());
+    }
+
+    <A> Evaluator unary(Unary<A> function) {
+        Evaluator first = get(0);
+        return row -> {
+            Object a = first.evaluate(row);
+            return a == null ? null : function.apply((A) a);
+        };
+    }
+
+    <A, B> Evaluator binary(Binary<A, B> function) {
+        Evaluator first = get(0);
+        Evaluator second = get(1);
+        if (second instanceof Fixed(Object b) && b != null) {
+            return row -> {
+                Object a = first.evaluate(row);
+                return a == null ? null : function.apply((A) a, (B) b);
+            };
+        }
+        return row -> {
+            Object a = first.evaluate(row);
+            Object b = second.evaluate(row);
+            return a == null || b == null ? null : function.apply((A) a, (B) b);
+        };
+    }
+
+    <A, B, C> Evaluator ternary(Ternary<A, B, C> function) {
+        Evaluator first = get(0);
+        Evaluator second = get(1);
+        Evaluator third = get(2);
+        return row -> {
+            Object a = first.evaluate(row);
+            Object b = second.evaluate(row);
+            Object c = third.evaluate(row);
+            return a == null || b == null || c == null ? null : function.apply((A) a, (B) b, (C) c);
+        };
+    }
+
+    /** For two arguments of which one is a pattern or a unit. If that is fixed and valid, it is prepared only once. */
+    <A> Evaluator prepared(int position, java.util.function.Function<String, Unary<A>> prepare) {
+        Evaluator eachTime = position == 0
+                ? binary((String text, A value) -> prepare.apply(text).apply(value))
+                : binary((A value, String text) -> prepare.apply(text).apply(value));
+        try {
+            return fixed(position)
+                    .map(text -> new Operands(call, List.of(get(1 - position))).unary(prepare.apply((String) text)))
+                    .orElse(eachTime);
+        } catch (SqlException invalid) {
+            return eachTime;
+        }
+    }
+}

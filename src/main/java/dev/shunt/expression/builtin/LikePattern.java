@@ -1,0 +1,82 @@
+package dev.shunt.expression.builtin;
+
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.util.stream.IntStream;
+
+/** A LIKE pattern whose escape character is the backslash. Matching needs no recursion and no memory. */
+public final class LikePattern {
+    private static final int ANY_TEXT = -1;
+    private static final int ANY_CHARACTER = -2;
+    private static final int DANGLING_ESCAPE = -3;
+
+    /** Code points, and the constants above. */
+    private final int[] elements;
+
+    public LikePattern(String pattern) {
+        int[] characters = pattern.codePoints().toArray();
+        IntStream.Builder parsed = IntStream.builder();
+        for (int i = 0; i < characters.length; i++) {
+            parsed.add(
+                    switch (characters[i]) {
+                        case '%' -> ANY_TEXT;
+                        case '_' -> ANY_CHARACTER;
+                        case '\\' -> ++i < characters.length ? characters[i] : DANGLING_ESCAPE;
+                        default -> characters[i];
+                    });
+        }
+        elements = parsed.build().toArray();
+    }
+
+    /** Rewrites a pattern that has another escape character, or none. */
+    public static String withBackslash(String pattern, String escape) {
+        if (Texts.length(escape) > 1) {
+            throw new SqlException(SqlState.INVALID_ESCAPE_SEQUENCE, "invalid escape string");
+        }
+        var out = new StringBuilder();
+        boolean escaped = false;
+        for (int character : pattern.codePoints().toArray()) {
+            boolean escapes = !escaped && escape.indexOf(character) == 0;
+            if (escapes || (character == '\\' && !escaped)) {
+                out.append('\\');
+            }
+            if (!escapes) {
+                out.appendCodePoint(character);
+            }
+            escaped = escapes;
+        }
+        return out.toString();
+    }
+
+    /** After a mismatch only the latest % needs to take more, as it can absorb whatever an earlier one could. */
+    public boolean matches(String text) {
+        int next = 0;
+        int position = 0;
+        int afterWildcard = -1;
+        int wildcardEnd = 0;
+        while (position < text.length()) {
+            int character = text.codePointAt(position);
+            boolean more = next < elements.length;
+            if (more && elements[next] == ANY_TEXT) {
+                afterWildcard = ++next;
+                wildcardEnd = position;
+            } else if (more && (elements[next] == character || elements[next] == ANY_CHARACTER)) {
+                next++;
+                position += Character.charCount(character);
+            } else if (more && elements[next] == DANGLING_ESCAPE) {
+                throw new SqlException(
+                        SqlState.INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character");
+            } else if (afterWildcard < 0) {
+                return false;
+            } else {
+                wildcardEnd += Character.charCount(text.codePointAt(wildcardEnd));
+                position = wildcardEnd;
+                next = afterWildcard;
+            }
+        }
+        while (next < elements.length && elements[next] == ANY_TEXT) {
+            next++;
+        }
+        return next == elements.length;
+    }
+}

@@ -1,0 +1,190 @@
+package dev.shunt.expression.builtin;
+
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+
+/** Functions of text. Positions count code points from one, and as in the C locale only ASCII letters have case. */
+public final class Texts {
+    /** Well below PostgreSQL's gigabyte, so that one row cannot exhaust a node's heap. */
+    private static final int LONGEST_RESULT = 64 << 20;
+
+    private Texts() {}
+
+    public static long length(String text) {
+        return text.codePointCount(0, text.length());
+    }
+
+    public static String concatenate(String left, String right) {
+        requireLength((long) left.length() + right.length());
+        return left.concat(right);
+    }
+
+    public static String upper(String text) {
+        return shiftLetters(text, 'a', 'A');
+    }
+
+    public static String lower(String text) {
+        return shiftLetters(text, 'A', 'a');
+    }
+
+    public static String capitalize(String text) {
+        char[] characters = lower(text).toCharArray();
+        boolean inWord = false;
+        for (int i = 0; i < characters.length; i++) {
+            boolean wordCharacter = characters[i] <= 'z' && Character.isLetterOrDigit(characters[i]);
+            if (wordCharacter && !inWord) {
+                characters[i] = Character.toUpperCase(characters[i]);
+            }
+            inWord = wordCharacter;
+        }
+        return new String(characters);
+    }
+
+    public static String substring(String text, long start, long count) {
+        if (count < 0) {
+            throw new SqlException(SqlState.SUBSTRING_ERROR, "negative substring length not allowed");
+        }
+        return text.substring(offset(text, start - 1), offset(text, start - 1 + count));
+    }
+
+    /** A negative count leaves that many out at the other end. */
+    public static String left(String text, long count) {
+        return text.substring(0, offset(text, count < 0 ? length(text) + count : count));
+    }
+
+    public static String right(String text, long count) {
+        return text.substring(offset(text, count < 0 ? -count : length(text) - count));
+    }
+
+    public static long position(String text, String sought) {
+        int index = text.indexOf(sought);
+        return index < 0 ? 0 : text.codePointCount(0, index) + 1L;
+    }
+
+    public static String replace(String text, String sought, String replacement) {
+        if (sought.isEmpty()) {
+            return text;
+        }
+        long length = text.length();
+        for (int at = text.indexOf(sought); at >= 0; at = text.indexOf(sought, at + sought.length())) {
+            length += replacement.length() - sought.length();
+        }
+        requireLength(length);
+        return text.replace(sought, replacement);
+    }
+
+    public static String padStart(String text, long width, String filler) {
+        return padding(width - length(text), filler) + text.substring(0, offset(text, width));
+    }
+
+    public static String padEnd(String text, long width, String filler) {
+        return text.substring(0, offset(text, width)) + padding(width - length(text), filler);
+    }
+
+    public static String trim(String text, String unwanted) {
+        return trimEnd(trimStart(text, unwanted), unwanted);
+    }
+
+    public static String trimStart(String text, String unwanted) {
+        int start = 0;
+        while (start < text.length() && unwanted.indexOf(text.codePointAt(start)) >= 0) {
+            start = text.offsetByCodePoints(start, 1);
+        }
+        return text.substring(start);
+    }
+
+    public static String trimEnd(String text, String unwanted) {
+        int end = text.length();
+        while (end > 0 && unwanted.indexOf(text.codePointBefore(end)) >= 0) {
+            end = text.offsetByCodePoints(end, -1);
+        }
+        return text.substring(0, end);
+    }
+
+    /** A negative number counts from the end. */
+    public static String splitPart(String text, String delimiter, long number) {
+        if (number == 0) {
+            throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "field position must not be zero");
+        }
+        var parts = new ArrayList<String>();
+        int start = 0;
+        for (int at = text.indexOf(delimiter); at >= 0 && !delimiter.isEmpty(); at = text.indexOf(delimiter, start)) {
+            parts.add(text.substring(start, at));
+            start = at + delimiter.length();
+        }
+        parts.add(text.substring(start));
+        long index = number > 0 ? number - 1 : parts.size() + number;
+        return index >= 0 && index < parts.size() ? parts.get((int) index) : "";
+    }
+
+    public static String repeat(String text, long times) {
+        requireLength(text.length() * times);
+        return text.repeat((int) Math.max(times, 0));
+    }
+
+    public static String translate(String text, String from, String to) {
+        int[] replacements = to.codePoints().toArray();
+        var out = new StringBuilder();
+        text.codePoints().forEach(character -> {
+            int index = from.indexOf(character);
+            if (index < 0) {
+                out.appendCodePoint(character);
+            } else if (from.codePointCount(0, index) < replacements.length) {
+                out.appendCodePoint(replacements[from.codePointCount(0, index)]);
+            }
+        });
+        return out.toString();
+    }
+
+    public static String md5(String text) {
+        try {
+            return HexFormat.of()
+                    .formatHex(MessageDigest.getInstance("MD5").digest(text.getBytes(StandardCharsets.UTF_8)));
+        } catch (NoSuchAlgorithmException missing) {
+            throw new IllegalStateException(missing);
+        }
+    }
+
+    public static String character(long code) {
+        if (code < 0) {
+            throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "character number must be positive");
+        }
+        if (code == 0 || code > Character.MAX_CODE_POINT || Character.getType((int) code) == Character.SURROGATE) {
+            throw new SqlException(SqlState.LIMIT_EXCEEDED, "requested character not valid for encoding: " + code);
+        }
+        return Character.toString((int) code);
+    }
+
+    private static String padding(long width, String filler) {
+        return width <= 0 || filler.isEmpty() ? "" : left(repeat(filler, Math.ceilDiv(width, length(filler))), width);
+    }
+
+    /** The index after so many code points, kept within the text. */
+    private static int offset(String text, long codePoints) {
+        int length = (int) length(text);
+        int within = Math.clamp(codePoints, 0, length);
+        return length == text.length() ? within : text.offsetByCodePoints(0, within);
+    }
+
+    private static String shiftLetters(String text, char fromFirst, char toFirst) {
+        char[] characters = text.toCharArray();
+        for (int i = 0; i < characters.length; i++) {
+            int letter = characters[i] - fromFirst;
+            if (letter >= 0 && letter <= 'z' - 'a') {
+                characters[i] = (char) (toFirst + letter);
+            }
+        }
+        return new String(characters);
+    }
+
+    private static void requireLength(long length) {
+        if (length > LONGEST_RESULT) {
+            throw new SqlException(SqlState.LIMIT_EXCEEDED, "requested length too large");
+        }
+    }
+}
