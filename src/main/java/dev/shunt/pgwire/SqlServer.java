@@ -1,38 +1,97 @@
 package dev.shunt.pgwire;
 
 import dev.shunt.database.Database;
+import dev.shunt.session.Sessions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves a database over the PostgreSQL wire protocol. */
 public final class SqlServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SqlServer.class);
+    private static final int MAX_CONNECTIONS = 500;
+    private static final Duration ACCEPT_BACKOFF = Duration.ofMillis(100);
+
     private final InetSocketAddress address;
+    private final Sessions sessions;
+    private final Optional<Scram> scram;
+    private final Roster roster;
     private ServerSocket listener;
 
-    /** With a password, clients must prove it by SCRAM-SHA-256. Port 0 takes any free port. */
+    /** With a password, clients must prove that they know it, by SCRAM-SHA-256. Port 0 takes any free port. */
     public SqlServer(Database database, String bindAddress, int port, Optional<String> password) {
-        this.address = new InetSocketAddress(bindAddress, port);
+        this(database, new InetSocketAddress(bindAddress, port), password, MAX_CONNECTIONS);
+    }
+
+    SqlServer(Database database, InetSocketAddress address, Optional<String> password, int maxConnections) {
+        this.address = address;
+        this.sessions = new Sessions(database);
+        this.scram = password.map(Scram::new);
+        this.roster = new Roster(maxConnections);
     }
 
     /** Returns once the port is open. Throws {@link UncheckedIOException} if it cannot be had. */
     public void start() {
         try {
             listener = new ServerSocket();
-            listener.bind(address);
+            listener.setReuseAddress(true);
+            listener.bind(address, MAX_CONNECTIONS);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot listen on " + address, e);
         }
+        Thread.ofVirtual().name("sql-listener").start(this::acceptAll);
     }
 
+    public int port() {
+        return listener.getLocalPort();
+    }
+
+    /** Drops every connection, which rolls back its open transaction. */
     @Override
     public void close() {
         try {
-            listener.close();
+            if (listener != null) {
+                listener.close();
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        } finally {
+            roster.close();
+        }
+    }
+
+    private void acceptAll() {
+        while (!listener.isClosed()) {
+            try {
+                Socket socket = listener.accept();
+                if (roster.arrive(socket)) {
+                    Thread.ofVirtual().name("sql-" + socket.getPort()).start(() -> serve(socket));
+                } else {
+                    socket.close();
+                }
+            } catch (IOException e) {
+                if (!listener.isClosed()) {
+                    LOG.warn("Cannot accept a SQL connection", e);
+                    LockSupport.parkNanos(ACCEPT_BACKOFF.toNanos());
+                }
+            }
+        }
+    }
+
+    private void serve(Socket socket) {
+        try (socket) {
+            new ClientConnection(socket, roster).serve(sessions, scram);
+        } catch (IOException | UncheckedIOException e) {
+            LOG.debug("A SQL connection was lost", e);
+        } finally {
+            roster.leave(socket);
         }
     }
 }

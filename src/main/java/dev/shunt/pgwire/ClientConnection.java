@@ -1,0 +1,156 @@
+package dev.shunt.pgwire;
+
+import dev.shunt.pgwire.format.Formats;
+import dev.shunt.pgwire.message.Backend;
+import dev.shunt.pgwire.message.FatalException;
+import dev.shunt.pgwire.message.Frontend;
+import dev.shunt.pgwire.message.Message;
+import dev.shunt.session.Client;
+import dev.shunt.session.Prepared;
+import dev.shunt.session.Result;
+import dev.shunt.session.Session;
+import dev.shunt.session.Sessions;
+import dev.shunt.session.Settings;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One connection: the handshake, then each message in turn until the client leaves. */
+final class ClientConnection implements Client {
+    private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
+    private static final int HANDSHAKE_TIMEOUT_MILLIS = 30_000;
+
+    private final Socket socket;
+    private final Roster roster;
+    private final Frontend frontend;
+    private final Backend backend;
+    private final Replies replies;
+    private final PreparedStatements statements = new PreparedStatements();
+
+    ClientConnection(Socket socket, Roster roster) throws IOException {
+        this.socket = socket;
+        this.roster = roster;
+        this.frontend = new Frontend(socket.getInputStream());
+        this.backend = new Backend(socket.getOutputStream());
+        this.replies = new Replies(backend);
+    }
+
+    void serve(Sessions sessions, Optional<Scram> scram) throws IOException {
+        socket.setTcpNoDelay(true);
+        socket.setKeepAlive(true);
+        socket.setSoTimeout(HANDSHAKE_TIMEOUT_MILLIS);
+        try {
+            Optional<Settings> settings = new Handshake(frontend, backend).perform(scram, roster);
+            if (settings.isPresent()) {
+                socket.setSoTimeout(0);
+                try (Session session = sessions.open(this, settings.get())) {
+                    Roster.CancelKey key = roster.admit(socket, session);
+                    backend.begin('K').int32(key.process()).int32(key.secret()).end();
+                    converse(session);
+                }
+            }
+        } catch (FatalException e) {
+            replies.fatal(e.state(), e.getMessage());
+        } catch (SqlException e) {
+            replies.fatal(e.state(), e.getMessage());
+        }
+    }
+
+    @Override
+    public void warn(SqlState state, String message) {
+        replies.warning(state, message);
+    }
+
+    @Override
+    public InputStream requestCopyData(int columnCount) {
+        replies.copyResponse('G', columnCount);
+        backend.flush();
+        return new CopyData(frontend);
+    }
+
+    @Override
+    public void deallocate(Optional<String> name) {
+        statements.deallocate(name);
+    }
+
+    private void converse(Session session) {
+        var extended = new ExtendedProtocol(session, statements, backend, replies);
+        replies.ready(session);
+        // After an error in the extended protocol, the rest of the batch is ignored.
+        boolean skippingToSync = false;
+        for (Message next = frontend.read(); next.type() != 'X'; next = frontend.read()) {
+            Message message = next;
+            if (message.type() == 'S' || (message.type() == 'Q' && !skippingToSync)) {
+                skippingToSync = false;
+                attempt(
+                        session,
+                        message.type() == 'S' ? session::endBatch : () -> simpleQuery(session, message.readString()));
+                extended.batchEnded();
+                replies.ready(session);
+            } else if (!skippingToSync) {
+                skippingToSync = !attempt(session, () -> handle(extended, message));
+            }
+        }
+    }
+
+    private void handle(ExtendedProtocol extended, Message message) {
+        switch (message.type()) {
+            case 'P' -> extended.parse(message);
+            case 'B' -> extended.bind(message);
+            case 'D' -> extended.describe(message);
+            // No client can wait for a reply before it has sent Sync or Flush, so looking ahead cannot hang.
+            case 'E' -> extended.execute(message, frontend.peekType() == 'S');
+            case 'C' -> extended.close(message);
+            case 'H' -> backend.flush();
+            case 'd', 'c', 'f' -> LOG.trace("Dropping the rest of a COPY that has failed");
+            default ->
+                throw new FatalException(
+                        SqlState.PROTOCOL_VIOLATION, "invalid frontend message type " + (int) message.type());
+        }
+    }
+
+    private void simpleQuery(Session session, String script) {
+        var waiting = new ArrayDeque<>(Prepared.parse(script, List.of()));
+        while (!waiting.isEmpty()) {
+            Result result = session.execute(waiting.remove(), List.of(), waiting.isEmpty());
+            if (result instanceof Result.Rows rows) {
+                replies.rowDescription(rows.fields(), Formats.TEXT);
+            }
+            Optional<String> tag = replies.content(result, Formats.TEXT);
+            if (waiting.isEmpty()) {
+                // The last tag tells the client that all went well, so it must follow the commit.
+                session.endBatch();
+            }
+            replies.complete(tag);
+        }
+    }
+
+    /** False if the work failed, which the session and the client have then been told. */
+    private boolean attempt(Session session, Runnable work) {
+        SqlException error;
+        try {
+            work.run();
+            return true;
+        } catch (SqlException e) {
+            error = e;
+        } catch (FatalException | UncheckedIOException e) {
+            throw e;
+        } catch (StackOverflowError _) {
+            error = new SqlException(SqlState.LIMIT_EXCEEDED, "the statement is nested too deeply");
+        } catch (RuntimeException e) {
+            LOG.error("A statement failed unexpectedly", e);
+            error = new SqlException(SqlState.INTERNAL_ERROR, "internal error: " + e);
+        }
+        session.fail();
+        replies.error(error);
+        return false;
+    }
+}

@@ -1,0 +1,165 @@
+package dev.shunt.pgwire;
+
+import dev.shunt.algebra.Field;
+import dev.shunt.pgwire.format.Formats;
+import dev.shunt.pgwire.format.WireType;
+import dev.shunt.pgwire.format.WireValues;
+import dev.shunt.pgwire.message.Backend;
+import dev.shunt.pgwire.message.Message;
+import dev.shunt.session.Prepared;
+import dev.shunt.session.Session;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Parse, Bind, Describe, Execute and Close. */
+final class ExtendedProtocol {
+    private static final int MAX_PORTALS = 100;
+
+    private final Session session;
+    private final Backend backend;
+    private final Replies replies;
+    private final Map<String, Portal> portals = new HashMap<>();
+    private final PreparedStatements statements;
+
+    ExtendedProtocol(Session session, PreparedStatements statements, Backend backend, Replies replies) {
+        this.statements = statements;
+        this.session = session;
+        this.backend = backend;
+        this.replies = replies;
+    }
+
+    void parse(Message message) {
+        String name = message.readString();
+        String sql = message.readString();
+        List<WireType> declared = counted(message, () -> WireType.withOid(message.readInt()));
+        if (name.isEmpty()) {
+            statements.removeIfPresent(name);
+        }
+        List<Prepared> parsed =
+                Prepared.parse(sql, declared.stream().map(WireType::type).toList());
+        if (parsed.size() > 1) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+        }
+        Prepared statement = parsed.getFirst();
+        session.check(statement);
+        statements.add(name, statement, declared);
+        backend.begin('1').end();
+    }
+
+    void bind(Message message) {
+        String name = message.readString();
+        PreparedStatements.Entry entry = statements.get(message.readString());
+        List<Object> parameters = parameters(message, entry.parameterTypes());
+        Formats resultFormats = formats(message);
+        if (name.isEmpty()) {
+            closePortal(name);
+        } else if (portals.containsKey(name)) {
+            throw new SqlException(SqlState.DUPLICATE_PORTAL, "portal \"" + name + "\" already exists");
+        } else if (portals.size() >= MAX_PORTALS) {
+            throw new SqlException(SqlState.LIMIT_EXCEEDED, "a transaction may keep " + MAX_PORTALS + " portals open");
+        }
+        portals.put(name, new Portal(session, entry.statement(), parameters, resultFormats));
+        backend.begin('2').end();
+    }
+
+    void describe(Message message) {
+        if (namesPortal(message)) {
+            Portal portal = portal(message.readString());
+            describeRows(portal.describe(), portal.formats());
+            return;
+        }
+        PreparedStatements.Entry entry = statements.get(message.readString());
+        Optional<List<Field>> fields = session.describe(entry.statement());
+        List<WireType> types = entry.parameterTypes();
+        backend.begin('t').int16(types.size());
+        types.forEach(type -> backend.int32(type.oid()));
+        backend.end();
+        describeRows(fields, Formats.TEXT);
+    }
+
+    void execute(Message message, boolean endsBatch) {
+        if (!portal(message.readString()).execute(message.readInt(), endsBatch, replies)) {
+            backend.begin('s').end();
+        }
+    }
+
+    void close(Message message) {
+        if (namesPortal(message)) {
+            closePortal(message.readString());
+        } else {
+            statements.removeIfPresent(message.readString());
+        }
+        backend.begin('3').end();
+    }
+
+    /** Portals last only as long as their transaction, which has closed their cursors. */
+    void batchEnded() {
+        if (session.status() != Session.Status.IN_TRANSACTION) {
+            portals.clear();
+        }
+    }
+
+    private void describeRows(Optional<List<Field>> fields, Formats formats) {
+        fields.ifPresentOrElse(
+                columns -> replies.rowDescription(columns, formats),
+                () -> backend.begin('n').end());
+    }
+
+    private List<Object> parameters(Message message, List<WireType> types) {
+        Formats formats = formats(message);
+        int count = message.readCount();
+        if (count != types.size()) {
+            throw new SqlException(
+                    SqlState.PROTOCOL_VIOLATION,
+                    "bind message supplies %d parameters, but the prepared statement requires %d"
+                            .formatted(count, types.size()));
+        }
+        formats.requireFor(count);
+        String timeZone = session.settings().timeZone();
+        var values = new Object[count];
+        for (int i = 0; i < count; i++) {
+            byte[] bytes = message.readValue();
+            if (bytes != null) {
+                values[i] = formats.isBinary(i)
+                        ? WireValues.fromBinary(bytes, types.get(i), timeZone)
+                        : WireValues.fromText(bytes, types.get(i), timeZone);
+            }
+        }
+        return Arrays.asList(values);
+    }
+
+    private Portal portal(String name) {
+        Portal portal = portals.get(name);
+        if (portal == null) {
+            throw new SqlException(SqlState.UNDEFINED_PORTAL, "portal \"" + name + "\" does not exist");
+        }
+        return portal;
+    }
+
+    private void closePortal(String name) {
+        Optional.ofNullable(portals.remove(name)).ifPresent(Portal::close);
+    }
+
+    private static boolean namesPortal(Message message) {
+        char kind = message.readLetter();
+        if (kind != 'P' && kind != 'S') {
+            throw new SqlException(SqlState.PROTOCOL_VIOLATION, "expected a statement or a portal to be named");
+        }
+        return kind == 'P';
+    }
+
+    private static Formats formats(Message message) {
+        return new Formats(counted(message, () -> message.readCount() != 0));
+    }
+
+    private static <T> List<T> counted(Message message, Supplier<T> item) {
+        return Stream.generate(item).limit(message.readCount()).toList();
+    }
+}

@@ -1,0 +1,64 @@
+package dev.shunt.pgwire;
+
+import dev.shunt.pgwire.format.WireType;
+import dev.shunt.session.Prepared;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import dev.shunt.value.Type;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** A connection's prepared statements. The one whose name is empty is replaced freely. */
+final class PreparedStatements {
+    private static final int MAX_STATEMENTS = 10_000;
+
+    /** A statement, and the types in which its parameters travel. */
+    record Entry(Prepared statement, List<WireType> parameterTypes) {}
+
+    private final Map<String, Entry> byName = new HashMap<>();
+
+    /** A type that the client declared is kept, as it will encode its values by that. */
+    void add(String name, Prepared statement, List<WireType> declared) {
+        if (byName.containsKey(name)) {
+            throw new SqlException(SqlState.DUPLICATE_STATEMENT, "prepared statement \"" + name + "\" already exists");
+        } else if (!name.isEmpty() && byName.size() >= MAX_STATEMENTS) {
+            throw new SqlException(
+                    SqlState.LIMIT_EXCEEDED, "a connection may keep " + MAX_STATEMENTS + " prepared statements");
+        }
+        List<Type> inferred = statement.parameterTypes();
+        List<WireType> types = IntStream.range(0, inferred.size())
+                .mapToObj(i -> i < declared.size() && !declared.get(i).type().equals(Type.UNKNOWN)
+                        ? declared.get(i)
+                        : WireType.of(inferred.get(i)))
+                .toList();
+        byName.put(name, new Entry(statement, types));
+    }
+
+    Entry get(String name) {
+        Entry entry = byName.get(name);
+        if (entry == null) {
+            throw missing(name);
+        }
+        return entry;
+    }
+
+    void removeIfPresent(String name) {
+        byName.remove(name);
+    }
+
+    /** Without a name, all of them. */
+    void deallocate(Optional<String> name) {
+        if (name.isEmpty()) {
+            byName.clear();
+        } else if (byName.remove(name.get()) == null) {
+            throw missing(name.get());
+        }
+    }
+
+    private static SqlException missing(String name) {
+        return new SqlException(SqlState.UNDEFINED_STATEMENT, "prepared statement \"" + name + "\" does not exist");
+    }
+}

@@ -1,0 +1,160 @@
+package dev.shunt.pgwire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.shunt.algebra.Field;
+import dev.shunt.pgwire.format.Formats;
+import dev.shunt.pgwire.format.WireType;
+import dev.shunt.pgwire.format.WireValues;
+import dev.shunt.pgwire.message.Backend;
+import dev.shunt.session.Result;
+import dev.shunt.session.ResultChangedException;
+import dev.shunt.session.Session;
+import dev.shunt.sql.LocatedException;
+import dev.shunt.value.RowCursor;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.util.List;
+import java.util.Optional;
+
+/** The messages that carry results and errors. */
+final class Replies {
+    /** Drivers prepare a statement again by themselves if its error names this routine of PostgreSQL's. */
+    private static final String REVALIDATION_ROUTINE = "RevalidateCachedQuery";
+
+    private final Backend backend;
+
+    Replies(Backend backend) {
+        this.backend = backend;
+    }
+
+    void ready(Session session) {
+        session.settings()
+                .reportChanges((name, value) ->
+                        backend.begin('S').string(name).string(value).end());
+        char status = switch (session.status()) {
+            case IDLE -> 'I';
+            case IN_TRANSACTION -> 'T';
+            case FAILED -> 'E';
+        };
+        backend.begin('Z').letter(status).end();
+        backend.flush();
+    }
+
+    void rowDescription(List<Field> fields, Formats formats) {
+        formats.requireFor(fields.size());
+        backend.begin('T').int16(fields.size());
+        for (int i = 0; i < fields.size(); i++) {
+            Field field = fields.get(i);
+            WireType type = WireType.of(field.type());
+            // The zeros say that the column belongs to no table that a driver could look up.
+            backend.string(field.name()).int32(0).int16(0);
+            backend.int32(type.oid()).int16(type.size()).int32(WireType.modifierOf(field.type()));
+            backend.int16(formats.isBinary(i) ? 1 : 0);
+        }
+        backend.end();
+    }
+
+    /** Sends all of a result but its end, closes it, and gives its tag for {@link #complete}. */
+    Optional<String> content(Result result, Formats formats) {
+        return switch (result) {
+            case Result.Empty _ -> Optional.empty();
+            case Result.Done(String tag) -> Optional.of(tag);
+            case Result.Rows rows -> {
+                try (RowCursor _ = rows.rows()) {
+                    yield Optional.of(rows.tag().apply(dataRows(rows, formats, Long.MAX_VALUE)));
+                }
+            }
+            case Result.CopyOut copy -> Optional.of("COPY " + copyOut(copy));
+        };
+    }
+
+    /** Without a tag, says that there was no statement. */
+    void complete(Optional<String> tag) {
+        tag.map(text -> backend.begin('C').string(text))
+                .orElseGet(() -> backend.begin('I'))
+                .end();
+    }
+
+    /** Gives the number sent. */
+    long dataRows(Result.Rows result, Formats formats, long limit) {
+        formats.requireFor(result.fields().size());
+        List<WireType> types =
+                result.fields().stream().map(field -> WireType.of(field.type())).toList();
+        long count = 0;
+        for (; count < limit; count++) {
+            Object[] row = result.rows().next();
+            if (row == null) {
+                break;
+            }
+            dataRow(row, types, formats);
+        }
+        return count;
+    }
+
+    void copyResponse(char type, int columnCount) {
+        // Zeros stand for the text format, of the whole and of each column.
+        backend.begin(type)
+                .letter('\0')
+                .int16(columnCount)
+                .bytes(new byte[Short.BYTES * columnCount])
+                .end();
+    }
+
+    void warning(SqlState state, String message) {
+        report('N', "WARNING", state, message).letter('\0').end();
+    }
+
+    void error(SqlException error) {
+        report('E', "ERROR", error.state(), error.getMessage());
+        if (error instanceof LocatedException located) {
+            backend.letter('P').string(Integer.toString(located.position()));
+        } else if (error instanceof ResultChangedException) {
+            backend.letter('R').string(REVALIDATION_ROUTINE);
+        }
+        backend.letter('\0').end();
+        backend.flush();
+    }
+
+    void fatal(SqlState state, String message) {
+        report('E', "FATAL", state, message).letter('\0').end();
+        backend.flush();
+    }
+
+    private Backend report(char type, String severity, SqlState state, String message) {
+        backend.begin(type).letter('S').string(severity).letter('V').string(severity);
+        return backend.letter('C').string(state.code()).letter('M').string(String.valueOf(message));
+    }
+
+    private void dataRow(Object[] row, List<WireType> types, Formats formats) {
+        backend.begin('D').int16(types.size());
+        for (int i = 0; i < types.size(); i++) {
+            if (row[i] == null) {
+                backend.int32(-1);
+            } else {
+                byte[] value =
+                        formats.isBinary(i) ? WireValues.toBinary(row[i], types.get(i)) : WireValues.toText(row[i]);
+                backend.int32(value.length).bytes(value);
+            }
+        }
+        backend.end();
+    }
+
+    private long copyOut(Result.CopyOut copy) {
+        long count = 0;
+        try (RowCursor rows = copy.rows()) {
+            copyResponse('H', copy.formatter().columnCount());
+            copy.formatter().header().ifPresent(this::copyLine);
+            for (Object[] row = rows.next(); row != null; row = rows.next()) {
+                copyLine(copy.formatter().line(row));
+                count++;
+            }
+        }
+        backend.begin('c').end();
+        return count;
+    }
+
+    private void copyLine(String line) {
+        backend.begin('d').bytes(line.getBytes(UTF_8)).end();
+    }
+}

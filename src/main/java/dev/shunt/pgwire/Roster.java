@@ -1,0 +1,70 @@
+package dev.shunt.pgwire;
+
+import dev.shunt.pgwire.message.FatalException;
+import dev.shunt.session.Session;
+import dev.shunt.value.SqlState;
+import java.io.IOException;
+import java.net.Socket;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** The open connections: it limits their number, and finds the one that a cancel request means. */
+final class Roster {
+    /** What a client must quote to cancel its statement. */
+    record CancelKey(int process, int secret) {}
+
+    private record Member(CancelKey key, Session session) {}
+
+    private final int maxSessions;
+    private final SecureRandom random = new SecureRandom();
+    private final Set<Socket> sockets = new HashSet<>();
+    private final Map<Socket, Member> members = new HashMap<>();
+    private int lastProcess;
+    private boolean closed;
+
+    Roster(int maxSessions) {
+        this.maxSessions = maxSessions;
+    }
+
+    /** Takes more sockets than sessions, so that a full server can still say so, and still hears cancel requests. */
+    synchronized boolean arrive(Socket socket) {
+        return !closed && sockets.size() < 2 * maxSessions && sockets.add(socket);
+    }
+
+    synchronized CancelKey admit(Socket socket, Session session) {
+        if (members.size() >= maxSessions) {
+            throw new FatalException(
+                    SqlState.TOO_MANY_CONNECTIONS,
+                    "this node already has " + maxSessions + " connections; try another node");
+        }
+        var key = new CancelKey(++lastProcess, random.nextInt());
+        members.put(socket, new Member(key, session));
+        return key;
+    }
+
+    synchronized void leave(Socket socket) {
+        sockets.remove(socket);
+        members.remove(socket);
+    }
+
+    synchronized void cancel(CancelKey key) {
+        members.values().stream()
+                .filter(member -> member.key().equals(key))
+                .forEach(member -> member.session().cancel());
+    }
+
+    synchronized void close() {
+        closed = true;
+        members.values().forEach(member -> member.session().cancel());
+        for (Socket socket : sockets) {
+            try {
+                socket.close();
+            } catch (IOException _) {
+                // It is unusable either way, and the others must still be closed.
+            }
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** PostgreSQL's type numbers, and values in its text and binary formats. */
+package dev.shunt.pgwire.format;

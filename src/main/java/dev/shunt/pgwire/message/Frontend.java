@@ -1,0 +1,68 @@
+package dev.shunt.pgwire.message;
+
+import dev.shunt.value.SqlState;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+
+/** Reads a client's messages. A closed or broken connection is an {@link UncheckedIOException}. */
+public final class Frontend {
+    private static final int MAX_GREETING_BYTES = 10_000;
+    private static final int MAX_MESSAGE_BYTES = 64 << 20;
+    private static final char UNTYPED = '\0';
+
+    private final DataInputStream input;
+
+    public Frontend(InputStream input) {
+        this.input = new DataInputStream(new BufferedInputStream(input));
+    }
+
+    /** A connection's first message, which has no type. */
+    public Message readGreeting() {
+        return read(false, MAX_GREETING_BYTES);
+    }
+
+    /** A client that has not proved who it is cannot make the server hold much. */
+    public Message readUnauthenticated() {
+        return read(true, MAX_GREETING_BYTES);
+    }
+
+    public Message read() {
+        return read(true, MAX_MESSAGE_BYTES);
+    }
+
+    /** Waits for the next message to begin, and leaves it unread. */
+    public char peekType() {
+        try {
+            input.mark(1);
+            char type = (char) input.readUnsignedByte();
+            input.reset();
+            return type;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Message read(boolean typed, int maxBytes) {
+        try {
+            char type = typed ? (char) input.readUnsignedByte() : UNTYPED;
+            int length = input.readInt() - Integer.BYTES;
+            if (length < 0 || length > maxBytes) {
+                throw new FatalException(
+                        SqlState.PROTOCOL_VIOLATION,
+                        "a message of %d bytes is refused; the limit is %d".formatted(length, maxBytes));
+            }
+            // This grows with what arrives, so a length alone reserves nothing.
+            byte[] body = input.readNBytes(length);
+            if (body.length < length) {
+                throw new EOFException();
+            }
+            return new Message(type, body);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

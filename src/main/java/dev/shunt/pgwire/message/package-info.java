@@ -1,0 +1,2 @@
+/** The framing of messages in both directions. */
+package dev.shunt.pgwire.message;

@@ -1,0 +1,188 @@
+package dev.shunt.session;
+
+import dev.shunt.algebra.Field;
+import dev.shunt.algebra.Relation;
+import dev.shunt.database.Snapshot;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.query.QueryRunner;
+import dev.shunt.session.bind.Binder;
+import dev.shunt.session.copy.CopyFormatter;
+import dev.shunt.session.copy.CopyLoader;
+import dev.shunt.session.syntax.Command;
+import dev.shunt.session.syntax.CopyFormat;
+import dev.shunt.session.transaction.Transaction;
+import dev.shunt.session.write.Affected;
+import dev.shunt.session.write.BlindWrites;
+import dev.shunt.session.write.ReadingWrites;
+import dev.shunt.sql.BoundStatement;
+import dev.shunt.value.RowCursor;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Runs the statements that read or write rows, each bound against the catalog that its rows belong to. */
+final class DataStatements {
+    private static final int MAX_ATTEMPTS = 8;
+    private static final Duration FIRST_BACKOFF = Duration.ofMillis(5);
+
+    private final Binder binder;
+    private final QueryRunner runner;
+    private final Transaction transaction;
+    private final Client client;
+
+    DataStatements(Binder binder, QueryRunner runner, Transaction transaction, Client client) {
+        this.binder = binder;
+        this.runner = runner;
+        this.transaction = transaction;
+        this.client = client;
+    }
+
+    BoundStatement bindRecent(Prepared statement) {
+        return statement.bind(binder, catalogFor(statement));
+    }
+
+    Result.Rows query(Prepared statement, List<Object> parameters) {
+        Snapshot snapshot = transaction.snapshotForQuery();
+        boolean kept = false;
+        try {
+            if (!(statement.bind(binder, snapshot.catalog(), parameters) instanceof BoundStatement.Query query)) {
+                throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "only a SELECT can be used here");
+            }
+            warnOfViews(query.rows(), snapshot.catalog());
+            RowCursor rows = transaction.keepOpen(runner.run(query.rows(), parameters, snapshot), snapshot);
+            kept = true;
+            return new Result.Rows(query.fields(), rows, count -> "SELECT " + count);
+        } finally {
+            if (!kept) {
+                snapshot.close();
+            }
+        }
+    }
+
+    Result modify(Prepared statement, List<Object> parameters) {
+        transaction.requireWritable();
+        Catalog catalog = catalogFor(statement);
+        Affected affected = new BlindWrites(transaction, catalog, parameters)
+                .attempt(statement.bind(binder, catalog, parameters))
+                .orElseGet(() -> readAndModify(statement, parameters));
+        return affected.fields()
+                .<Result>map(fields -> Result.Rows.of(fields, affected.returnedRows(), affected.tag()))
+                .orElseGet(() -> new Result.Done(affected.tag()));
+    }
+
+    /** For a statement that is its whole transaction. The client has seen nothing of it, so it can be run again. */
+    Result modifyAndCommit(Prepared statement, List<Object> parameters) {
+        for (int attempt = 1; ; attempt++) {
+            Result result = modify(statement, parameters);
+            Optional<SqlException> refusal = transaction.commit();
+            if (refusal.isEmpty()) {
+                return result;
+            } else if (attempt == MAX_ATTEMPTS) {
+                throw refusal.get();
+            }
+            LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(FIRST_BACKOFF.toNanos() << attempt));
+        }
+    }
+
+    Result copyFrom(Command.CopyFrom copy) {
+        transaction.requireWritable();
+        // The data cannot be asked for twice, so a stale catalog would cost more than the round trip does.
+        var loader = new CopyLoader(copy, transaction.currentCatalog());
+        try {
+            return new Result.Done("COPY " + loader.load(client.requestCopyData(loader.columnCount()), transaction));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    Result copyTo(Prepared statement, CopyFormat format, List<Object> parameters) {
+        Result.Rows result = query(statement, parameters);
+        return new Result.CopyOut(new CopyFormatter(format, result.fields()), result.rows());
+    }
+
+    void flush() {
+        transaction.flush();
+    }
+
+    /** Each table and view, as its name, its kind and its columns. */
+    Iterator<Object[]> listRelations() {
+        Catalog catalog = transaction.currentCatalog();
+        return new TreeMap<>(catalog.relations())
+                .entrySet().stream()
+                        .map(relation -> new Object[] {
+                            relation.getKey(),
+                            catalog.tables().containsKey(relation.getKey()) ? "table" : "view",
+                            relation.getValue().fields().stream()
+                                    .map(Field::name)
+                                    .collect(Collectors.joining(", "))
+                        })
+                        .iterator();
+    }
+
+    private Affected readAndModify(Prepared statement, List<Object> parameters) {
+        try (Snapshot snapshot = transaction.snapshotForWrite()) {
+            BoundStatement bound = statement.bind(binder, snapshot.catalog(), parameters);
+            warnOfViews(rowsOf(bound), snapshot.catalog());
+            return new ReadingWrites(transaction, runner, snapshot, parameters).run(bound);
+        }
+    }
+
+    /** The recent catalog if the statement fits it. If not, it may only be that a migration has just finished. */
+    private Catalog catalogFor(Prepared statement) {
+        Catalog recent = transaction.recentCatalog();
+        try {
+            statement.bind(binder, recent);
+            return recent;
+        } catch (SqlException e) {
+            Catalog current = transaction.currentCatalog();
+            if (current.equals(recent)) {
+                throw e;
+            }
+            return current;
+        }
+    }
+
+    private void warnOfViews(Relation rows, Catalog catalog) {
+        if (transaction.hasWrites()) {
+            namesIn(rows)
+                    .distinct()
+                    .filter(name -> !catalog.tables().containsKey(name))
+                    .forEach(view -> client.warn(
+                            SqlState.WARNING,
+                            "view \"" + view + "\" does not reflect this transaction's uncommitted writes"));
+        }
+    }
+
+    private static Relation rowsOf(BoundStatement statement) {
+        return switch (statement) {
+            case BoundStatement.Query query -> query.rows();
+            case BoundStatement.Insert insert -> insert.rows();
+            case BoundStatement.Update update -> update.rows();
+            case BoundStatement.Delete delete -> delete.rows();
+        };
+    }
+
+    private static Stream<String> namesIn(Relation relation) {
+        return switch (relation) {
+            case Relation.Scan scan -> Stream.of(scan.name());
+            case Relation.Values _ -> Stream.empty();
+            case Relation.Filter filter -> namesIn(filter.input());
+            case Relation.Project project -> namesIn(project.input());
+            case Relation.Aggregate aggregate -> namesIn(aggregate.input());
+            case Relation.Rank rank -> namesIn(rank.input());
+            case Relation.Sort sort -> namesIn(sort.input());
+            case Relation.Join join -> Stream.concat(namesIn(join.left()), namesIn(join.right()));
+            case Relation.SetOperation set -> Stream.concat(namesIn(set.left()), namesIn(set.right()));
+        };
+    }
+}

@@ -1,0 +1,95 @@
+package dev.shunt.session;
+
+import dev.shunt.algebra.Field;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.session.bind.Binder;
+import dev.shunt.session.syntax.Command;
+import dev.shunt.session.syntax.CommandParser;
+import dev.shunt.session.syntax.Span;
+import dev.shunt.sql.BoundStatement;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import dev.shunt.value.Type;
+import java.util.List;
+import java.util.Optional;
+
+/** One statement, which may be run many times and outlive many versions of the graph. */
+public final class Prepared {
+    private final Command command;
+    private List<Type> parameterTypes;
+    private Catalog boundAgainst;
+    private BoundStatement bound;
+
+    /** The columns that the client has been told of, and may rely on from then on. */
+    private List<Field> promisedFields;
+
+    private Prepared(Command command, List<Type> parameterTypes) {
+        this.command = command;
+        this.parameterTypes = parameterTypes;
+    }
+
+    /** The statements in a text, in order; never none. Parameters that are UNKNOWN have their types inferred. */
+    public static List<Prepared> parse(String script, List<Type> parameterTypes) {
+        List<Span> statements = Span.of(script).statements();
+        if (statements.isEmpty()) {
+            return List.of(new Prepared(new Command.Empty(), parameterTypes));
+        }
+        return statements.stream()
+                .map(sql -> new Prepared(CommandParser.parse(sql), parameterTypes))
+                .toList();
+    }
+
+    /** Complete once the session has {@linkplain Session#check checked} the statement. */
+    public List<Type> parameterTypes() {
+        return command instanceof Command.Administer call && call.request().isEmpty()
+                ? List.of(Type.TEXT)
+                : parameterTypes;
+    }
+
+    /** Whether it can be started without any effect, which is the sure way to learn its columns. */
+    public boolean isQuery() {
+        return command instanceof Command.Query;
+    }
+
+    Command command() {
+        return command;
+    }
+
+    BoundStatement bind(Binder binder, Catalog catalog) {
+        if (!catalog.equals(boundAgainst)) {
+            bound = binder.bind(sql(), catalog, parameterTypes);
+            parameterTypes = bound.parameterTypes();
+            boundAgainst = catalog;
+        }
+        return bound;
+    }
+
+    /** Binds it for running with these values. */
+    BoundStatement bind(Binder binder, Catalog catalog, List<Object> values) {
+        BoundStatement general = bind(binder, catalog);
+        if (values.size() < parameterTypes.size()) {
+            throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + parameterTypes.size());
+        }
+        promise(general);
+        return general.needsValues() ? binder.bindValues(sql(), catalog, parameterTypes, values) : general;
+    }
+
+    /** The statement's columns, if it gives rows. They must be the same each time that they are asked for. */
+    Optional<List<Field>> promise(BoundStatement statement) {
+        Optional<List<Field>> fields = switch (statement) {
+            case BoundStatement.Query query -> Optional.of(query.fields());
+            case BoundStatement.Insert insert -> insert.returning().map(BoundStatement.Returning::fields);
+            case BoundStatement.Update update -> update.returning().map(BoundStatement.Returning::fields);
+            case BoundStatement.Delete delete -> delete.returning().map(BoundStatement.Returning::fields);
+        };
+        if (promisedFields != null && !fields.equals(Optional.of(promisedFields))) {
+            throw new ResultChangedException();
+        }
+        promisedFields = fields.orElse(null);
+        return fields;
+    }
+
+    private Span sql() {
+        return ((Command.Data) command).sql();
+    }
+}

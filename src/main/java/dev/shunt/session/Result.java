@@ -1,0 +1,34 @@
+package dev.shunt.session;
+
+import dev.shunt.algebra.Field;
+import dev.shunt.session.copy.CopyFormatter;
+import dev.shunt.value.RowCursor;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.LongFunction;
+
+/** What a statement gives. Whoever receives a cursor closes it. */
+public sealed interface Result {
+    /** There was no statement. */
+    record Empty() implements Result {}
+
+    record Done(String tag) implements Result {}
+
+    /** {@code tag} takes the number of rows that were sent. */
+    record Rows(List<Field> fields, RowCursor rows, LongFunction<String> tag) implements Result {
+        static Rows of(List<Field> fields, Iterator<Object[]> rows, String tag) {
+            var cursor = new RowCursor() {
+                @Override
+                public Object[] next() {
+                    return rows.hasNext() ? rows.next() : null;
+                }
+
+                @Override
+                public void close() {}
+            };
+            return new Rows(fields, cursor, _ -> tag);
+        }
+    }
+
+    record CopyOut(CopyFormatter formatter, RowCursor rows) implements Result {}
+}

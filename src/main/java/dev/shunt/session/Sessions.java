@@ -1,0 +1,39 @@
+package dev.shunt.session;
+
+import dev.shunt.database.Database;
+import dev.shunt.query.QueryRunner;
+import dev.shunt.session.bind.Binder;
+import dev.shunt.session.transaction.Cancellation;
+import dev.shunt.session.transaction.Transaction;
+import dev.shunt.session.transaction.WriteMemory;
+import java.time.Duration;
+
+/** Opens a node's sessions, and holds what they share. */
+public final class Sessions {
+    /** The part of the heap that uncommitted writes may fill before writers wait; at worst they take twice that. */
+    private static final int HEAP_SHARE_DIVISOR = 8;
+
+    private static final Duration MEMORY_PATIENCE = Duration.ofSeconds(30);
+
+    private final Database database;
+    private final Binder binder = new Binder();
+    private final QueryRunner runner = new QueryRunner();
+    private final WriteMemory memory =
+            new WriteMemory(Runtime.getRuntime().maxMemory() / HEAP_SHARE_DIVISOR, MEMORY_PATIENCE);
+
+    public Sessions(Database database) {
+        this.database = database;
+    }
+
+    public Session open(Client client, Settings settings) {
+        var cancellation = new Cancellation();
+        var transaction = new Transaction(database, memory, cancellation);
+        return new Session(
+                database,
+                client,
+                new TransactionBlock(transaction, settings, client),
+                new DataStatements(binder, runner, transaction, client),
+                settings,
+                cancellation);
+    }
+}

@@ -1,0 +1,133 @@
+package dev.shunt.session;
+
+import dev.shunt.session.transaction.Isolation;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import dev.shunt.value.Type;
+import dev.shunt.value.ValueText;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The settings that clients expect to find. Most exist only so that drivers can set them; one that would change how
+ * values are read or written accepts only the way that Shunt has.
+ */
+enum Setting {
+    SERVER_VERSION("server_version", "15.0"),
+    SERVER_VERSION_NUM("server_version_num", "150000"),
+    SERVER_ENCODING("server_encoding", "UTF8"),
+    INTEGER_DATETIMES("integer_datetimes", "on"),
+    IS_SUPERUSER("is_superuser", "off"),
+    SESSION_AUTHORIZATION("session_authorization", "shunt"),
+    MAX_IDENTIFIER_LENGTH("max_identifier_length", "63"),
+    VERSION("version", "PostgreSQL 15.0 (Shunt)"),
+    CURRENT_DATABASE("current_database", "shunt"),
+    CURRENT_SCHEMA("current_schema", "public"),
+    CLIENT_ENCODING("client_encoding", "UTF8", only("UTF8", "utf-?8|unicode|sql_ascii")),
+    DATE_STYLE("DateStyle", "ISO, MDY", only("ISO, MDY", "iso(, *(mdy|ymd))?")),
+    INTERVAL_STYLE("IntervalStyle", "postgres", only("postgres", "postgres")),
+    STANDARD_CONFORMING_STRINGS("standard_conforming_strings", "on", only("on", "on|true")),
+    DEFAULT_ISOLATION(
+            "default_transaction_isolation",
+            "read committed",
+            value -> Isolation.named(value).sqlName()),
+    DEFAULT_READ_ONLY("default_transaction_read_only", "off", value -> isOn(value) ? "on" : "off"),
+    STATEMENT_TIMEOUT("statement_timeout", "0", Setting::inMilliseconds),
+    TIME_ZONE("TimeZone", "UTC", UnaryOperator.identity()),
+    APPLICATION_NAME("application_name", "", UnaryOperator.identity()),
+    SEARCH_PATH("search_path", "public", UnaryOperator.identity()),
+    EXTRA_FLOAT_DIGITS("extra_float_digits", "1", UnaryOperator.identity()),
+    CLIENT_MIN_MESSAGES("client_min_messages", "notice", UnaryOperator.identity()),
+    LOCK_TIMEOUT("lock_timeout", "0", UnaryOperator.identity()),
+    IDLE_TIMEOUT("idle_in_transaction_session_timeout", "0", UnaryOperator.identity()),
+    SYNCHRONOUS_COMMIT("synchronous_commit", "on", UnaryOperator.identity());
+
+    /** Those that a client is told of without asking. */
+    static final List<Setting> REPORTED = List.of(
+            SERVER_VERSION,
+            SERVER_ENCODING,
+            INTEGER_DATETIMES,
+            IS_SUPERUSER,
+            SESSION_AUTHORIZATION,
+            CLIENT_ENCODING,
+            DATE_STYLE,
+            INTERVAL_STYLE,
+            STANDARD_CONFORMING_STRINGS,
+            DEFAULT_READ_ONLY,
+            TIME_ZONE,
+            APPLICATION_NAME);
+
+    private static final Pattern DURATION = Pattern.compile("(\\d{1,9}) *(ms|s|min|)");
+
+    private final String sqlName;
+    private final String initialValue;
+
+    @SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
+    private final UnaryOperator<String> normalizer;
+
+    Setting(String sqlName, String fixedValue) {
+        this(sqlName, fixedValue, _ -> {
+            throw new SqlException(SqlState.FIXED_SETTING, "parameter \"" + sqlName + "\" cannot be changed");
+        });
+    }
+
+    Setting(String sqlName, String initialValue, UnaryOperator<String> normalizer) {
+        this.sqlName = sqlName;
+        this.initialValue = initialValue;
+        this.normalizer = normalizer;
+    }
+
+    static Setting named(String name) {
+        return Arrays.stream(values())
+                .filter(setting -> setting.sqlName.equalsIgnoreCase(name))
+                .findFirst()
+                .orElseThrow(() -> new SqlException(
+                        SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + '"'));
+    }
+
+    static boolean isOn(String value) {
+        return (Boolean) ValueText.parse(value, Type.BOOLEAN);
+    }
+
+    String sqlName() {
+        return sqlName;
+    }
+
+    String initialValue() {
+        return initialValue;
+    }
+
+    /** Throws if the setting cannot take the value. */
+    String normalize(String value) {
+        return normalizer.apply(value);
+    }
+
+    private static UnaryOperator<String> only(String supported, String spellings) {
+        Pattern accepted = Pattern.compile(spellings, Pattern.CASE_INSENSITIVE);
+        return value -> {
+            if (!accepted.matcher(value).matches()) {
+                throw new SqlException(
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        "\"%s\" is not supported for this setting, only \"%s\"".formatted(value, supported));
+            }
+            return supported;
+        };
+    }
+
+    private static String inMilliseconds(String value) {
+        Matcher parts = DURATION.matcher(value);
+        if (parts.matches()) {
+            long millis = Long.parseLong(parts.group(1))
+                    * Map.of("s", 1_000, "min", 60_000).getOrDefault(parts.group(2), 1);
+            if (millis <= Integer.MAX_VALUE) {
+                return Long.toString(millis);
+            }
+        }
+        throw new SqlException(
+                SqlState.INVALID_PARAMETER_VALUE, '"' + value + "\" is not a time limit in ms, s or min");
+    }
+}

@@ -1,0 +1,86 @@
+package dev.shunt.session;
+
+import dev.shunt.session.transaction.Isolation;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+
+/** One connection's settings. As in PostgreSQL, a change is undone if its transaction rolls back. */
+public final class Settings {
+    private final Map<Setting, String> atStart = new EnumMap<>(Setting.class);
+    private final Map<Setting, String> committed = new EnumMap<>(Setting.class);
+    private final Map<Setting, String> uncommitted = new EnumMap<>(Setting.class);
+    private final Map<Setting, String> local = new EnumMap<>(Setting.class);
+    private final Map<Setting, String> reported = new EnumMap<>(Setting.class);
+
+    /** Takes what the client asked for when it connected. */
+    public Settings(Map<String, String> requested) {
+        for (Setting setting : Setting.values()) {
+            atStart.put(setting, setting.initialValue());
+        }
+        requested.forEach((name, value) -> {
+            Setting setting = Setting.named(name);
+            atStart.put(setting, setting.normalize(value));
+        });
+        committed.putAll(atStart);
+    }
+
+    /** Gives the name and value of each setting that the client must be told of, and has not been yet. */
+    public void reportChanges(BiConsumer<String, String> report) {
+        for (Setting setting : Setting.REPORTED) {
+            String value = get(setting);
+            if (!value.equals(reported.put(setting, value))) {
+                report.accept(setting.sqlName(), value);
+            }
+        }
+    }
+
+    public String timeZone() {
+        return get(Setting.TIME_ZONE);
+    }
+
+    Isolation defaultIsolation() {
+        return Isolation.named(get(Setting.DEFAULT_ISOLATION));
+    }
+
+    boolean defaultReadOnly() {
+        return get(Setting.DEFAULT_READ_ONLY).equals("on");
+    }
+
+    Duration statementTimeout() {
+        return Duration.ofMillis(Long.parseLong(get(Setting.STATEMENT_TIMEOUT)));
+    }
+
+    String get(String name) {
+        return get(Setting.named(name));
+    }
+
+    /** Without a value, it goes back to what it was when the client connected. */
+    void set(String name, Optional<String> value, boolean untilTransactionEnds) {
+        Setting setting = Setting.named(name);
+        String normalized = value.map(setting::normalize).orElse(atStart.get(setting));
+        local.remove(setting);
+        (untilTransactionEnds ? local : uncommitted).put(setting, normalized);
+    }
+
+    void resetAll() {
+        local.clear();
+        uncommitted.putAll(atStart);
+    }
+
+    void commit() {
+        committed.putAll(uncommitted);
+        rollBack();
+    }
+
+    void rollBack() {
+        uncommitted.clear();
+        local.clear();
+    }
+
+    private String get(Setting setting) {
+        return local.getOrDefault(setting, uncommitted.getOrDefault(setting, committed.get(setting)));
+    }
+}

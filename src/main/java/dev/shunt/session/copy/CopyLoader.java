@@ -1,0 +1,128 @@
+package dev.shunt.session.copy;
+
+import dev.shunt.algebra.TableDefinition.ColumnDefinition;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.session.syntax.Command;
+import dev.shunt.session.syntax.CopyFormat;
+import dev.shunt.session.transaction.Transaction;
+import dev.shunt.session.write.RowEncoder;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import dev.shunt.value.ValueText;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HashSet;
+import java.util.List;
+
+/** Runs COPY FROM STDIN: each line is checked and becomes a blind write. */
+public final class CopyLoader {
+    private record Target(int index, ColumnDefinition column, boolean forceNull, boolean forceNotNull) {}
+
+    private final Catalog.Writable table;
+    private final CopyFormat format;
+    private final Target[] targets;
+    private final FieldReader fields;
+
+    /** Starts as the defaults, and serves for every line, as each fills the same columns and is encoded at once. */
+    private final Object[] row;
+
+    /** The column whose field is being read, or null. */
+    private Target current;
+
+    public CopyLoader(Command.CopyFrom copy, Catalog catalog) {
+        table = writable(copy.table(), catalog);
+        format = copy.format();
+        fields = new FieldReader(format);
+        List<ColumnDefinition> columns = table.definition().columns();
+        row = columns.stream().map(column -> column.defaultValue().value()).toArray();
+        List<String> all = columns.stream().map(ColumnDefinition::name).toList();
+        List<String> named = copy.columns().isEmpty() ? all : copy.columns();
+        requireAmong(named, all);
+        requireAmong(format.forceNull(), named);
+        requireAmong(format.forceNotNull(), named);
+        targets = named.stream()
+                .map(name -> new Target(
+                        all.indexOf(name),
+                        columns.get(all.indexOf(name)),
+                        format.forceNull().contains(name),
+                        format.forceNotNull().contains(name)))
+                .toArray(Target[]::new);
+    }
+
+    public int columnCount() {
+        return targets.length;
+    }
+
+    /** Gives the number of rows. */
+    public long load(InputStream data, Transaction transaction) throws IOException {
+        transaction.include(table);
+        var encoder = new RowEncoder(table);
+        var lines = new LineReader(data, format);
+        long lineNumber = 1;
+        long rows = 0;
+        try {
+            for (; lines.advance(); lineNumber++) {
+                if (lineNumber > 1 || !format.header()) {
+                    readRow(lines);
+                    transaction.write(encoder.upsert(row));
+                    rows++;
+                }
+            }
+        } catch (SqlException e) {
+            String column =
+                    current == null ? "" : ", column " + current.column().name();
+            throw new SqlException(
+                    e.state(),
+                    "COPY " + table.definition().name() + ", line " + lineNumber + column + ": " + e.getMessage());
+        }
+        return rows;
+    }
+
+    private void readRow(LineReader lines) {
+        fields.startOn(lines);
+        for (Target target : targets) {
+            current = target;
+            if (!fields.hasNext()) {
+                throw new SqlException(SqlState.BAD_COPY_FORMAT, "missing data");
+            }
+            String text = forced(fields.next(), target);
+            row[target.index()] =
+                    text == null ? null : ValueText.parse(text, target.column().type());
+        }
+        current = null;
+        if (fields.hasNext()) {
+            throw new SqlException(SqlState.BAD_COPY_FORMAT, "extra data after last expected column");
+        }
+    }
+
+    private String forced(String text, Target target) {
+        if (text == null) {
+            return target.forceNotNull() ? format.nullText() : null;
+        }
+        return target.forceNull() && text.equals(format.nullText()) ? null : text;
+    }
+
+    private static Catalog.Writable writable(String name, Catalog catalog) {
+        Catalog.Writable table = catalog.tables().get(name);
+        if (table != null) {
+            return table;
+        }
+        throw catalog.relations().containsKey(name)
+                ? new SqlException(SqlState.WRONG_OBJECT_TYPE, "cannot copy to materialized view \"" + name + '"')
+                : new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
+    }
+
+    private void requireAmong(List<String> names, List<String> known) {
+        var seen = new HashSet<String>();
+        for (String name : names) {
+            if (!known.contains(name)) {
+                throw new SqlException(
+                        SqlState.UNDEFINED_COLUMN,
+                        "column \"%s\" is not among those of COPY %s"
+                                .formatted(name, table.definition().name()));
+            } else if (!seen.add(name)) {
+                throw new SqlException(SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
+            }
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package dev.shunt.session.syntax;
+
+import java.util.List;
+import java.util.Optional;
+
+/** One statement, by what has to be done for it. */
+public sealed interface Command {
+    /** Text with no statement in it. */
+    record Empty() implements Command {}
+
+    /** A statement that has to be bound against a catalog. */
+    sealed interface Data extends Command {
+        Span sql();
+    }
+
+    record Query(Span sql) implements Data {}
+
+    /** INSERT, UPDATE or DELETE. */
+    record Modify(Span sql) implements Data {}
+
+    record CopyTo(Span sql, CopyFormat format) implements Data {}
+
+    /** No columns means all. */
+    record CopyFrom(String table, List<String> columns, CopyFormat format) implements Command {}
+
+    record Begin(List<Assignment> modes) implements Command {}
+
+    record Commit() implements Command {}
+
+    record Rollback() implements Command {}
+
+    /** SET or RESET, as {@code tag} says. Transaction modes are assignments to the settings that stand for them. */
+    record Assign(String tag, List<Assignment> assignments, boolean local) implements Command {}
+
+    record ResetAll() implements Command {}
+
+    record DiscardAll() implements Command {}
+
+    /** Without a name, all prepared statements. */
+    record Deallocate(Optional<String> name) implements Command {}
+
+    /** One row of settings: SHOW, or a SELECT of nothing but functions such as {@code version()}. */
+    record Show(String tag, List<Shown> columns) implements Command {}
+
+    record ShowTables() implements Command {}
+
+    /** {@code CALL shunt.command(request)}. Without a literal request, the first parameter holds it. */
+    record Administer(String command, Optional<String> request) implements Command {}
+
+    record Flush() implements Command {}
+
+    /** Without a value, the setting goes back to its default. */
+    record Assignment(String setting, Optional<String> value) {
+        static Assignment of(String setting, String value) {
+            return new Assignment(setting, Optional.of(value));
+        }
+    }
+
+    record Shown(String label, String setting) {}
+}

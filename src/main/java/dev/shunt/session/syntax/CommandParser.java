@@ -1,0 +1,164 @@
+package dev.shunt.session.syntax;
+
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+
+/** Reads one statement as far as is needed to know what to do with it. */
+public final class CommandParser {
+    private static final Set<String> DEFINING = Set.of("create", "alter", "drop", "refresh", "comment");
+    private static final Set<String> UNSUPPORTED = Set.of(
+            "analyze",
+            "close",
+            "declare",
+            "do",
+            "execute",
+            "explain",
+            "fetch",
+            "grant",
+            "listen",
+            "lock",
+            "merge",
+            "notify",
+            "prepare",
+            "release",
+            "revoke",
+            "savepoint",
+            "truncate",
+            "unlisten",
+            "vacuum");
+
+    private final Span sql;
+    private final Lexer lexer;
+    private final SettingsParser settings;
+
+    private CommandParser(Span sql) {
+        this.sql = sql;
+        this.lexer = new Lexer(sql);
+        this.settings = new SettingsParser(lexer);
+    }
+
+    public static Command parse(Span statement) {
+        return new CommandParser(statement).statement();
+    }
+
+    private Command statement() {
+        if (atModification()) {
+            return new Command.Modify(sql);
+        } else if (lexer.accept("select")) {
+            return settings.inquiry().orElse(new Command.Query(sql));
+        } else if (lexer.at('(') || lexer.at("values") || lexer.at("table")) {
+            return new Command.Query(sql);
+        } else if (lexer.at("with")) {
+            return afterCommonTables();
+        }
+        lexer.require(lexer.token() == Lexer.Token.WORD);
+        Command command = utility();
+        lexer.require(lexer.atEnd());
+        return command;
+    }
+
+    private boolean atModification() {
+        return lexer.at("insert") || lexer.at("update") || lexer.at("delete");
+    }
+
+    private Command afterCommonTables() {
+        for (int depth = 0; !lexer.atEnd() && !(depth == 0 && lexer.at("select")); lexer.advance()) {
+            if (depth == 0 && atModification()) {
+                return new Command.Modify(sql);
+            }
+            depth += lexer.at('(') ? 1 : lexer.at(')') ? -1 : 0;
+        }
+        return new Command.Query(sql);
+    }
+
+    private Command utility() {
+        String verb = lexer.take();
+        return switch (verb) {
+            case "begin" -> {
+                skipTransactionWord();
+                yield new Command.Begin(settings.transactionModes(""));
+            }
+            case "start" -> {
+                lexer.expect("transaction");
+                yield new Command.Begin(settings.transactionModes(""));
+            }
+            case "commit", "end" -> ending(new Command.Commit());
+            case "rollback", "abort" -> ending(new Command.Rollback());
+            case "set" -> settings.set();
+            case "reset" -> settings.reset();
+            case "show" -> lexer.accept("tables") ? new Command.ShowTables() : settings.show();
+            case "discard" -> {
+                lexer.expect("all");
+                yield new Command.DiscardAll();
+            }
+            case "deallocate" -> {
+                lexer.accept("prepare");
+                yield new Command.Deallocate(lexer.accept("all") ? Optional.empty() : Optional.of(lexer.name()));
+            }
+            case "copy" -> new CopyParser(sql, lexer).copy();
+            case "call" -> call();
+            case "flush" -> new Command.Flush();
+            default -> throw refusal(verb);
+        };
+    }
+
+    private Command ending(Command command) {
+        skipTransactionWord();
+        if (lexer.at("to") || lexer.at("and")) {
+            throw lexer.error(SqlState.FEATURE_NOT_SUPPORTED, "savepoints and chained transactions are not supported");
+        }
+        return command;
+    }
+
+    private void skipTransactionWord() {
+        if (lexer.at("transaction") || lexer.at("work")) {
+            lexer.advance();
+        }
+    }
+
+    private Command call() {
+        if (!lexer.accept("shunt")) {
+            throw lexer.error(SqlState.UNDEFINED_FUNCTION, "the only procedures are those named shunt.COMMAND");
+        }
+        lexer.expect('.');
+        String command = lexer.name();
+        lexer.expect('(');
+        Optional<String> request;
+        if (lexer.at(')')) {
+            request = Optional.of("{}");
+        } else {
+            request = callArgument();
+        }
+        lexer.expect(')');
+        return new Command.Administer(command, request);
+    }
+
+    /** Drivers that put parameters into the text wrap them in parentheses. */
+    private Optional<String> callArgument() {
+        boolean wrapped = lexer.accept('(');
+        Optional<String> request = Optional.empty();
+        if (lexer.atString()) {
+            request = Optional.of(lexer.take());
+        } else {
+            lexer.require(lexer.token() == Lexer.Token.PARAMETER && lexer.take().equals("1"));
+        }
+        lexer.require(!wrapped || lexer.accept(')'));
+        return request;
+    }
+
+    private SqlException refusal(String verb) {
+        var first = new Lexer(sql);
+        String shown = verb.toUpperCase(Locale.ROOT);
+        if (DEFINING.contains(verb)) {
+            return first.error(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    shown + " is not accepted here: put the definitions in .sql files and run `shunt apply`");
+        }
+        return UNSUPPORTED.contains(verb)
+                ? first.error(SqlState.FEATURE_NOT_SUPPORTED, shown + " is not supported")
+                : first.unexpected();
+    }
+}

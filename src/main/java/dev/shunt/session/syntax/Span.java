@@ -1,0 +1,39 @@
+package dev.shunt.session.syntax;
+
+import dev.shunt.sql.LocatedException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A part of the text that a client sent. It keeps the whole, because errors give positions in the whole. */
+public record Span(String script, int start, int end) {
+    public static Span of(String script) {
+        return new Span(script, 0, script.length());
+    }
+
+    public String text() {
+        return script.substring(start, end);
+    }
+
+    /** Takes an error that was located in {@link #text()} and locates it in the whole. */
+    public LocatedException relocate(LocatedException error) {
+        return new LocatedException(
+                error.state(), error.getMessage(), script.codePointCount(0, start) + error.position());
+    }
+
+    /** The statements between semicolons, without the empty ones. */
+    public List<Span> statements() {
+        var statements = new ArrayList<Span>();
+        var lexer = new Lexer(this);
+        while (!lexer.atEnd()) {
+            if (lexer.accept(';')) {
+                continue;
+            }
+            int first = lexer.start();
+            while (!lexer.atEnd() && !lexer.at(';')) {
+                lexer.advance();
+            }
+            statements.add(new Span(script, first, lexer.start()));
+        }
+        return statements;
+    }
+}

@@ -1,0 +1,150 @@
+package dev.shunt.session.transaction;
+
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Snapshot;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.RowFailure;
+import dev.shunt.dataflow.Source;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.expression.Evaluator;
+import dev.shunt.expression.Expression;
+import dev.shunt.value.KeyCodec;
+import dev.shunt.value.RowCodec;
+import dev.shunt.value.RowCursor;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A snapshot in which base tables show a transaction's uncommitted changes, and views do not.
+ *
+ * <p>A view that is computed on read scans the same store as its table. Were that store patched, such views would show
+ * the changes and stored views would not. So each changed table is given an alias of its store, and only that is patched.
+ */
+final class OwnWritesSnapshot implements Snapshot {
+    private final Snapshot committed;
+    private final Map<StoreId, OwnRows> ownRows;
+    private final int horizon;
+    private final Map<StoreId, Store.Table> storeByAlias = new HashMap<>();
+    private final Catalog catalog;
+
+    OwnWritesSnapshot(Snapshot committed, List<Catalog.Writable> tables, Map<StoreId, OwnRows> ownRows, int horizon) {
+        this.committed = committed;
+        this.ownRows = ownRows;
+        this.horizon = horizon;
+        var relations = new HashMap<>(committed.catalog().relations());
+        for (Catalog.Writable table : tables) {
+            String name = table.definition().name();
+            if (!table.equals(committed.catalog().tables().get(name))) {
+                throw Transaction.redefined();
+            }
+            if (ownRows.containsKey(table.store().id())) {
+                relations.put(name, aliased(relations.get(name), table.store()));
+            }
+        }
+        catalog = new Catalog(committed.catalog().tables(), relations);
+    }
+
+    private Catalog.Readable aliased(Catalog.Readable table, Store.Table store) {
+        // Real stores are never numbered below zero.
+        var alias = new StoreId(-1 - store.id().number());
+        storeByAlias.put(alias, store);
+        List<Flow> flows = table.flows().stream()
+                .map(flow -> new Flow(new Source.Stored(alias), flow.filter(), flow.columns(), flow.copies()))
+                .toList();
+        return new Catalog.Readable(table.fields(), flows, table.checks());
+    }
+
+    @Override
+    public CommitPoint point() {
+        return committed.point();
+    }
+
+    @Override
+    public Catalog catalog() {
+        return catalog;
+    }
+
+    @Override
+    public Store store(StoreId id) {
+        Store.Table store = storeByAlias.get(id);
+        return store == null ? committed.store(id) : new Store.Table(id, store.keyColumns(), store.missingValues());
+    }
+
+    @Override
+    public List<RowFailure> failures() {
+        return committed.failures();
+    }
+
+    @Override
+    public RowCursor scan(Flow flow, List<Object> keyPrefix) {
+        if (flow.source() instanceof Source.Stored(StoreId id) && storeByAlias.containsKey(id)) {
+            return new PatchedScan(storeByAlias.get(id), flow, keyPrefix);
+        }
+        return committed.scan(flow, keyPrefix);
+    }
+
+    @Override
+    public void close() {
+        committed.close();
+    }
+
+    /** The committed rows whose keys the transaction has not changed, then its own rows. A table's row counts once. */
+    private final class PatchedScan implements RowCursor {
+        private final OwnRows changes;
+        private final Evaluator filter;
+        private final List<Evaluator> columns;
+        private final Iterator<byte[]> written;
+
+        /** The flow's columns, followed by the key. */
+        private final RowCursor stored;
+
+        private boolean storedEnded;
+
+        PatchedScan(Store.Table store, Flow flow, List<Object> keyPrefix) {
+            changes = ownRows.get(store.id());
+            filter = Evaluator.lenient(flow.filter());
+            columns = flow.columns().stream().map(Evaluator::lenient).toList();
+            written = changes.rows(KeyCodec.encode(keyPrefix), horizon);
+            var withKey = new ArrayList<>(flow.columns());
+            for (int slot : store.keyColumns()) {
+                withKey.add(new Expression.Column(
+                        slot, store.missingValues().get(slot).type()));
+            }
+            stored = committed.scan(
+                    new Flow(new Source.Stored(store.id()), flow.filter(), withKey, flow.copies()), keyPrefix);
+        }
+
+        @Override
+        public Object[] next() {
+            while (!storedEnded) {
+                Object[] row = stored.next();
+                if (row == null) {
+                    storedEnded = true;
+                } else if (!changes.changed(
+                        KeyCodec.encode(Arrays.copyOfRange(row, columns.size(), row.length)), horizon)) {
+                    return Arrays.copyOf(row, columns.size());
+                }
+            }
+            while (written.hasNext()) {
+                Object[] slots = RowCodec.decode(written.next());
+                if (filter.test(slots)) {
+                    return columns.stream()
+                            .map(column -> column.evaluate(slots))
+                            .toArray();
+                }
+            }
+            return null;
+        }
+
+        @Override
+        public void close() {
+            stored.close();
+        }
+    }
+}

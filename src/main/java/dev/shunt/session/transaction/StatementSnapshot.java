@@ -1,0 +1,58 @@
+package dev.shunt.session.transaction;
+
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Snapshot;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.RowFailure;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.value.RowCursor;
+import java.util.List;
+
+/** One statement's use of a snapshot. Its scans stop when the statement is cancelled. */
+record StatementSnapshot(Snapshot snapshot, Cancellation cancellation, boolean closesSnapshot) implements Snapshot {
+    @Override
+    public CommitPoint point() {
+        return snapshot.point();
+    }
+
+    @Override
+    public Catalog catalog() {
+        return snapshot.catalog();
+    }
+
+    @Override
+    public Store store(StoreId id) {
+        return snapshot.store(id);
+    }
+
+    @Override
+    public List<RowFailure> failures() {
+        return snapshot.failures();
+    }
+
+    @Override
+    public RowCursor scan(Flow flow, List<Object> keyPrefix) {
+        RowCursor rows = snapshot.scan(flow, keyPrefix);
+        return new RowCursor() {
+            @Override
+            public Object[] next() {
+                cancellation.check();
+                return rows.next();
+            }
+
+            @Override
+            public void close() {
+                rows.close();
+            }
+        };
+    }
+
+    @Override
+    public void close() {
+        if (closesSnapshot) {
+            snapshot.close();
+        }
+    }
+}

@@ -1,0 +1,243 @@
+package dev.shunt.session.transaction;
+
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Database;
+import dev.shunt.database.Snapshot;
+import dev.shunt.database.Write;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.value.RowCursor;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** A connection's current transaction. The same object serves each in turn; {@link #discard} lies between them. */
+public final class Transaction {
+    private final Database database;
+    private final Cancellation cancellation;
+    private final WriteMemory.Account memory;
+    private final Set<OpenCursor> cursors = new HashSet<>();
+    private Isolation isolation = Isolation.READ_COMMITTED;
+    private boolean readOnly;
+    private WriteBuffer buffer;
+
+    /** The one snapshot of a repeatable read, once it has been needed, and otherwise null. */
+    private Snapshot held;
+
+    /** No read on this connection is older, so that it sees its own writes. */
+    private CommitPoint lastCommit = CommitPoint.START;
+
+    private boolean lastCommitWasStale;
+
+    public Transaction(Database database, WriteMemory memory, Cancellation cancellation) {
+        this.database = database;
+        this.cancellation = cancellation;
+        this.memory = memory.open(cancellation);
+        this.buffer = new WriteBuffer(this.memory, database.maxWriteBytes());
+    }
+
+    public Isolation isolation() {
+        return isolation;
+    }
+
+    public boolean isReadOnly() {
+        return readOnly;
+    }
+
+    public void setModes(Isolation newIsolation, boolean newReadOnly) {
+        if (!isUntouched() && (newIsolation != isolation || (readOnly && !newReadOnly))) {
+            throw new SqlException(SqlState.TRANSACTION_ACTIVE, "transaction modes must be set before any query");
+        }
+        isolation = newIsolation;
+        readOnly = newReadOnly;
+    }
+
+    /** Whether discarding it would lose nothing that a statement has done. */
+    public boolean isUntouched() {
+        return held == null && buffer.isEmpty();
+    }
+
+    public boolean hasWrites() {
+        return !buffer.isEmpty();
+    }
+
+    /** The catalog for a statement that reads no rows. Unless a snapshot is held, it may be a little out of date. */
+    public Catalog recentCatalog() {
+        return holdsSnapshot() || lastCommitWasStale ? currentCatalog() : database.recentCatalog();
+    }
+
+    public Catalog currentCatalog() {
+        if (holdsSnapshot()) {
+            return held().catalog();
+        }
+        try (Snapshot snapshot = database.snapshot(lastCommit)) {
+            return snapshot.catalog();
+        }
+    }
+
+    public Snapshot snapshotForQuery() {
+        return forStatement(holdsSnapshot() ? held() : database.snapshot(lastCommit));
+    }
+
+    /** Covers all acknowledged writes, as one that it missed would be a certain conflict. */
+    public Snapshot snapshotForWrite() {
+        return forStatement(holdsSnapshot() ? held() : database.flushedSnapshot());
+    }
+
+    /** Makes later statements see every write that has been acknowledged by now, unless a snapshot is already held. */
+    public void flush() {
+        try (Snapshot flushed = database.flushedSnapshot()) {
+            lastCommit = Collections.max(List.of(lastCommit, flushed.point()));
+        }
+    }
+
+    /** The result closes the snapshot with the rows, at the latest when the transaction ends. */
+    public RowCursor keepOpen(RowCursor rows, Snapshot snapshot) {
+        var cursor = new OpenCursor(rows, snapshot);
+        cursors.add(cursor);
+        return cursor;
+    }
+
+    public void requireWritable() {
+        if (readOnly) {
+            throw new SqlException(SqlState.READ_ONLY_TRANSACTION, "cannot write in a read-only transaction");
+        } else if (isolation == Isolation.SERIALIZABLE) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "a SERIALIZABLE transaction can only read; use REPEATABLE READ to write");
+        }
+    }
+
+    /** Must come before a statement's changes to this table. */
+    public void include(Catalog.Writable table) {
+        buffer.include(table);
+    }
+
+    public void write(RowChange change) {
+        cancellation.check();
+        buffer.add(change);
+        if (held != null) {
+            // The client may have worked this row out from what it read, so the first of two writers must win.
+            buffer.add(new Write.KeyRead(change.table(), change.key(), held.point()));
+        }
+    }
+
+    /** Writes a change that is right only if nobody else has written its key since the point. */
+    public void writeIfUnchanged(RowChange change, CommitPoint readAt) {
+        write(change);
+        if (held == null) {
+            dependOn(change.table(), change.key(), readAt);
+        }
+    }
+
+    public void dependOn(StoreId table, byte[] key, CommitPoint readAt) {
+        buffer.add(new Write.KeyRead(table, key, readAt));
+    }
+
+    /** Counts other memory that a write holds until the transaction ends. */
+    public void charge(long bytes) {
+        memory.charge(bytes);
+    }
+
+    /** Ends the transaction, whatever the outcome. If it was refused, so that it may be run again, gives the reason. */
+    public Optional<SqlException> commit() {
+        try {
+            releaseSnapshots();
+            if (buffer.isEmpty()) {
+                return Optional.empty();
+            }
+            Database.Outcome outcome = database.commit(buffer.toWrite());
+            lastCommitWasStale = outcome instanceof Database.Outcome.StaleCatalog;
+            return switch (outcome) {
+                case Database.Outcome.Committed(CommitPoint point) -> {
+                    lastCommit = point;
+                    yield Optional.empty();
+                }
+                case Database.Outcome.Conflict _ ->
+                    Optional.of(new SqlException(
+                            SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update"));
+                case Database.Outcome.StaleCatalog _ -> Optional.of(redefined());
+            };
+        } finally {
+            discard();
+        }
+    }
+
+    public void discard() {
+        buffer = new WriteBuffer(memory, database.maxWriteBytes());
+        memory.releaseAll();
+        releaseSnapshots();
+    }
+
+    static SqlException redefined() {
+        return new SqlException(
+                SqlState.SERIALIZATION_FAILURE,
+                "a table was redefined while the transaction was writing to it; run it again");
+    }
+
+    private void releaseSnapshots() {
+        List.copyOf(cursors).forEach(OpenCursor::close);
+        if (held != null) {
+            Snapshot released = held;
+            held = null;
+            released.close();
+        }
+    }
+
+    private boolean holdsSnapshot() {
+        return isolation == Isolation.REPEATABLE_READ || isolation == Isolation.SERIALIZABLE;
+    }
+
+    private Snapshot held() {
+        if (held == null) {
+            boolean mayWrite = !readOnly && isolation == Isolation.REPEATABLE_READ;
+            held = mayWrite ? database.flushedSnapshot() : database.snapshot(lastCommit);
+        }
+        return held;
+    }
+
+    private Snapshot forStatement(Snapshot committed) {
+        var snapshot = new StatementSnapshot(committed, cancellation, !holdsSnapshot());
+        try {
+            return buffer.isEmpty() ? snapshot : buffer.over(snapshot);
+        } catch (RuntimeException e) {
+            snapshot.close();
+            throw e;
+        }
+    }
+
+    private final class OpenCursor implements RowCursor {
+        private final RowCursor rows;
+        private final Snapshot snapshot;
+        private boolean closed;
+
+        OpenCursor(RowCursor rows, Snapshot snapshot) {
+            this.rows = rows;
+            this.snapshot = snapshot;
+        }
+
+        @Override
+        public Object[] next() {
+            if (closed) {
+                throw new SqlException(SqlState.UNDEFINED_PORTAL, "the portal was closed when its transaction ended");
+            }
+            cancellation.check();
+            return rows.next();
+        }
+
+        @Override
+        public void close() {
+            closed = true;
+            if (cursors.remove(this)) {
+                try (snapshot) {
+                    rows.close();
+                }
+            }
+        }
+    }
+}

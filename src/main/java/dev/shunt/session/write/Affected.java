@@ -1,0 +1,57 @@
+package dev.shunt.session.write;
+
+import dev.shunt.algebra.Field;
+import dev.shunt.session.transaction.Transaction;
+import dev.shunt.sql.BoundStatement;
+import dev.shunt.value.RowCodec;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+
+/** The rows that one statement has written: their number, and what RETURNING makes of them. */
+public final class Affected {
+    private static final int ROW_OVERHEAD_BYTES = 24;
+
+    private final Transaction transaction;
+    private final String verb;
+    private final Optional<BoundStatement.Returning> returning;
+    private final RowExpressions returned;
+    private final List<byte[]> encodedRows = new ArrayList<>();
+    private long count;
+
+    /** {@code verb} is the command tag without its count. */
+    Affected(
+            Transaction transaction,
+            String verb,
+            Optional<BoundStatement.Returning> returning,
+            List<Object> parameters) {
+        this.transaction = transaction;
+        this.verb = verb;
+        this.returning = returning;
+        this.returned = new RowExpressions(
+                returning.map(BoundStatement.Returning::columns).orElse(List.of()), parameters);
+    }
+
+    void add(Object[] row) {
+        count++;
+        if (returning.isPresent()) {
+            byte[] encoded = RowCodec.encode(returned.apply(row));
+            transaction.charge(encoded.length + ROW_OVERHEAD_BYTES);
+            encodedRows.add(encoded);
+        }
+    }
+
+    public String tag() {
+        return verb + " " + count;
+    }
+
+    /** Empty without RETURNING. */
+    public Optional<List<Field>> fields() {
+        return returning.map(BoundStatement.Returning::fields);
+    }
+
+    public Iterator<Object[]> returnedRows() {
+        return encodedRows.stream().map(RowCodec::decode).iterator();
+    }
+}

@@ -1,0 +1,113 @@
+package dev.shunt.session.write;
+
+import dev.shunt.algebra.Relation;
+import dev.shunt.algebra.TableDefinition;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.expression.Expression;
+import dev.shunt.session.transaction.Transaction;
+import dev.shunt.sql.BoundStatement;
+import dev.shunt.sql.BoundStatement.OnConflict;
+import dev.shunt.value.Type;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Runs the statements whose effect does not depend on what any table holds. */
+public final class BlindWrites {
+    private final Transaction transaction;
+    private final Catalog catalog;
+    private final List<Object> parameters;
+
+    /** Takes the catalog that the statement was bound against. */
+    public BlindWrites(Transaction transaction, Catalog catalog, List<Object> parameters) {
+        this.transaction = transaction;
+        this.catalog = catalog;
+        this.parameters = parameters;
+    }
+
+    /** Empty, with nothing written, if the statement has to read. */
+    public Optional<Affected> attempt(BoundStatement statement) {
+        if (statement instanceof BoundStatement.Insert insert && overwrites(insert)) {
+            return givenRows(insert.rows()).map(rows -> insert(insert, rows));
+        } else if (statement instanceof BoundStatement.Delete delete
+                && delete.returning().isEmpty()
+                && delete.rows() instanceof Relation.Filter(Relation.Scan _, Expression condition)) {
+            return NamedKeys.of(condition, delete.table(), parameters).map(keys -> delete(delete, keys));
+        }
+        return Optional.empty();
+    }
+
+    private static boolean overwrites(BoundStatement.Insert insert) {
+        return switch (insert.onConflict()) {
+            case OnConflict.Overwrite _ -> true;
+            case OnConflict.DoNothing _ -> false;
+            case OnConflict.DoUpdate(List<Expression> newRow, Expression condition) ->
+                condition.equals(Expression.TRUE)
+                        && IntStream.range(0, newRow.size())
+                                .allMatch(column -> isProposedValue(newRow, column, insert.table()));
+        };
+    }
+
+    private static boolean isProposedValue(List<Expression> newRow, int column, TableDefinition table) {
+        return newRow.get(column) instanceof Expression.Column(int source, Type _)
+                && (source == newRow.size() + column
+                        || (source == column && table.primaryKey().contains(column)));
+    }
+
+    private Optional<Stream<Object[]>> givenRows(Relation rows) {
+        return switch (rows) {
+            case Relation.Values values -> Optional.of(values.rows().stream().map(this::evaluate));
+            case Relation.Project(Relation input, List<Expression> columns) ->
+                givenRows(input).map(given -> given.map(new RowExpressions(columns, parameters)::apply));
+            default -> Optional.empty();
+        };
+    }
+
+    private Object[] evaluate(List<Expression> expressions) {
+        var row = new Object[expressions.size()];
+        for (int i = 0; i < row.length; i++) {
+            row[i] = RowExpressions.valueOf(expressions.get(i), parameters);
+        }
+        return row;
+    }
+
+    private Affected insert(BoundStatement.Insert insert, Stream<Object[]> rows) {
+        RowEncoder encoder = open(insert.table());
+        var affected = new Affected(transaction, "INSERT 0", insert.returning(), parameters);
+        boolean refusesRepeats = insert.onConflict() instanceof OnConflict.DoUpdate;
+        var keys = new HashSet<ByteBuffer>();
+        rows.forEachOrdered(row -> {
+            RowChange change = encoder.upsert(row);
+            if (refusesRepeats && !keys.add(ByteBuffer.wrap(change.key()))) {
+                throw ReadingWrites.affectedTwice();
+            }
+            transaction.write(change);
+            affected.add(row);
+        });
+        return affected;
+    }
+
+    private Affected delete(BoundStatement.Delete delete, List<Object[]> keyRows) {
+        RowEncoder encoder = open(delete.table());
+        var affected = new Affected(transaction, "DELETE", Optional.empty(), parameters);
+        var keys = new HashSet<ByteBuffer>();
+        for (Object[] row : keyRows) {
+            RowChange change = encoder.delete(row);
+            if (keys.add(ByteBuffer.wrap(change.key()))) {
+                transaction.write(change);
+                affected.add(row);
+            }
+        }
+        return affected;
+    }
+
+    private RowEncoder open(TableDefinition definition) {
+        Catalog.Writable table = catalog.tables().get(definition.name());
+        transaction.include(table);
+        return new RowEncoder(table);
+    }
+}

@@ -1,0 +1,109 @@
+package dev.shunt.session.write;
+
+import dev.shunt.algebra.Relation;
+import dev.shunt.database.Snapshot;
+import dev.shunt.expression.Evaluator;
+import dev.shunt.query.QueryRunner;
+import dev.shunt.session.transaction.Transaction;
+import dev.shunt.sql.BoundStatement;
+import dev.shunt.sql.BoundStatement.OnConflict;
+import dev.shunt.value.RowCursor;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Runs any write, by reading what it needs from a snapshot. */
+public final class ReadingWrites {
+    private final Transaction transaction;
+    private final QueryRunner runner;
+    private final Snapshot snapshot;
+    private final List<Object> parameters;
+
+    /** The statement must have been bound against this snapshot's catalog. */
+    public ReadingWrites(Transaction transaction, QueryRunner runner, Snapshot snapshot, List<Object> parameters) {
+        this.transaction = transaction;
+        this.runner = runner;
+        this.snapshot = snapshot;
+        this.parameters = parameters;
+    }
+
+    public Affected run(BoundStatement statement) {
+        return switch (statement) {
+            case BoundStatement.Insert insert -> insert(insert);
+            case BoundStatement.Update update -> update(update);
+            case BoundStatement.Delete delete -> delete(delete);
+            case BoundStatement.Query _ -> throw new IllegalArgumentException("A query writes nothing");
+        };
+    }
+
+    static SqlException affectedTwice() {
+        return new SqlException(
+                SqlState.CARDINALITY_VIOLATION, "ON CONFLICT DO UPDATE command cannot affect row a second time");
+    }
+
+    private Affected insert(BoundStatement.Insert insert) {
+        var affected = new Affected(transaction, "INSERT 0", insert.returning(), parameters);
+        var edit = new TableEdit(transaction, snapshot, insert.table(), affected);
+        Consumer<Object[]> action = switch (insert.onConflict()) {
+            case OnConflict.Overwrite _ -> edit::insert;
+            case OnConflict.DoNothing _ ->
+                row -> {
+                    if (!edit.hasTouched(row) && edit.find(row).isEmpty()) {
+                        edit.insert(row);
+                    }
+                };
+            case OnConflict.DoUpdate doUpdate -> insertOrUpdate(doUpdate, edit);
+        };
+        forEach(insert.rows(), action);
+        edit.finish();
+        return affected;
+    }
+
+    private Consumer<Object[]> insertOrUpdate(OnConflict.DoUpdate clause, TableEdit edit) {
+        Evaluator condition = RowExpressions.compile(clause.condition(), parameters);
+        var newRow = new RowExpressions(clause.newRow(), parameters);
+        return proposed -> {
+            if (edit.hasTouched(proposed)) {
+                throw affectedTwice();
+            }
+            Optional<Object[]> existing = edit.find(proposed);
+            if (existing.isEmpty()) {
+                edit.insert(proposed);
+                return;
+            }
+            Object[] both = Arrays.copyOf(existing.get(), 2 * proposed.length);
+            System.arraycopy(proposed, 0, both, proposed.length, proposed.length);
+            if (condition.test(both)) {
+                edit.replace(existing.get(), newRow.apply(both));
+            }
+        };
+    }
+
+    private Affected update(BoundStatement.Update update) {
+        var affected = new Affected(transaction, "UPDATE", update.returning(), parameters);
+        var edit = new TableEdit(transaction, snapshot, update.table(), affected);
+        int width = update.table().columns().size();
+        forEach(
+                update.rows(),
+                both -> edit.replace(Arrays.copyOf(both, width), Arrays.copyOfRange(both, width, 2 * width)));
+        edit.finish();
+        return affected;
+    }
+
+    private Affected delete(BoundStatement.Delete delete) {
+        var affected = new Affected(transaction, "DELETE", delete.returning(), parameters);
+        forEach(delete.rows(), new TableEdit(transaction, snapshot, delete.table(), affected)::delete);
+        return affected;
+    }
+
+    private void forEach(Relation relation, Consumer<Object[]> action) {
+        try (RowCursor rows = runner.run(relation, parameters, snapshot)) {
+            for (Object[] row = rows.next(); row != null; row = rows.next()) {
+                action.accept(row);
+            }
+        }
+    }
+}
