@@ -77,7 +77,11 @@ final class LogicOperations {
         };
     }
 
+    /** Tests whether the sign of the comparison is below the limit, or whether it is not. */
     private static Evaluator ordering(Evaluator left, Evaluator right, int limit, boolean below) {
+        if (left instanceof Fixed && !(right instanceof Fixed)) {
+            return ordering(/* left= */ right, /* right= */ left, 1 - limit, !below);
+        }
         if (right instanceof Fixed(Object constant) && constant != null) {
             return row -> {
                 Object value = left.evaluate(row);

@@ -14,7 +14,7 @@ final class TextOperations {
 
     static Evaluator compile(Operands operands) {
         return switch (operands.call().function()) {
-            case CONCATENATE -> operands.binary(Texts::concatenate);
+            case CONCATENATE -> operands.binary(String::concat);
             case LIKE -> operands.<String>prepared(1, pattern -> new LikePattern(pattern)::matches);
             case ILIKE ->
                 operands.<String>prepared(1, pattern -> {

@@ -19,11 +19,6 @@ public final class Texts {
         return text.codePointCount(0, text.length());
     }
 
-    public static String concatenate(String left, String right) {
-        requireLength((long) left.length() + right.length());
-        return left.concat(right);
-    }
-
     public static String upper(String text) {
         return shiftLetters(text, 'a', 'A');
     }
@@ -70,11 +65,11 @@ public final class Texts {
         if (sought.isEmpty()) {
             return text;
         }
-        long length = text.length();
+        long growth = 0;
         for (int at = text.indexOf(sought); at >= 0; at = text.indexOf(sought, at + sought.length())) {
-            length += replacement.length() - sought.length();
+            growth += replacement.length() - sought.length();
         }
-        requireLength(length);
+        requireLength(growth);
         return text.replace(sought, replacement);
     }
 

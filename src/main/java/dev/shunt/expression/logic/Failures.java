@@ -1,0 +1,201 @@
+package dev.shunt.expression.logic;
+
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expression.Call;
+import dev.shunt.expression.Expression.Constant;
+import dev.shunt.expression.Expressions;
+import dev.shunt.expression.Function;
+import dev.shunt.value.Type;
+import dev.shunt.value.Type.Kind;
+import dev.shunt.value.ValueText;
+import dev.shunt.value.Values;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Finds the calls that may fail. A function that is not listed here as safe is taken to be able to. */
+final class Failures {
+    /** Numbers with no more digits than this on either side of the point are well within the range of a double. */
+    private static final int DOUBLE_DIGITS = 300;
+
+    private static final int MODEST_WIDTH = 1 << 16;
+
+    /** What the conditions of the enclosing CASEs have shown to be either NULL or not zero. */
+    private final Set<Expression> nonZero;
+
+    private Failures(Set<Expression> nonZero) {
+        this.nonZero = nonZero;
+    }
+
+    /** Whether the expression or any part of it may fail. */
+    static boolean within(Expression expression) {
+        return new Failures(Set.of()).anywhere(expression);
+    }
+
+    /** Whether the call may fail although its arguments do not. */
+    static boolean inOwnStep(Call call) {
+        return !new Failures(Set.of()).isSafe(call);
+    }
+
+    private boolean anywhere(Expression expression) {
+        if (!(expression instanceof Call call) || call.function() == Function.FAILURE_OF) {
+            return false;
+        }
+        if (call.function() == Function.CASE) {
+            return inBranches(call.arguments());
+        }
+        return !isSafe(call) || call.arguments().stream().anyMatch(this::anywhere);
+    }
+
+    private boolean inBranches(List<Expression> arguments) {
+        Failures remaining = this;
+        for (int i = 0; i + 1 < arguments.size(); i += 2) {
+            Expression condition = arguments.get(i);
+            if (remaining.anywhere(condition)
+                    || remaining.given(condition, true).anywhere(arguments.get(i + 1))) {
+                return true;
+            }
+            remaining = remaining.given(condition, false);
+        }
+        return remaining.anywhere(arguments.getLast());
+    }
+
+    /** A value is not zero if a comparison with a constant went the other way than it would have for zero. */
+    private Failures given(Expression condition, boolean held) {
+        var known = new HashSet<>(nonZero);
+        for (Expression part : held ? Expressions.conjuncts(condition) : Expressions.disjuncts(condition)) {
+            if (part instanceof Call call
+                    && call.function().comparison()
+                    && call.argument(0).type().kind().number()) {
+                int subject = call.argument(0) instanceof Constant ? 1 : 0;
+                var atZero = new ArrayList<>(call.arguments());
+                atZero.set(subject, sample(call.argument(subject).type()));
+                if (atZero.get(1 - subject) instanceof Constant
+                        && Expressions.fold(new Call(call.function(), atZero, Type.BOOLEAN))
+                                .equals(new Constant(!held, Type.BOOLEAN))) {
+                    known.add(withoutWidening(call.argument(subject)));
+                }
+            }
+        }
+        return new Failures(known);
+    }
+
+    private boolean isSafe(Call call) {
+        if (call.arguments().stream().allMatch(Constant.class::isInstance)) {
+            return Expressions.fold(call) instanceof Constant;
+        }
+        return switch (call.function()) {
+            case AND, OR, NOT, IS_NULL, NOT_DISTINCT, IN, CASE, COALESCE, NULLIF, GREATEST, LEAST, FAILURE_OF -> true;
+            case ROUND, TRUNC, CEIL, FLOOR, SIGN, SCALE, TRIM_SCALE, EXACT_NUMERIC, BIT_AND, BIT_OR, AGE -> true;
+            case CONCATENATE, CONCAT, CONCAT_WS, UPPER, LOWER, INITCAP, LENGTH, OCTET_LENGTH, STRPOS, ASCII -> true;
+            case LEFT, RIGHT, BTRIM, LTRIM, RTRIM, STARTS_WITH, REVERSE, TRANSLATE, MD5 -> true;
+            case CAST -> isSafeCast(call);
+            case ASSIGN -> call.type().includes(call.argument(0).type());
+            case ADD, SUBTRACT, MULTIPLY, NEGATE, ABS -> cannotOverflow(call);
+            case DIVIDE -> isNonZero(call.argument(1)) && (cannotOverflow(call) || isNeverMinusOne(call.argument(1)));
+            case MODULO, DIV -> isNonZero(call.argument(1));
+            case LIKE, ILIKE -> call.argument(1) instanceof Constant(String pattern, Type _) && !pattern.endsWith("\\");
+            case DATE_TRUNC, EXTRACT, DATE_PART -> passesTrial(call, 1);
+            case TO_CHAR, MATCHES, MATCHES_IGNORING_CASE, SPLIT_PART, LIKE_ESCAPE -> passesTrial(call, 0);
+            case SUBSTR -> call.arguments().size() == 2 || liesWithin(call.argument(2), 0, Integer.MAX_VALUE);
+            case LPAD, RPAD -> liesWithin(call.argument(1), 0, MODEST_WIDTH) && passesTrial(call, 0);
+            case REPLACE ->
+                call.argument(1) instanceof Constant(String sought, Type _)
+                        && call.argument(2) instanceof Constant(String replacement, Type _)
+                        && replacement.length() <= sought.length();
+            default -> call.function().comparison();
+        };
+    }
+
+    private static boolean isSafeCast(Call cast) {
+        Expression value = cast.argument(0);
+        Kind from = value.type().kind();
+        Type to = cast.type();
+        if (to.includes(value.type()) || to.kind().textual()) {
+            return true;
+        }
+        if (from.textual() || from == Kind.UNKNOWN || from == Kind.DOUBLE) {
+            return false;
+        }
+        if (to.kind() == Kind.DOUBLE) {
+            return Facts.scale(value).orElse(Integer.MAX_VALUE) <= DOUBLE_DIGITS
+                    && Range.of(value)
+                            .filter(range -> range.magnitude().precision() <= DOUBLE_DIGITS)
+                            .isPresent();
+        }
+        return !to.kind().number() || to.equals(Type.NUMERIC) || fits(cast);
+    }
+
+    private static boolean cannotOverflow(Call call) {
+        return switch (call.type().kind()) {
+            case NUMERIC -> true;
+            case SMALLINT, INT, BIGINT -> fits(call);
+            case DOUBLE -> call.function() == Function.NEGATE || call.function() == Function.ABS;
+            default ->
+                call.function() == Function.SUBTRACT && call.argument(1).type().kind() == Kind.TIMESTAMP;
+        };
+    }
+
+    private static boolean fits(Call call) {
+        return Range.unchecked(call)
+                .filter(Range.of(call.type()).orElseThrow()::contains)
+                .isPresent();
+    }
+
+    private static boolean isNeverMinusOne(Expression divisor) {
+        return divisor.type().kind().integral()
+                && !Range.of(divisor).orElseThrow().contains(-1);
+    }
+
+    private boolean isNonZero(Expression divisor) {
+        Expression value = withoutWidening(divisor);
+        if (nonZero.contains(value)
+                || Range.of(value).filter(range -> !range.contains(0)).isPresent()) {
+            return true;
+        }
+        if (!(value instanceof Call call)) {
+            return false;
+        }
+        return switch (call.function()) {
+            case NULLIF ->
+                call.argument(1) instanceof Constant(Number excluded, Type type)
+                        && Values.compare(excluded, sample(type).value()) == 0;
+            case GREATEST ->
+                call.arguments().stream()
+                        .anyMatch(floor -> floor instanceof Constant(Number least, Type _) && least.doubleValue() > 0);
+            default -> false;
+        };
+    }
+
+    private static Expression withoutWidening(Expression value) {
+        return value instanceof Call cast
+                        && cast.function() == Function.CAST
+                        && (cast.type().includes(cast.argument(0).type())
+                                || (cast.type().equals(Type.NUMERIC)
+                                        && cast.argument(0).type().kind().integral()))
+                ? withoutWidening(cast.argument(0))
+                : value;
+    }
+
+    private static boolean liesWithin(Expression value, long least, long most) {
+        return Range.of(value)
+                .filter(new Range(BigDecimal.valueOf(least), BigDecimal.valueOf(most))::contains)
+                .isPresent();
+    }
+
+    /** For functions that fail for all values of one argument or for none, depending on their other arguments. */
+    private static boolean passesTrial(Call call, int varying) {
+        var arguments = new ArrayList<>(call.arguments());
+        arguments.set(varying, sample(call.argument(varying).type()));
+        return arguments.stream().allMatch(Constant.class::isInstance)
+                && Expressions.fold(new Call(call.function(), arguments, call.type())) instanceof Constant;
+    }
+
+    /** Some value of the type, and for a number, zero. */
+    private static Constant sample(Type type) {
+        String text = type.kind() == Kind.DATE || type.kind() == Kind.TIMESTAMP ? "epoch" : "0";
+        return new Constant(ValueText.parse(text, type), type);
+    }
+}
