@@ -1,60 +1,179 @@
 package dev.shunt.replica;
 
+import dev.shunt.replica.files.Disk;
+import dev.shunt.replica.files.FileServer;
+import dev.shunt.replica.files.Scratch;
+import dev.shunt.replica.local.Replica;
+import dev.shunt.replica.local.Resources;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.ShardState;
+import dev.shunt.storage.StorageException;
+import dev.shunt.storage.disk.RocksEnvironment;
+import dev.shunt.storage.memory.MemoryBudget;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Transport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
-/** Replicas in one folder. */
+/** A node's replicas, in one folder that nothing else uses. */
 public final class DiskReplicas implements ShardReplicas, AutoCloseable {
-    public DiskReplicas(Path folder, Transport transport, long heapBudgetBytes, long nativeBudgetBytes, int threads) {}
+    private static final Pattern SHARD_FOLDER = Pattern.compile("shard-(\\d{1,9})");
+
+    private final Path folder;
+    /** Its tasks mostly wait. There is at most one for each replica, transfer and chunk in flight. */
+    private final ExecutorService executor = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("replica-", 0).daemon().factory());
+
+    private final Resources resources;
+    private final Map<ShardId, Replica> replicas = new ConcurrentSkipListMap<>();
+    private final FileServer server;
+    private final Saves saves;
+    private final Repairs repairs;
+    private boolean closed;
+
+    /**
+     * Opens and verifies whatever the folder holds before it returns.
+     *
+     * @param heapBudgetBytes for the changes and caches of all led shards
+     * @param nativeBudgetBytes for RocksDB
+     * @param threads how many cores may be busy with writing and compacting files
+     */
+    public DiskReplicas(Path folder, Transport transport, long heapBudgetBytes, long nativeBudgetBytes, int threads) {
+        this.folder = folder.toAbsolutePath().normalize();
+        try {
+            Scratch scratch = new Scratch(this.folder.resolve("scratch"));
+            // A loaded library needs its file no more.
+            try (Scratch.Place library = scratch.newPlace()) {
+                var rocks = new RocksEnvironment(Files.createDirectory(library.path()), nativeBudgetBytes, threads);
+                resources = new Resources(rocks, new MemoryBudget(heapBudgetBytes), scratch, executor);
+            }
+            recover();
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot open the replicas in " + folder, e);
+        }
+        server = new FileServer(transport, executor);
+        saves = new Saves(transport, resources, server, this::replica, Math.max(1, threads));
+        repairs = new Repairs(transport, resources, server, this::replica);
+    }
+
+    private void recover() throws IOException {
+        List<CompletableFuture<Void>> recoveries = new ArrayList<>();
+        for (Path path : Disk.list(folder)) {
+            Matcher name = SHARD_FOLDER.matcher(path.getFileName().toString());
+            if (name.matches()) {
+                recoveries.add(
+                        replica(new ShardId(Integer.parseInt(name.group(1)))).recover());
+            }
+        }
+        try {
+            allOf(recoveries).join();
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
 
     @Override
     public boolean holds(ShardId shard, CheckpointId checkpoint) {
-        throw new UnsupportedOperationException();
+        Replica replica = replicas.get(shard);
+        return replica == null ? checkpoint.equals(CheckpointId.ORIGIN) : replica.holds(checkpoint);
     }
 
     @Override
     public CompletableFuture<Void> install(CheckpointId recorded) {
-        throw new UnsupportedOperationException();
+        List<CompletableFuture<Void>> tasks = new ArrayList<>();
+        for (Replica replica : replicas.values()) {
+            tasks.add(replica.install(recorded));
+        }
+        tasks.add(resources.submit(() -> {
+            server.withdrawAbandoned();
+            return null;
+        }));
+        return allOf(tasks);
     }
 
     @Override
     public CompletableFuture<ShardState> lead(ShardId shard, CheckpointId recorded) {
-        throw new UnsupportedOperationException();
+        return replica(shard).lead(recorded);
     }
 
     @Override
     public CompletableFuture<SortedSet<NodeId>> save(
             ShardId shard, CheckpointId parent, CheckpointId checkpoint, Set<NodeId> followers) {
-        throw new UnsupportedOperationException();
+        return saves.save(shard, parent, checkpoint, followers);
     }
 
     @Override
     public CompletableFuture<Void> repair(ShardId shard, NodeId from) {
-        throw new UnsupportedOperationException();
+        return repairs.repair(shard, from);
     }
 
     @Override
     public Set<ShardId> present() {
-        throw new UnsupportedOperationException();
+        Set<ShardId> present = new TreeSet<>();
+        replicas.forEach((shard, replica) -> {
+            if (replica.isPresent()) {
+                present.add(shard);
+            }
+        });
+        return present;
     }
 
     @Override
     public CompletableFuture<Void> discard(ShardId shard) {
-        throw new UnsupportedOperationException();
+        return replica(shard).discard();
     }
 
     @Override
     public Pressure pressure() {
-        throw new UnsupportedOperationException();
+        MemoryBudget memory = resources.memory();
+        return new Pressure(
+                memory.unsaved().share(),
+                memory.pinned().share(),
+                folder.toFile().getUsableSpace());
     }
 
+    private synchronized Replica replica(ShardId shard) {
+        if (closed && !replicas.containsKey(shard)) {
+            throw new StorageException("The replicas in " + folder + " are closed");
+        }
+        return replicas.computeIfAbsent(shard, _ -> new Replica(folder.resolve("shard-" + shard.number()), resources));
+    }
+
+    private static CompletableFuture<Void> allOf(List<CompletableFuture<Void>> tasks) {
+        return CompletableFuture.allOf(tasks.toArray(new CompletableFuture<?>[0]));
+    }
+
+    /** Closes every state and ends every snapshot, and waits until no thread is left in the folder. */
     @Override
-    public void close() {}
+    public void close() {
+        synchronized (this) {
+            if (closed) {
+                return;
+            }
+            closed = true;
+        }
+        try {
+            allOf(replicas.values().stream().map(Replica::close).toList()).join();
+        } finally {
+            executor.shutdownNow();
+            executor.close();
+            resources.rocks().close();
+        }
+    }
 }

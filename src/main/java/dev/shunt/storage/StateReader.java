@@ -13,7 +13,7 @@ public interface StateReader {
     /** Ascends through the keys that start with {@code prefix} and are at least {@code from}. */
     Entries scan(int space, byte[] prefix, byte[] from);
 
-    /** A position that starts before the first entry. Its space must not be written while it is open. */
+    /** A position that starts before the first entry. Neither write its space nor seal its state while it is open. */
     interface Entries extends AutoCloseable {
         boolean next();
 

@@ -1,0 +1,152 @@
+package dev.shunt.replica;
+
+import dev.shunt.replica.files.Disk;
+import dev.shunt.replica.files.Downloader;
+import dev.shunt.replica.files.FileServer;
+import dev.shunt.replica.files.Offer;
+import dev.shunt.replica.files.Scratch;
+import dev.shunt.replica.local.Replica;
+import dev.shunt.replica.local.Resources;
+import dev.shunt.replica.local.StagedFile;
+import dev.shunt.storage.CheckpointId;
+import dev.shunt.storage.StorageException;
+import dev.shunt.storage.state.Cut;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.ShardId;
+import dev.shunt.transport.Endpoint;
+import dev.shunt.transport.Transport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Both sides of a save: the leader writes a checkpoint's file and offers it, and each follower downloads it. */
+final class Saves {
+    private static final Logger LOG = LoggerFactory.getLogger(Saves.class);
+    private static final Endpoint<Stage, Staged> STAGE = new Endpoint<>("replica.stage", Stage.class, Staged.class);
+
+    // A follower whose disk hangs still answers pings, so the transport alone would wait for it for ever.
+    private static final long PATIENCE_MILLIS = 10_000;
+    private static final long SLOWEST_BYTES_EACH_MILLISECOND = 2_000;
+
+    private final Transport transport;
+    private final Resources resources;
+    private final FileServer server;
+    private final Function<ShardId, Replica> replicas;
+    private final Semaphore writers;
+
+    Saves(
+            Transport transport,
+            Resources resources,
+            FileServer server,
+            Function<ShardId, Replica> replicas,
+            int threads) {
+        this.transport = transport;
+        this.resources = resources;
+        this.server = server;
+        this.replicas = replicas;
+        this.writers = new Semaphore(threads);
+        transport.serve(STAGE, (from, stage) -> resources.submit(() -> follow(from, stage)));
+    }
+
+    CompletableFuture<SortedSet<NodeId>> save(
+            ShardId shard, CheckpointId parent, CheckpointId checkpoint, Set<NodeId> followers) {
+        Cut cut;
+        try {
+            cut = replicas.apply(shard).cut(parent, checkpoint);
+        } catch (StorageException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+        SortedSet<NodeId> others = new TreeSet<>(followers);
+        others.remove(transport.self());
+        return resources.submit(() -> {
+            try (Scratch.Place own = resources.scratch().newPlace();
+                    Scratch.Place offered = resources.scratch().newPlace()) {
+                Path written = write(cut, own.path());
+                StagedFile file = new StagedFile(checkpoint, parent, Disk.checksum(written));
+                // The offer is a link of its own, as the staged file may be installed while a slow follower reads.
+                Files.createLink(file.in(Files.createDirectory(offered.path())), written);
+                Files.move(written, file.in(own.path()));
+                return stageEverywhere(new Stage(shard, file, server.offer(offered)), own.path(), others);
+            }
+        });
+    }
+
+    private Path write(Cut cut, Path folder) throws IOException, InterruptedException {
+        Path file = Files.createDirectory(folder).resolve("checkpoint");
+        writers.acquire();
+        try {
+            cut.write(resources.rocks(), file);
+        } finally {
+            writers.release();
+        }
+        return file;
+    }
+
+    private SortedSet<NodeId> stageEverywhere(Stage stage, Path ownFolder, Set<NodeId> followers)
+            throws InterruptedException, ExecutionException {
+        try {
+            Map<NodeId, CompletableFuture<Boolean>> replies = new TreeMap<>();
+            followers.forEach(follower -> replies.put(follower, ask(follower, stage)));
+            Replica replica = replicas.apply(stage.shard());
+            replica.stage(stage.file(), ownFolder).get();
+            if (!replica.holds(stage.file().id())) {
+                throw new StorageException("This node's replica of " + stage.shard() + " no longer holds "
+                        + stage.file().parent());
+            }
+            SortedSet<NodeId> holders = new TreeSet<>(Set.of(transport.self()));
+            for (Map.Entry<NodeId, CompletableFuture<Boolean>> reply : replies.entrySet()) {
+                if (reply.getValue().get()) {
+                    holders.add(reply.getKey());
+                }
+            }
+            return holders;
+        } finally {
+            server.withdraw(stage.offer().id());
+        }
+    }
+
+    private CompletableFuture<Boolean> ask(NodeId follower, Stage stage) {
+        long bytes = stage.offer().files().getFirst().bytes();
+        return transport
+                .call(follower, STAGE, stage)
+                .thenApply(Staged::holds)
+                .orTimeout(PATIENCE_MILLIS + bytes / SLOWEST_BYTES_EACH_MILLISECOND, TimeUnit.MILLISECONDS)
+                .exceptionally(failure -> {
+                    LOG.info(
+                            "{} did not stage {} of {}: {}",
+                            follower,
+                            stage.file().id(),
+                            stage.shard(),
+                            failure.toString());
+                    return false;
+                });
+    }
+
+    private Staged follow(NodeId leader, Stage stage) throws IOException, InterruptedException, ExecutionException {
+        try (Scratch.Place download = resources.scratch().newPlace()) {
+            new Downloader(transport).download(leader, stage.offer(), download.path());
+            if (!stage.file().isIntactIn(download.path())) {
+                throw new IOException("The file of " + stage.file().id() + " from " + leader + " is damaged");
+            }
+            Replica replica = replicas.apply(stage.shard());
+            replica.stage(stage.file(), download.path()).get();
+            return new Staged(replica.holds(stage.file().id()));
+        }
+    }
+
+    record Stage(ShardId shard, StagedFile file, Offer offer) {}
+
+    record Staged(boolean holds) {}
+}

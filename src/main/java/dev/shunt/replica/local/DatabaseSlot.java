@@ -1,0 +1,135 @@
+package dev.shunt.replica.local;
+
+import dev.shunt.replica.files.Disk;
+import dev.shunt.replica.files.Scratch;
+import dev.shunt.storage.CheckpointId;
+import dev.shunt.storage.StorageException;
+import dev.shunt.storage.disk.ShardDatabase;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A replica's database, if it has one. Each that replaces another gets a higher number, so that after a crash in
+ * between the right one is known. For one thread at a time, but for {@link #isDamaged}.
+ */
+final class DatabaseSlot {
+    private static final Logger LOG = LoggerFactory.getLogger(DatabaseSlot.class);
+    private static final String PREFIX = "db-";
+    private static final Pattern NAME = Pattern.compile(PREFIX + "\\d{1,18}");
+
+    private final Path folder;
+    private final Resources resources;
+    private final Runnable onDamage;
+    /** Null while there is none, or it could not be opened. */
+    private ShardDatabase database;
+    /** Belongs to one opening, so that a late report cannot condemn the database that came after. */
+    private volatile AtomicBoolean damaged = new AtomicBoolean();
+
+    /** {@code onDamage} runs on whichever thread finds it. */
+    DatabaseSlot(Path folder, Resources resources, Runnable onDamage) {
+        this.folder = folder;
+        this.resources = resources;
+        this.onDamage = onDamage;
+    }
+
+    boolean isDamaged() {
+        return damaged.get();
+    }
+
+    CheckpointId checkpoint() {
+        return database == null ? CheckpointId.ORIGIN : database.checkpoint();
+    }
+
+    /** Opens the newest database on disk, if there is one and it is not open yet. */
+    void open() throws IOException {
+        if (database != null) {
+            return;
+        }
+        List<Path> found = onDisk();
+        if (found.isEmpty()) {
+            return;
+        }
+        for (Path replaced : found.subList(0, found.size() - 1)) {
+            resources.scratch().discard(replaced);
+        }
+        AtomicBoolean flag = new AtomicBoolean();
+        damaged = flag;
+        try {
+            database = ShardDatabase.open(resources.rocks(), found.getLast(), failure -> report(flag, failure));
+        } catch (StorageException e) {
+            if (!e.isDamage()) {
+                throw e;
+            }
+            discard();
+        }
+    }
+
+    private void report(AtomicBoolean flag, StorageException failure) {
+        if (!flag.getAndSet(true)) {
+            LOG.error("The replica is damaged and is discarded. {}", failure.getMessage());
+            onDamage.run();
+        }
+    }
+
+    /** The database, which is created empty if there is none. */
+    ShardDatabase get() throws IOException {
+        open();
+        if (database == null) {
+            try (Scratch.Place empty = resources.scratch().newPlace()) {
+                ShardDatabase.create(resources.rocks(), empty.path());
+                replaceWith(empty.path());
+            }
+        }
+        return database;
+    }
+
+    /** Moves a whole and flushed database in. */
+    void replaceWith(Path replacement) throws IOException {
+        List<Path> found = onDisk();
+        Disk.createFolder(folder);
+        Disk.move(replacement, folder.resolve(PREFIX + (found.isEmpty() ? 1 : number(found.getLast()) + 1)));
+        close();
+        open();
+        if (database == null) {
+            throw new StorageException("The new database in " + folder + " is damaged");
+        }
+    }
+
+    void discard() throws IOException {
+        close();
+        for (Path path : onDisk()) {
+            resources.scratch().discard(path);
+        }
+    }
+
+    void close() {
+        if (database != null) {
+            database.close();
+            database = null;
+        }
+    }
+
+    /** For once a damaged database is gone, and nobody is told any more that it holds something. */
+    void forgetDamage() {
+        damaged = new AtomicBoolean();
+    }
+
+    private List<Path> onDisk() throws IOException {
+        List<Path> found = new ArrayList<>(Files.isDirectory(folder) ? Disk.list(folder) : List.of());
+        found.removeIf(path -> !NAME.matcher(path.getFileName().toString()).matches());
+        found.sort(Comparator.comparingLong(DatabaseSlot::number));
+        return found;
+    }
+
+    private static long number(Path path) {
+        return Long.parseLong(path.getFileName().toString().substring(PREFIX.length()));
+    }
+}

@@ -1,0 +1,289 @@
+package dev.shunt.replica.local;
+
+import dev.shunt.replica.files.Disk;
+import dev.shunt.replica.files.Scratch;
+import dev.shunt.storage.CheckpointId;
+import dev.shunt.storage.ShardState;
+import dev.shunt.storage.StorageException;
+import dev.shunt.storage.state.Cut;
+import dev.shunt.storage.state.LeaderState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One shard's replica. Whatever changes it runs in the order of the calls, one at a time, and then publishes what the
+ * replica holds, so that questions are answered from memory.
+ */
+public final class Replica {
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+    /** A copy that is begun now starts at about the recorded checkpoint, so older staged files are of no use to it. */
+    private static final int KEPT_WHILE_BEHIND = 8;
+    /** An hour's worth. A copy that takes longer must be made again. */
+    private static final int KEPT_DURING_REPAIR = 2000;
+
+    private final Path folder;
+    private final Resources resources;
+    private final DatabaseSlot slot;
+    private final StagedFiles staged;
+    private final AtomicInteger repairs = new AtomicInteger();
+    private final AtomicInteger discards = new AtomicInteger();
+
+    private volatile Holdings holdings = Holdings.NOTHING;
+    private volatile boolean present;
+    /** The last state that was led, which may be closed by now, or null. */
+    private volatile LeaderState state;
+
+    private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(null);
+    private boolean closed;
+
+    public Replica(Path folder, Resources resources) {
+        this.folder = folder;
+        this.resources = resources;
+        this.slot = new DatabaseSlot(folder, resources, this::onDamage);
+        this.staged = new StagedFiles(folder);
+    }
+
+    /** Takes stock of a folder that an earlier process left. */
+    public CompletableFuture<Void> recover() {
+        return run(() -> {
+            slot.open();
+            staged.recover();
+        });
+    }
+
+    public boolean holds(CheckpointId checkpoint) {
+        return !slot.isDamaged() && holdings.pathTo(checkpoint).isPresent();
+    }
+
+    public boolean isPresent() {
+        return present;
+    }
+
+    /** Moves a flushed checkpoint file in from a scratch folder. */
+    public CompletableFuture<Void> stage(StagedFile file, Path fromFolder) {
+        return run(() -> staged.add(file, fromFolder));
+    }
+
+    public CompletableFuture<Void> install(CheckpointId recorded) {
+        return run(() -> {
+            try {
+                advanceTo(recorded);
+            } catch (StorageException e) {
+                if (!e.isDamage()) {
+                    throw e;
+                }
+            }
+            Holdings now = currentHoldings();
+            for (StagedFile file : now.staged().values()) {
+                if (now.isNeedless(file, recorded, repairs.get() > 0 ? KEPT_DURING_REPAIR : KEPT_WHILE_BEHIND)) {
+                    staged.remove(file);
+                }
+            }
+        });
+    }
+
+    public CompletableFuture<ShardState> lead(CheckpointId recorded) {
+        return call(() -> {
+            closeState();
+            if (!advanceTo(recorded)) {
+                throw new StorageException(folder + " is at " + slot.checkpoint() + " and does not hold " + recorded);
+            }
+            state = new LeaderState(slot.get().version(), resources.memory());
+            return state;
+        });
+    }
+
+    /** Returns whether the replica is at the checkpoint afterwards. */
+    private boolean advanceTo(CheckpointId recorded) throws IOException {
+        slot.open();
+        Optional<List<StagedFile>> path = currentHoldings().pathTo(recorded);
+        for (StagedFile file : path.orElse(List.of())) {
+            if (!staged.verify(file)) {
+                return false;
+            }
+            ingest(file);
+            staged.remove(file);
+            if (isLed()) {
+                state.installed(slot.get().version());
+            }
+        }
+        return path.isPresent();
+    }
+
+    private void ingest(StagedFile file) throws IOException {
+        try {
+            slot.get().ingest(file.in(folder));
+        } catch (StorageException e) {
+            // After some failures, such as a full disk, RocksDB refuses all changes until it is opened again.
+            if (!e.isDamage() && !isLed()) {
+                slot.close();
+                slot.open();
+            }
+            throw e;
+        }
+        if (!slot.checkpoint().equals(file.id())) {
+            CheckpointId found = slot.checkpoint();
+            closeState();
+            slot.discard();
+            throw new StorageException(file.in(folder) + " held " + found + ", so the replica is discarded");
+        }
+    }
+
+    public Cut cut(CheckpointId parent, CheckpointId checkpoint) {
+        LeaderState led = state;
+        if (led == null) {
+            throw new StorageException(folder + " is not led by this node");
+        }
+        return led.cut(parent, checkpoint);
+    }
+
+    /** Links the database's files and the staged ones into a new folder. */
+    public CompletableFuture<Void> export(Path target) {
+        return run(() -> {
+            if (!present) {
+                throw new StorageException("There is no replica in " + folder);
+            }
+            slot.get().export(target);
+            staged.linkInto(target);
+        });
+    }
+
+    /** Reads the whole database, and discards it if it is damaged. */
+    public CompletableFuture<Void> verify() {
+        return run(() -> {
+            if (present) {
+                slot.get().verify();
+            }
+        });
+    }
+
+    public Repair beginRepair() {
+        return new Repair();
+    }
+
+    public CompletableFuture<Void> discard() {
+        discards.incrementAndGet();
+        return run(() -> {
+            closeState();
+            slot.close();
+            staged.forget();
+            if (Files.exists(folder)) {
+                resources.scratch().discard(folder);
+            }
+        });
+    }
+
+    public CompletableFuture<Void> close() {
+        return run(() -> {
+            closed = true;
+            closeState();
+            slot.close();
+        });
+    }
+
+    /** Every task ends by dealing with damage, so an empty one will do. */
+    private void onDamage() {
+        run(() -> {}).exceptionally(failure -> {
+            LOG.warn("Cannot discard the damaged replica in {}", folder, failure);
+            return null;
+        });
+    }
+
+    private void settle() throws IOException {
+        boolean damaged = slot.isDamaged();
+        if (damaged) {
+            closeState();
+            slot.discard();
+        }
+        holdings = currentHoldings();
+        present = Files.exists(folder);
+        if (damaged) {
+            slot.forgetDamage();
+        }
+    }
+
+    private Holdings currentHoldings() {
+        return new Holdings(slot.checkpoint(), staged.byId());
+    }
+
+    private boolean isLed() {
+        return state != null && state.isOpen();
+    }
+
+    private void closeState() {
+        if (state != null) {
+            state.close();
+            state = null;
+        }
+    }
+
+    private CompletableFuture<Void> run(Task task) {
+        return call(() -> {
+            task.run();
+            return null;
+        });
+    }
+
+    private synchronized <T> CompletableFuture<T> call(Callable<T> task) {
+        CompletableFuture<T> result = resources.submitAfter(lastTask, () -> {
+            if (closed) {
+                throw new StorageException(folder + " is closed");
+            }
+            try {
+                settle();
+                return task.call();
+            } finally {
+                settle();
+            }
+        });
+        lastTask = result;
+        // A caller that cancels its future, or lets it time out, must not start the next task early.
+        return result.copy();
+    }
+
+    private interface Task {
+        void run() throws IOException;
+    }
+
+    /** While one is open, the replica keeps the staged files that will carry a copy onward. */
+    public final class Repair implements AutoCloseable {
+        private final int discardsAtStart = discards.get();
+
+        private Repair() {
+            repairs.incrementAndGet();
+        }
+
+        /** Takes over a verified and flushed export of another replica, whose database is at {@code copied}. */
+        public CompletableFuture<Void> finish(Scratch.Place copy, CheckpointId copied) {
+            return run(() -> {
+                if (discards.get() != discardsAtStart) {
+                    throw new StorageException(folder + " was discarded during its repair");
+                }
+                for (Path path : Disk.list(copy.path())) {
+                    Optional<StagedFile> file = StagedFile.named(path);
+                    if (file.isPresent()) {
+                        staged.add(file.get(), copy.path());
+                    }
+                }
+                if (copied.number() >= slot.checkpoint().number()) {
+                    closeState();
+                    slot.replaceWith(copy.path());
+                }
+            });
+        }
+
+        @Override
+        public void close() {
+            repairs.decrementAndGet();
+        }
+    }
+}

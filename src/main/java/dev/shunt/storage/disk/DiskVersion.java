@@ -1,0 +1,129 @@
+package dev.shunt.storage.disk;
+
+import dev.shunt.storage.StorageException;
+import dev.shunt.storage.run.Cursor;
+import dev.shunt.storage.run.KeyRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.Consumer;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Snapshot;
+
+/**
+ * A replica as it stood at one checkpoint, for any threads. It ends when its last holder releases it or its database
+ * closes. Every native call happens under a read lock and the end under the write lock, so a late reader gets an
+ * exception and not a freed pointer.
+ */
+public final class DiskVersion {
+    private final RocksDB database;
+    private final Manifest manifest;
+    private final Failures failures;
+    private final Consumer<DiskVersion> onEnd;
+    private final Snapshot snapshot;
+    private final ReadOptions options;
+    private final IteratorPool iterators;
+    private final StampedLock lock = new StampedLock();
+    private final AtomicInteger holders = new AtomicInteger(1);
+    private volatile boolean ended;
+
+    DiskVersion(RocksDB database, Manifest manifest, Failures failures, Consumer<DiskVersion> onEnd) {
+        this.database = database;
+        this.manifest = manifest;
+        this.failures = failures;
+        this.onEnd = onEnd;
+        this.snapshot = database.getSnapshot();
+        this.options = new ReadOptions().setSnapshot(snapshot);
+        this.iterators = new IteratorPool(() -> new BoundedIterator(database, options));
+    }
+
+    public Manifest manifest() {
+        return manifest;
+    }
+
+    /** Adds a holder. The caller must be one already. */
+    public void retain() {
+        holders.incrementAndGet();
+    }
+
+    public void release() {
+        if (holders.decrementAndGet() == 0) {
+            end();
+        }
+    }
+
+    public void checkOpen() {
+        if (ended) {
+            throw new StorageException("The snapshot is closed, or its replica was replaced or discarded");
+        }
+    }
+
+    public byte[] get(int layer, byte[] key) {
+        return read(() -> database.get(options, DiskKeys.of(layer, key)));
+    }
+
+    /** Not by RocksJava's {@code multiGetAsList}, which reports a key in a damaged block as absent. */
+    public List<byte[]> getAll(int layer, List<byte[]> keys) {
+        return read(() -> {
+            List<byte[]> values = new ArrayList<>(keys.size());
+            for (byte[] key : keys) {
+                values.add(database.get(options, DiskKeys.of(layer, key)));
+            }
+            return values;
+        });
+    }
+
+    public Cursor cursor(int layer, KeyRange range) {
+        return new DiskCursor(this, iterators, layer, range);
+    }
+
+    <T> T read(NativeRead<T> read) {
+        long stamp = lock.readLock();
+        try {
+            checkOpen();
+            return read.run();
+        } catch (RocksDBException e) {
+            throw failures.of("read", e);
+        } finally {
+            lock.unlockRead(stamp);
+        }
+    }
+
+    /** Tidies up native objects, unless the version's end has freed them already. */
+    void unlessEnded(Runnable action) {
+        long stamp = lock.readLock();
+        try {
+            if (!ended) {
+                action.run();
+            }
+        } finally {
+            lock.unlockRead(stamp);
+        }
+    }
+
+    void stopKeepingIterators() {
+        unlessEnded(iterators::stopKeeping);
+    }
+
+    void end() {
+        long stamp = lock.writeLock();
+        try {
+            if (!ended) {
+                ended = true;
+                iterators.close();
+                options.close();
+                database.releaseSnapshot(snapshot);
+                onEnd.accept(this);
+            }
+        } finally {
+            lock.unlockWrite(stamp);
+        }
+    }
+
+    interface NativeRead<T> {
+        T run() throws RocksDBException;
+    }
+}

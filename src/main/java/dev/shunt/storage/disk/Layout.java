@@ -1,0 +1,22 @@
+package dev.shunt.storage.disk;
+
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * Which layers make up each space.
+ *
+ * @param chains for each space, its overlays from the top down and then its base. Forks share the ends of their chains
+ * @param nextLayer the least number that no layer has ever had
+ */
+public record Layout(Map<Integer, List<Integer>> chains, int nextLayer) {
+    public static final Layout EMPTY = new Layout(Map.of(), 1);
+
+    public SortedSet<Integer> layers() {
+        SortedSet<Integer> layers = new TreeSet<>();
+        chains.values().forEach(layers::addAll);
+        return layers;
+    }
+}

@@ -1,0 +1,121 @@
+package dev.shunt.storage.disk;
+
+import dev.shunt.storage.CheckpointId;
+import dev.shunt.storage.StorageException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/** One replica's RocksDB. One thread uses it at a time, while any may read its {@linkplain #version versions}. */
+public final class ShardDatabase implements AutoCloseable {
+    private final RocksDB database;
+    private final Failures failures;
+    private final Reclaimer reclaimer;
+    private final Set<DiskVersion> versions = ConcurrentHashMap.newKeySet();
+    private Manifest manifest;
+
+    private ShardDatabase(RocksDB database, Failures failures, Manifest manifest) {
+        this.database = database;
+        this.failures = failures;
+        this.manifest = manifest;
+        this.reclaimer = new Reclaimer(database, failures);
+    }
+
+    /** Makes an empty database. It is a separate step, so that one that lost its files never opens as empty. */
+    public static void create(RocksEnvironment environment, Path folder) {
+        try (Options options = new Options(environment.options()).setCreateIfMissing(true)) {
+            RocksDB.open(options, folder.toString()).closeE();
+        } catch (RocksDBException e) {
+            throw new StorageException("Cannot create " + folder + ": " + e.getMessage(), e, false);
+        }
+    }
+
+    /** {@code onDamage} hears of all damage, on whichever thread finds it, and must not block. */
+    public static ShardDatabase open(RocksEnvironment environment, Path folder, Consumer<StorageException> onDamage) {
+        Failures failures = new Failures(folder, onDamage);
+        RocksDB database;
+        try {
+            database = RocksDB.open(environment.options(), folder.toString());
+        } catch (RocksDBException e) {
+            throw failures.of("open", e);
+        }
+        try {
+            return new ShardDatabase(database, failures, readManifest(database, failures));
+        } catch (RuntimeException e) {
+            database.close();
+            throw e;
+        }
+    }
+
+    private static Manifest readManifest(RocksDB database, Failures failures) {
+        try {
+            byte[] bytes = database.get(DiskKeys.manifest());
+            return bytes == null ? Manifest.EMPTY : Manifest.decode(bytes);
+        } catch (RocksDBException e) {
+            throw failures.of("read", e);
+        }
+    }
+
+    public CheckpointId checkpoint() {
+        return manifest.id();
+    }
+
+    /** The present contents. The caller is their first holder. */
+    public DiskVersion version() {
+        DiskVersion version = new DiskVersion(database, manifest, failures, versions::remove);
+        versions.add(version);
+        return version;
+    }
+
+    /** Atomically and durably takes over the file of a checkpoint whose parent is the present one. */
+    public void ingest(Path file) {
+        try (IngestExternalFileOptions options = new IngestExternalFileOptions()) {
+            options.setMoveFiles(true).setWriteGlobalSeqno(false);
+            database.ingestExternalFile(List.of(file.toString()), options);
+        } catch (RocksDBException e) {
+            throw failures.of("add " + file.getFileName() + " to", e);
+        }
+        Manifest before = manifest;
+        manifest = readManifest(database, failures);
+        long oldestInUse = Long.MAX_VALUE;
+        for (DiskVersion version : versions) {
+            version.stopKeepingIterators();
+            oldestInUse = Math.min(oldestInUse, version.manifest().id().number());
+        }
+        reclaimer.afterIngest(before, manifest, oldestInUse);
+    }
+
+    /** Makes a copy in a new folder on the same file system, mostly of hard links. */
+    public void export(Path folder) {
+        try (Checkpoint checkpoint = Checkpoint.create(database)) {
+            checkpoint.createCheckpoint(folder.toString());
+        } catch (RocksDBException e) {
+            throw failures.of("export", e);
+        }
+    }
+
+    /** Reads every block, and fails if one is damaged. */
+    public void verify() {
+        try {
+            database.verifyChecksum();
+        } catch (RocksDBException e) {
+            throw failures.of("verify", e);
+        }
+    }
+
+    /** Ends all versions too, whoever holds them. */
+    @Override
+    public void close() {
+        versions.forEach(DiskVersion::end);
+        database.cancelAllBackgroundWork(false);
+        reclaimer.close();
+        database.close();
+    }
+}

@@ -1,0 +1,169 @@
+package dev.shunt.storage.state;
+
+import dev.shunt.storage.CheckpointId;
+import dev.shunt.storage.StateSnapshot;
+import dev.shunt.storage.StorageException;
+import dev.shunt.storage.disk.DiskVersion;
+import dev.shunt.storage.disk.Layout;
+import dev.shunt.storage.memory.MemoryBudget;
+import dev.shunt.storage.run.Run;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The sealed part of a led shard, and the only part that threads share. Seals add runs to it and installs trade runs
+ * for a newer version of the disk. Each makes a new view, and the leader reads the newest without a lock.
+ */
+final class History implements AutoCloseable {
+    /** A run is merged with those after it once they are half its size, so there are logarithmically many. */
+    private static final int SIZE_RATIO = 2;
+    /** Bounds the pause of a seal. */
+    private static final long LARGEST_MERGE_BYTES = 64 << 20;
+
+    private final RunLedger ledger;
+    private final Map<CheckpointId, Cut> cuts = new HashMap<>();
+    /** The leader may be reading these, until its next seal. */
+    private final List<DiskVersion> superseded = new ArrayList<>();
+
+    /** Null once closed. */
+    private volatile View view;
+
+    private long installedEpoch;
+    /** No run may hold changes from both sides of a cut. */
+    private long lastCutEpoch;
+
+    History(DiskVersion disk, MemoryBudget budget) {
+        ledger = new RunLedger(budget);
+        Int2ObjectOpenHashMap<LayerImage> images = new Int2ObjectOpenHashMap<>();
+        disk.manifest().ceilings().forEach((layer, ceiling) -> {
+            images.put(layer.intValue(), new LayerImage(List.of(), ceiling));
+        });
+        view = new View(0, disk.manifest().layout(), images, disk);
+    }
+
+    View view() {
+        View newest = view;
+        if (newest == null) {
+            throw new StorageException("The shard's state is closed");
+        }
+        return newest;
+    }
+
+    void checkOpen() {
+        view();
+    }
+
+    boolean isOpen() {
+        return view != null;
+    }
+
+    synchronized StateSnapshot seal(Layout layout, Set<Integer> droppedLayers, Int2ObjectMap<Run> written) {
+        View last = view();
+        Int2ObjectOpenHashMap<LayerImage> images = last.images();
+        if (!written.isEmpty() || !droppedLayers.isEmpty()) {
+            images = images.clone();
+            for (Int2ObjectMap.Entry<Run> entry : written.int2ObjectEntrySet()) {
+                LayerImage before = images.getOrDefault(entry.getIntKey(), LayerImage.EMPTY);
+                images.put(entry.getIntKey(), add(before, entry.getValue()));
+            }
+            for (int layer : droppedLayers) {
+                images.getOrDefault(layer, LayerImage.EMPTY).runs().forEach(ledger::retired);
+                images.remove(layer);
+            }
+        }
+        View next = new View(last.epoch() + 1, layout, images, last.disk());
+        view = next;
+        releaseSuperseded();
+        return new ViewSnapshot(next, ledger);
+    }
+
+    private LayerImage add(LayerImage image, Run written) {
+        List<Run> runs = new ArrayList<>(image.runs());
+        runs.addFirst(written);
+        int mergeable = 1 + image.runsAfter(lastCutEpoch);
+        int count = 1;
+        long bytes = written.heapBytes();
+        for (; count < mergeable; count++) {
+            long older = runs.get(count).heapBytes();
+            if (older > SIZE_RATIO * bytes || older + bytes > LARGEST_MERGE_BYTES) {
+                break;
+            }
+            bytes += older;
+        }
+        if (count > 1) {
+            Run merged = Run.merge(runs.subList(0, count), count < runs.size() || image.ceiling() != null);
+            runs.subList(1, count).forEach(ledger::retired);
+            runs.subList(1, count).clear();
+            runs.set(0, merged);
+        }
+        ledger.added(runs.getFirst());
+        return new LayerImage(List.copyOf(runs), image.ceiling());
+    }
+
+    synchronized Cut cut(CheckpointId parent, CheckpointId checkpoint) {
+        View last = view();
+        long parentEpoch = epochOf(parent);
+        // A follower may hold an earlier try under this name, so a second try must have the very same contents.
+        Cut cut = cuts.computeIfAbsent(checkpoint, id -> new Cut(id, parentEpoch, last));
+        if (cut.parentEpoch() != parentEpoch) {
+            throw new IllegalArgumentException(checkpoint + " was already cut with another parent than " + parent);
+        }
+        lastCutEpoch = Math.max(lastCutEpoch, cut.epoch());
+        return cut;
+    }
+
+    private long epochOf(CheckpointId checkpoint) {
+        if (checkpoint.equals(view.disk().manifest().id())) {
+            return installedEpoch;
+        }
+        Cut cut = cuts.get(checkpoint);
+        if (cut == null) {
+            throw new StorageException("The shard's state does not descend from " + checkpoint);
+        }
+        return cut.epoch();
+    }
+
+    /** Takes over a newer version of the disk. One that another leader cut says nothing of these runs, and is let go. */
+    synchronized void installed(DiskVersion disk) {
+        CheckpointId checkpoint = disk.manifest().id();
+        Cut cut = cuts.get(checkpoint);
+        View last = view;
+        if (cut == null || last == null) {
+            disk.release();
+            return;
+        }
+        Int2ObjectOpenHashMap<LayerImage> images = last.images().clone();
+        for (Int2ObjectMap.Entry<LayerImage> entry : images.int2ObjectEntrySet()) {
+            List<Run> runs = entry.getValue().runs();
+            LayerImage after = entry.getValue().savedThrough(cut.epoch());
+            runs.subList(after.runs().size(), runs.size()).forEach(ledger::retired);
+            entry.setValue(after);
+        }
+        view = new View(last.epoch(), last.layout(), images, disk);
+        superseded.add(last.disk());
+        installedEpoch = cut.epoch();
+        cuts.keySet().removeIf(id -> id.number() <= checkpoint.number());
+    }
+
+    private void releaseSuperseded() {
+        superseded.forEach(DiskVersion::release);
+        superseded.clear();
+    }
+
+    @Override
+    public synchronized void close() {
+        View last = view;
+        if (last != null) {
+            view = null;
+            last.images().values().forEach(image -> image.runs().forEach(ledger::retired));
+            cuts.clear();
+            superseded.add(last.disk());
+            releaseSuperseded();
+        }
+    }
+}

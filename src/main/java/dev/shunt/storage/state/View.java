@@ -1,0 +1,12 @@
+package dev.shunt.storage.state;
+
+import dev.shunt.storage.disk.DiskVersion;
+import dev.shunt.storage.disk.Layout;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+
+/** A shard at the end of an epoch. Nothing in it ever changes; the next view shares all images that stay the same. */
+record View(long epoch, Layout layout, Int2ObjectOpenHashMap<LayerImage> images, DiskVersion disk) {
+    SealedLayer layer(int layer) {
+        return new SealedLayer(layer, images.getOrDefault(layer, LayerImage.EMPTY), disk);
+    }
+}

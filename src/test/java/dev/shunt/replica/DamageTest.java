@@ -1,0 +1,175 @@
+package dev.shunt.replica;
+
+import static dev.shunt.replica.Rig.A;
+import static dev.shunt.replica.Rig.B;
+import static dev.shunt.replica.Rig.C;
+import static dev.shunt.replica.Rig.SHARD;
+import static dev.shunt.replica.Rig.SPACE;
+import static dev.shunt.replica.Rig.assertRows;
+import static dev.shunt.replica.Rig.key;
+import static dev.shunt.replica.Rig.value;
+import static dev.shunt.testing.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunt.storage.CheckpointId;
+import dev.shunt.storage.ShardState;
+import dev.shunt.storage.StateReader;
+import dev.shunt.storage.StorageException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DamageTest {
+    private static final int ROWS = 20_000;
+
+    @TempDir
+    Path folder;
+
+    private Rig rig;
+
+    @BeforeEach
+    void start() {
+        rig = new Rig(folder, 4 << 20);
+    }
+
+    @AfterEach
+    void stop() {
+        rig.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"scan", "get", "getAll"})
+    void aReadThatMeetsABadBlockFailsAndCostsTheReplica(String how) throws IOException {
+        rig.write(0, ROWS);
+        rig.checkpoint(B);
+        rig.stop(B);
+        Rig.flipMiddleByte(rig.files(B, ".*sst").getFirst());
+        rig.start(B);
+        ShardState state = rig.lead(B);
+
+        assertThatThrownBy(() -> readAll(state, how)).isInstanceOf(StorageException.class);
+        assertThat(rig.node(B).holds(SHARD, rig.recorded)).isFalse();
+
+        rig.node(B).repair(SHARD, A).join();
+        readAll(rig.lead(B), how);
+    }
+
+    private static void readAll(StateReader reader, String how) {
+        if (how.equals("scan")) {
+            assertRows(reader, SPACE, ROWS);
+            return;
+        }
+        for (int row = 0; row < ROWS; row++) {
+            byte[] found = how.equals("get") ? reader.get(SPACE, key(row)) : reader.getAll(SPACE, List.of(key(row)))[0];
+            assertThat(found).isEqualTo(value(row));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".*sst", "CURRENT", "MANIFEST.*"})
+    void aReplicaThatLostAFileHoldsNothing(String name) throws IOException {
+        rig.write(0, 100);
+        rig.checkpoint(B);
+        rig.stop(B);
+        Files.delete(rig.files(B, name).getFirst());
+        rig.start(B);
+        assertThat(rig.node(B).holds(SHARD, rig.recorded)).isFalse();
+        rig.node(B).repair(SHARD, A).join();
+        assertRows(rig.lead(B), SPACE, 100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aDamagedStagedFileIsNeverInstalled(boolean restart) throws IOException {
+        rig.checkpoint(B);
+        CheckpointId parent = rig.recorded;
+        rig.write(0, 1000);
+        rig.save(B);
+        Rig.flipMiddleByte(rig.files(B, ".*staged").getFirst());
+        if (restart) {
+            rig.stop(B);
+            rig.start(B);
+            assertThat(rig.node(B).holds(SHARD, rig.next())).isFalse();
+        }
+        rig.recordAndInstall();
+        assertThat(rig.node(B).holds(SHARD, rig.recorded)).isFalse();
+        assertThat(rig.node(B).holds(SHARD, parent)).isTrue();
+    }
+
+    @Test
+    void damageThatOnlyACompactionMeetsCostsTheReplica() throws IOException {
+        rig.write(0, 2000);
+        rig.checkpoint(B);
+        Rig.flipMiddleByte(rig.files(B, ".*sst").getFirst());
+        eventually(() -> {
+            rig.write(0, 2000);
+            assertThat(rig.checkpoint(B)).containsExactly(A);
+        });
+    }
+
+    @Test
+    void aDamagedSourceIsNotCopiedAndFindsOut() throws IOException {
+        rig.write(0, ROWS);
+        rig.checkpoint(B);
+        Rig.flipMiddleByte(rig.files(B, ".*sst").getFirst());
+        assertThatThrownBy(() -> rig.node(C).repair(SHARD, B).join()).hasCauseInstanceOf(StorageException.class);
+        assertThat(rig.node(C).present()).isEmpty();
+        eventually(() -> assertThat(rig.node(B).holds(SHARD, rig.recorded)).isFalse());
+    }
+
+    @Test
+    void aFileGarbledOnItsWayIsNotStaged() {
+        rig.write(0, 1000);
+        rig.network.tamperWithReplies(
+                "replica.read",
+                reply -> reply.thenApply(bytes -> {
+                    bytes[bytes.length / 2] ^= 1;
+                    return bytes;
+                }));
+        assertThat(rig.save(B)).containsExactly(A);
+        assertThat(rig.files(B, ".*staged")).isEmpty();
+    }
+
+    @Test
+    void aSaveThatCannotWriteFailsAndLosesNothing() throws IOException {
+        rig.write(0, 100);
+        Path scratch = rig.folder(A).resolve("scratch");
+        Files.delete(scratch);
+        assertThatThrownBy(() -> rig.save(B)).isInstanceOf(CompletionException.class);
+        assertThat(rig.node(B).holds(SHARD, rig.next())).isFalse();
+
+        Files.createDirectory(scratch);
+        rig.checkpoint(B);
+        rig.write(100, 200);
+        rig.checkpoint(B);
+        assertRows(rig.lead(B), SPACE, 200);
+    }
+
+    @Test
+    void ofTwoDatabasesThatACrashLeftTheNewerCounts() throws IOException {
+        rig.write(0, 10);
+        rig.checkpoint(B, C);
+        rig.write(10, 20);
+        rig.checkpoint(B);
+        rig.stop(B);
+        rig.stop(C);
+        Path shard = rig.files(C, "db-1").getFirst().getParent();
+        Files.move(rig.files(B, "db-1").getFirst(), shard.resolve("db-10"));
+        Files.move(shard.resolve("db-1"), shard.resolve("db-9"));
+        Files.writeString(rig.folder(C).resolve("scratch").resolve("1"), "half a download");
+
+        rig.start(C);
+        assertRows(rig.lead(C), SPACE, 20);
+        assertThat(rig.files(C, "db-.*")).hasSize(1);
+        assertThat(rig.folder(C).resolve("scratch")).isEmptyDirectory();
+    }
+}

@@ -1,0 +1,204 @@
+package dev.shunt.replica;
+
+import static dev.shunt.replica.Rig.A;
+import static dev.shunt.replica.Rig.B;
+import static dev.shunt.replica.Rig.C;
+import static dev.shunt.replica.Rig.SHARD;
+import static dev.shunt.replica.Rig.SPACE;
+import static dev.shunt.replica.Rig.assertRows;
+import static dev.shunt.testing.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunt.storage.CheckpointId;
+import dev.shunt.storage.StorageException;
+import dev.shunt.testing.Switchboard;
+import dev.shunt.topology.Peer;
+import dev.shunt.transport.NettyTransport;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReplicationTest {
+    @TempDir
+    Path folder;
+
+    private Rig rig;
+
+    @BeforeEach
+    void start() {
+        rig = new Rig(folder, 4 << 20);
+    }
+
+    @AfterEach
+    void stop() {
+        rig.close();
+    }
+
+    @Test
+    void aFollowerTakesOverAtTheRecordedCheckpointEvenIfItOnlyStagedIt() {
+        rig.write(0, 100);
+        assertThat(rig.checkpoint(B, C)).containsExactly(A, B, C);
+        rig.write(100, 200);
+        rig.save(B, C);
+        rig.recorded = rig.next();
+        rig.write(200, 300);
+        rig.save(B, C);
+
+        rig.stop(B);
+        rig.start(B);
+        assertThat(rig.node(B).present()).containsExactly(SHARD);
+        assertRows(rig.lead(B), SPACE, 200);
+    }
+
+    @Test
+    void anEmptyDiskHoldsOnlyTheOrigin() {
+        rig.checkpoint();
+        assertThat(rig.node(B).holds(SHARD, CheckpointId.ORIGIN)).isTrue();
+        assertThat(rig.node(B).holds(SHARD, rig.recorded)).isFalse();
+        assertThatThrownBy(() -> rig.lead(B)).hasCauseInstanceOf(StorageException.class);
+        assertThat(rig.node(B).present()).isEmpty();
+    }
+
+    @Test
+    void aReplicaBeyondACheckpointCannotLeadFromItAndIgnoresItsInstall() {
+        rig.checkpoint();
+        CheckpointId old = rig.recorded;
+        rig.checkpoint();
+        rig.node(A).install(old).join();
+        assertThat(rig.node(A).holds(SHARD, rig.recorded)).isTrue();
+        assertThat(rig.node(A).holds(SHARD, old)).isFalse();
+        assertThatThrownBy(() -> rig.node(A).lead(SHARD, old).join()).hasMessageContaining("does not hold");
+    }
+
+    @Test
+    void theFileOfADeposedGenerationNeverCounts() {
+        rig.write(0, 10);
+        rig.checkpoint(B);
+        rig.write(10, 500);
+        rig.save(B, C);
+        CheckpointId deposed = rig.next();
+
+        rig.lead(A);
+        rig.write(10, 20);
+        rig.checkpoint(B);
+
+        assertThat(rig.node(B).holds(SHARD, deposed)).isFalse();
+        assertThat(rig.files(B, ".*staged")).isEmpty();
+        assertThat(rig.files(C, ".*staged")).isEmpty();
+        assertRows(rig.lead(B), SPACE, 20);
+    }
+
+    @Test
+    void aSecondTryAtACheckpointHasTheContentsOfTheFirst() {
+        rig.write(0, 10);
+        rig.save(B);
+        rig.write(10, 20);
+        rig.checkpoint(C);
+        assertRows(rig.state, SPACE, 20);
+        assertRows(rig.lead(B), SPACE, 10);
+        assertRows(rig.lead(C), SPACE, 10);
+    }
+
+    @Test
+    void aFollowerThatIsDownOrLacksTheParentIsLeftOutAndKeepsFewFiles() {
+        rig.stop(C);
+        assertThat(rig.checkpoint(B, C)).containsExactly(A, B);
+        rig.start(C);
+        for (int i = 0; i < 15; i++) {
+            assertThat(rig.checkpoint(B, C)).containsExactly(A, B);
+        }
+        assertThat(rig.files(C, ".*staged")).hasSizeBetween(1, 9);
+    }
+
+    @Test
+    void stagedFilesCarryASlowRepairOnward() throws InterruptedException {
+        rig.write(0, 30_000);
+        rig.checkpoint(B);
+        CountDownLatch exported = new CountDownLatch(1);
+        CompletableFuture<Void> gate = new CompletableFuture<>();
+        rig.network.tamperWithReplies(
+                "replica.export",
+                reply -> reply.thenCompose(offer -> {
+                    exported.countDown();
+                    return gate.thenApply(_ -> offer);
+                }));
+        CompletableFuture<Void> repair = rig.node(C).repair(SHARD, B);
+        exported.await();
+        for (int row = 30_000; row < 30_020; row++) {
+            rig.write(row, row + 1);
+            assertThat(rig.checkpoint(B, C)).containsExactly(A, B);
+        }
+        gate.complete(null);
+        repair.join();
+
+        assertThat(rig.checkpoint(B, C)).containsExactly(A, B, C);
+        assertRows(rig.lead(C), SPACE, 30_020);
+        eventually(() -> assertThat(rig.folder(B).resolve("scratch")).isEmptyDirectory());
+    }
+
+    @Test
+    void aRepairBringsWhatItsSourceHasOnlyStaged() {
+        rig.write(0, 10);
+        rig.save(B);
+        rig.recorded = rig.next();
+        rig.node(C).repair(SHARD, B).join();
+        assertRows(rig.lead(C), SPACE, 10);
+    }
+
+    @Test
+    void anOlderCopyDoesNotReplaceAReplica() {
+        rig.checkpoint(B);
+        rig.write(0, 10);
+        rig.checkpoint();
+        rig.node(A).repair(SHARD, B).join();
+        assertThat(rig.node(A).holds(SHARD, rig.recorded)).isTrue();
+        assertRows(rig.state, SPACE, 10);
+    }
+
+    @Test
+    void aDiscardVoidsARepairUnderWay() {
+        rig.checkpoint(B);
+        CompletableFuture<Void> gate = new CompletableFuture<>();
+        rig.network.tamperWithReplies("replica.export", reply -> gate.thenCompose(_ -> reply));
+        CompletableFuture<Void> repair = rig.node(C).repair(SHARD, B);
+        rig.node(C).discard(SHARD).join();
+        gate.complete(null);
+        assertThatThrownBy(repair::join).hasMessageContaining("discarded during its repair");
+        assertThat(rig.node(C).present()).isEmpty();
+    }
+
+    @Test
+    void savesAndRepairsOverSockets() {
+        List<Peer> peers = Switchboard.freePeers(2).stream()
+                .map(peer -> new Peer(peer.id(), peer.host(), "127.0.0.1", peer.sqlPort()))
+                .toList();
+        UUID cluster = UUID.randomUUID();
+        try (var first = new NettyTransport(A, peers, "127.0.0.1", cluster);
+                var second = new NettyTransport(B, peers, "127.0.0.1", cluster);
+                var leader = new DiskReplicas(folder.resolve("leader"), first, 1 << 26, 1 << 22, 2);
+                var follower = new DiskReplicas(folder.resolve("follower"), second, 1 << 26, 1 << 22, 2)) {
+            first.start();
+            second.start();
+            rig.state = leader.lead(SHARD, CheckpointId.ORIGIN).join();
+            rig.state.create(SPACE);
+            rig.write(0, 60_000);
+            rig.state.seal().close();
+            CheckpointId checkpoint = rig.next();
+            assertThat(leader.save(SHARD, CheckpointId.ORIGIN, checkpoint, Set.of(B))
+                            .join())
+                    .containsExactly(A, B);
+            leader.install(checkpoint).join();
+            follower.discard(SHARD).join();
+            follower.repair(SHARD, A).join();
+            assertRows(follower.lead(SHARD, checkpoint).join(), SPACE, 60_000);
+        }
+    }
+}
