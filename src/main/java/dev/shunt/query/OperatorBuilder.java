@@ -1,0 +1,85 @@
+package dev.shunt.query;
+
+import dev.shunt.algebra.Relation;
+import dev.shunt.algebra.SetOperator;
+import dev.shunt.algebra.rewrite.PushDownFilters;
+import dev.shunt.database.Snapshot;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
+import dev.shunt.expression.logic.Facts;
+import dev.shunt.query.operator.Cursors;
+import dev.shunt.query.operator.HashAggregate;
+import dev.shunt.query.operator.HashJoin;
+import dev.shunt.query.operator.HashSetOperation;
+import dev.shunt.query.operator.MemoryAllowance;
+import dev.shunt.query.operator.Ranker;
+import dev.shunt.query.operator.Sorter;
+import dev.shunt.query.scan.ShardRead;
+import dev.shunt.value.RowCursor;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Turns a relation into a tree of cursors, leaving to the shards all that they can do. Building reads no row. */
+final class OperatorBuilder {
+    private final Snapshot snapshot;
+    private final MemoryAllowance memory;
+
+    OperatorBuilder(Snapshot snapshot, MemoryAllowance memory) {
+        this.snapshot = snapshot;
+        this.memory = memory;
+    }
+
+    RowCursor build(Relation relation) {
+        return switch (relation) {
+            case Relation.Scan scan -> ShardRead.of(scan.name(), snapshot);
+            case Relation.Values values -> Cursors.values(values.rows());
+            case Relation.Filter filter -> filter(build(filter.input()), filter.condition());
+            case Relation.Project project -> project(build(project.input()), project.columns());
+            case Relation.Join join ->
+                new HashJoin(
+                        join,
+                        build(join.left()),
+                        build(join.right()),
+                        predicate -> build(PushDownFilters.apply(new Relation.Filter(join.right(), predicate))),
+                        memory);
+            case Relation.Aggregate aggregate -> new HashAggregate(aggregate, build(aggregate.input()), memory);
+            case Relation.Rank rank -> new Ranker(rank, build(rank.input()), memory);
+            case Relation.SetOperation operation -> setOperation(operation);
+            case Relation.Sort sort -> sort(sort);
+        };
+    }
+
+    /** The shards would turn a failure into NULL, so what can fail stays here. */
+    private static RowCursor filter(RowCursor input, Expression condition) {
+        if (!(input instanceof ShardRead read)) {
+            return Cursors.filter(input, condition);
+        }
+        Map<Boolean, List<Expression>> byRisk =
+                Expressions.conjuncts(condition).stream().collect(Collectors.partitioningBy(Facts::canFail));
+        ShardRead filtered = read.filter(Expressions.and(byRisk.get(false)));
+        return byRisk.get(true).isEmpty() ? filtered : Cursors.filter(filtered, Expressions.and(byRisk.get(true)));
+    }
+
+    private static RowCursor project(RowCursor input, List<Expression> columns) {
+        return input instanceof ShardRead read && columns.stream().noneMatch(Facts::canFail)
+                ? read.project(columns)
+                : Cursors.project(input, columns);
+    }
+
+    private RowCursor setOperation(Relation.SetOperation operation) {
+        RowCursor left = build(operation.left());
+        RowCursor right = build(operation.right());
+        return operation.operator() == SetOperator.UNION && operation.all()
+                ? Cursors.concatenate(left, right)
+                : new HashSetOperation(operation, left, right, memory);
+    }
+
+    private RowCursor sort(Relation.Sort sort) {
+        long limit = sort.limit().orElse(Long.MAX_VALUE);
+        long end = limit > Long.MAX_VALUE - sort.offset() ? Long.MAX_VALUE : limit + sort.offset();
+        RowCursor input = build(sort.input());
+        return Cursors.slice(
+                sort.order().isEmpty() ? input : new Sorter(input, sort.order(), end, memory), sort.offset(), end);
+    }
+}

@@ -1,0 +1,76 @@
+package dev.shunt.query.operator;
+
+import dev.shunt.algebra.AggregateCall;
+import dev.shunt.expression.Calls;
+import dev.shunt.expression.Evaluator;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expression.Column;
+import dev.shunt.expression.Function;
+import dev.shunt.value.Type;
+import dev.shunt.value.Values;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** One aggregate call. Its arithmetic is that of ordinary expressions, and so are its scales and its overflows. */
+final class AggregateFunction {
+    /** What one group has gathered so far. */
+    static final class State {
+        private long count;
+        private Object value;
+        private Set<List<Object>> seen;
+    }
+
+    private final AggregateCall call;
+    private final Condition filter;
+    private final Evaluator argument;
+    private final Evaluator add;
+    private final Evaluator divide;
+
+    AggregateFunction(AggregateCall call) {
+        this.call = call;
+        this.filter = new Condition(call.filter());
+        boolean sums = call.kind() == AggregateCall.Kind.SUM || call.kind() == AggregateCall.Kind.AVG;
+        Type type = Type.of(call.type().kind());
+        Expression total = new Column(0, type);
+        this.argument = Evaluator.strict(sums ? Calls.cast(call.argument(), type) : call.argument());
+        this.add = sums ? Evaluator.strict(Calls.of(Function.ADD, total, new Column(1, type))) : null;
+        this.divide = sums ? Evaluator.strict(Calls.of(Function.DIVIDE, total, new Column(1, Type.BIGINT))) : null;
+    }
+
+    void accept(State state, Object[] row, MemoryAllowance.Account memory) {
+        Object value = filter.test(row) ? argument.evaluate(row) : null;
+        if (value == null || (call.distinct() && !isNew(state, value, memory))) {
+            return;
+        }
+        if (state.count++ == 0) {
+            state.value = value;
+            return;
+        }
+        state.value = switch (call.kind()) {
+            case COUNT -> null;
+            case SUM, AVG -> add.evaluate(new Object[] {state.value, value});
+            case MIN, BOOL_AND -> Values.compare(state.value, value) < 0 ? state.value : value;
+            case MAX, BOOL_OR -> Values.compare(state.value, value) > 0 ? state.value : value;
+        };
+    }
+
+    Object result(State state) {
+        return switch (call.kind()) {
+            case COUNT -> state.count;
+            case AVG -> divide.evaluate(new Object[] {state.value, state.count});
+            case SUM, MIN, MAX, BOOL_AND, BOOL_OR -> state.value;
+        };
+    }
+
+    private static boolean isNew(State state, Object value, MemoryAllowance.Account memory) {
+        if (state.seen == null) {
+            state.seen = new HashSet<>(2);
+        }
+        boolean added = state.seen.add(RowFunction.keyOf(value));
+        if (added) {
+            memory.hold(new Object[] {value});
+        }
+        return added;
+    }
+}

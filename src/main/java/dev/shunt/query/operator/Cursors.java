@@ -1,0 +1,94 @@
+package dev.shunt.query.operator;
+
+import dev.shunt.expression.Expression;
+import dev.shunt.value.RowCursor;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** The operators that hold no rows. */
+public final class Cursors {
+    private Cursors() {}
+
+    private record Derived(Supplier<Object[]> rows, List<RowCursor> inputs) implements RowCursor {
+        @Override
+        public Object[] next() {
+            return rows.get();
+        }
+
+        @Override
+        public void close() {
+            inputs.forEach(RowCursor::close);
+        }
+    }
+
+    public static RowCursor values(List<List<Expression>> rows) {
+        Iterator<List<Expression>> rest = rows.iterator();
+        return new Derived(() -> rest.hasNext() ? new RowFunction(rest.next()).apply(new Object[0]) : null, List.of());
+    }
+
+    public static RowCursor filter(RowCursor input, Expression predicate) {
+        var condition = new Condition(predicate);
+        return new Derived(
+                () -> {
+                    Object[] row = input.next();
+                    while (row != null && !condition.test(row)) {
+                        row = input.next();
+                    }
+                    return row;
+                },
+                List.of(input));
+    }
+
+    public static RowCursor project(RowCursor input, List<Expression> columns) {
+        var function = new RowFunction(columns);
+        return new Derived(
+                () -> {
+                    Object[] row = input.next();
+                    return row == null ? null : function.apply(row);
+                },
+                List.of(input));
+    }
+
+    public static RowCursor concatenate(RowCursor first, RowCursor second) {
+        return new RowCursor() {
+            private boolean firstEnded;
+
+            @Override
+            public Object[] next() {
+                Object[] row = firstEnded ? null : first.next();
+                firstEnded = row == null;
+                return firstEnded ? second.next() : row;
+            }
+
+            @Override
+            public void close() {
+                first.close();
+                second.close();
+            }
+        };
+    }
+
+    /** The rows from position {@code start} up to, but without, {@code end}. No later row is read. */
+    public static RowCursor slice(RowCursor input, long start, long end) {
+        return new RowCursor() {
+            private long position;
+
+            @Override
+            public Object[] next() {
+                while (start < end && position < end) {
+                    Object[] row = input.next();
+                    if (row == null || position++ >= start) {
+                        return row;
+                    }
+                }
+                return null;
+            }
+
+            @Override
+            public void close() {
+                input.close();
+            }
+        };
+    }
+}

@@ -1,0 +1,80 @@
+package dev.shunt.query.operator;
+
+import dev.shunt.algebra.Relation;
+import dev.shunt.value.RowCursor;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+
+/** GROUP BY, DISTINCT and global aggregates. */
+public final class HashAggregate implements RowCursor {
+    private static final long STATE_BYTES = 96;
+
+    /** A group shows its key as the first of its rows had it. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Group(Object[] key, AggregateFunction.State[] states) {}
+
+    private final RowCursor input;
+    private final boolean global;
+    private final RowFunction keys;
+    private final AggregateFunction[] functions;
+    private final MemoryAllowance.Account memory;
+    private Iterator<Group> finished;
+
+    public HashAggregate(Relation.Aggregate aggregate, RowCursor input, MemoryAllowance allowance) {
+        this.input = input;
+        this.global = aggregate.keys().isEmpty();
+        this.keys = new RowFunction(aggregate.keys());
+        this.functions = aggregate.calls().stream().map(AggregateFunction::new).toArray(AggregateFunction[]::new);
+        this.memory = allowance.open("the groups of an aggregate");
+    }
+
+    @Override
+    public Object[] next() {
+        Cancellation.check();
+        if (finished == null) {
+            finished = gather();
+        }
+        if (!finished.hasNext()) {
+            return null;
+        }
+        Group group = finished.next();
+        Object[] row = Arrays.copyOf(group.key(), group.key().length + functions.length);
+        for (int i = 0; i < functions.length; i++) {
+            row[group.key().length + i] = functions[i].result(group.states()[i]);
+        }
+        return row;
+    }
+
+    @Override
+    public void close() {
+        input.close();
+        memory.releaseAll();
+    }
+
+    private Iterator<Group> gather() {
+        Map<List<Object>, Group> groups = new HashMap<>();
+        if (global) {
+            groups.put(List.of(), newGroup(new Object[0]));
+        }
+        for (Object[] row = input.next(); row != null; row = input.next()) {
+            Object[] key = keys.apply(row);
+            Group group = groups.computeIfAbsent(RowFunction.keyOf(key), _ -> newGroup(key));
+            for (int i = 0; i < functions.length; i++) {
+                functions[i].accept(group.states()[i], row, memory);
+            }
+        }
+        input.close();
+        return groups.values().iterator();
+    }
+
+    private Group newGroup(Object[] key) {
+        memory.hold(key);
+        memory.holdBytes(STATE_BYTES * (functions.length + 1));
+        var states = new AggregateFunction.State[functions.length];
+        Arrays.setAll(states, _ -> new AggregateFunction.State());
+        return new Group(key, states);
+    }
+}

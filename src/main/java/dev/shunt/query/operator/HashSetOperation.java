@@ -1,0 +1,75 @@
+package dev.shunt.query.operator;
+
+import dev.shunt.algebra.Relation;
+import dev.shunt.algebra.SetOperator;
+import dev.shunt.value.RowCursor;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** UNION, INTERSECT [ALL] and EXCEPT [ALL]. The right rows are counted, and the left ones stream past the counts. */
+public final class HashSetOperation implements RowCursor {
+    private static final class Tally {
+        long unusedOnRight;
+        boolean seenOnLeft;
+    }
+
+    private final Relation.SetOperation operation;
+    private final RowCursor left;
+    private final RowCursor right;
+    private final MemoryAllowance.Account memory;
+    private final Map<List<Object>, Tally> tallies = new HashMap<>();
+    private boolean counted;
+
+    public HashSetOperation(
+            Relation.SetOperation operation, RowCursor left, RowCursor right, MemoryAllowance allowance) {
+        boolean union = operation.operator() == SetOperator.UNION;
+        this.operation = operation;
+        // A union is both inputs except nothing.
+        this.left = union ? Cursors.concatenate(left, right) : left;
+        this.right = union ? Cursors.values(List.of()) : right;
+        this.memory = allowance.open(operation.operator().name());
+    }
+
+    @Override
+    public Object[] next() {
+        if (!counted) {
+            counted = true;
+            for (Object[] row = right.next(); row != null; row = right.next()) {
+                tallyOf(row).unusedOnRight++;
+            }
+        }
+        for (Object[] row = left.next(); row != null; row = left.next()) {
+            if (passes(row)) {
+                return row;
+            }
+        }
+        return null;
+    }
+
+    @Override
+    public void close() {
+        left.close();
+        right.close();
+        memory.releaseAll();
+    }
+
+    private boolean passes(Object[] row) {
+        boolean intersect = operation.operator() == SetOperator.INTERSECT;
+        Tally tally = intersect || operation.all() ? tallies.get(RowFunction.keyOf(row)) : tallyOf(row);
+        if (tally == null) {
+            return !intersect;
+        }
+        boolean repeated = tally.seenOnLeft && !operation.all();
+        tally.seenOnLeft = true;
+        boolean matched = tally.unusedOnRight-- > 0;
+        return !repeated && matched == intersect;
+    }
+
+    private Tally tallyOf(Object[] row) {
+        return tallies.computeIfAbsent(RowFunction.keyOf(row), _ -> {
+            memory.hold(row);
+            return new Tally();
+        });
+    }
+}

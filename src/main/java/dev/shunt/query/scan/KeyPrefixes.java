@@ -1,0 +1,169 @@
+package dev.shunt.query.scan;
+
+import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.Source;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expression.Call;
+import dev.shunt.expression.Expression.Column;
+import dev.shunt.expression.Expression.Constant;
+import dev.shunt.expression.Expressions;
+import dev.shunt.expression.Function;
+import dev.shunt.value.KeyCodec;
+import dev.shunt.value.Type;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Finds the key prefixes outside which a flow's filter passes no row. The filter is still applied, so a prefix need only
+ * follow from it.
+ */
+final class KeyPrefixes {
+    /** Each prefix is one request to the shards. */
+    private static final int MAX_PREFIXES = 64;
+
+    /** A key column, by its position in the key and the type in which it is stored. */
+    private record KeyPart(int position, Type type) {}
+
+    /** Which of the source's columns show a key column. */
+    private final Map<Integer, KeyPart> keyParts = new HashMap<>();
+
+    private final Map<Integer, Set<Object>> allowedValues = new HashMap<>();
+
+    /** Gives just the empty prefix if the filter does not restrict the first key column. No row is under two prefixes. */
+    static List<List<Object>> of(Flow flow, java.util.function.Function<StoreId, Store> stores) {
+        var finder = new KeyPrefixes();
+        switch (flow.source()) {
+            case Source.Unit _ -> {}
+            case Source.Stored(StoreId store) ->
+                finder.addStored(flow.filter(), stores.apply(store).keyColumns());
+            case Source.Joined join -> {
+                // A side that an outer join pads is all NULL, and so equals no constant: either side tells the key.
+                int offset = 0;
+                for (Source.Side side : List.of(join.left(), join.right())) {
+                    finder.addSide(side, stores.apply(side.store()).keyColumns().subList(0, join.keyWidth()), offset);
+                    offset += side.columns().size();
+                }
+            }
+        }
+        Expressions.conjuncts(flow.filter()).forEach(finder::restrict);
+        return finder.prefixes();
+    }
+
+    /** Stores do not know their types, so they are taken from the expression that uses the columns. */
+    private void addStored(Expression user, List<Integer> keyColumns) {
+        if (user instanceof Column(int index, Type type) && keyColumns.contains(index)) {
+            keyParts.put(index, new KeyPart(keyColumns.indexOf(index), type));
+        } else if (user instanceof Call call) {
+            call.arguments().forEach(argument -> addStored(argument, keyColumns));
+        }
+    }
+
+    private void addSide(Source.Side side, List<Integer> keyColumns, int offset) {
+        var stored = new KeyPrefixes();
+        for (int i = 0; i < side.columns().size(); i++) {
+            int column = offset + i;
+            stored.addStored(side.columns().get(i), keyColumns);
+            stored.keyPartOf(side.columns().get(i)).ifPresent(part -> keyParts.put(column, part));
+        }
+    }
+
+    private void restrict(Expression predicate) {
+        if (!(predicate instanceof Call call)
+                || (call.function() != Function.EQUAL && call.function() != Function.IN)) {
+            return;
+        }
+        boolean mirrored = call.function() == Function.EQUAL && call.arguments().getFirst() instanceof Constant;
+        List<Expression> arguments = mirrored ? call.arguments().reversed() : call.arguments();
+        List<Expression> candidates = arguments.subList(1, arguments.size());
+        Optional<KeyPart> part = keyPartOf(arguments.getFirst());
+        if (part.isEmpty() || !candidates.stream().allMatch(Constant.class::isInstance)) {
+            return;
+        }
+        var values = new LinkedHashSet<Object>();
+        for (Expression candidate : candidates) {
+            asStored(((Constant) candidate).value(), part.get().type()).ifPresent(values::add);
+        }
+        allowedValues.computeIfAbsent(part.get().position(), _ -> values).retainAll(values);
+    }
+
+    private List<List<Object>> prefixes() {
+        List<List<Object>> prefixes = List.of(List.of());
+        for (int position = 0; allowedValues.containsKey(position); position++) {
+            Set<Object> values = allowedValues.get(position);
+            if ((long) prefixes.size() * values.size() > MAX_PREFIXES) {
+                break;
+            }
+            var longer = new ArrayList<List<Object>>();
+            for (List<Object> prefix : prefixes) {
+                for (Object value : values) {
+                    longer.add(new ArrayList<>(prefix));
+                    longer.getLast().add(value);
+                }
+            }
+            prefixes = longer;
+        }
+        return prefixes;
+    }
+
+    /** The key column that the expression equals whenever it is not NULL. */
+    private Optional<KeyPart> keyPartOf(Expression expression) {
+        if (expression instanceof Column column) {
+            return Optional.ofNullable(keyParts.get(column.index()));
+        }
+        if (!(expression instanceof Call call) || call.arguments().isEmpty()) {
+            return Optional.empty();
+        }
+        return keyPartOf(call.arguments().getFirst()).filter(part -> switch (call.function()) {
+            case CAST -> keepsValue(part.type(), call.type());
+            case ROUND ->
+                call.arguments().size() == 2
+                        && call.arguments().getLast() instanceof Constant(Long scale, Type _)
+                        && hasScaleAtMost(part.type(), scale);
+            case COALESCE ->
+                call.arguments().stream()
+                        .allMatch(argument -> keyPartOf(argument)
+                                .filter(other -> other.position() == part.position())
+                                .isPresent());
+            default -> false;
+        });
+    }
+
+    private static boolean keepsValue(Type from, Type to) {
+        if (to.kind() == Type.Kind.NUMERIC) {
+            return to.scale() == Type.UNCONSTRAINED
+                    ? isInteger(from) || from.kind() == Type.Kind.NUMERIC
+                    : hasScaleAtMost(from, to.scale());
+        }
+        if (from.kind() == Type.Kind.TEXT || from.kind() == Type.Kind.VARCHAR) {
+            return to.equals(Type.TEXT) || to.equals(Type.of(Type.Kind.VARCHAR));
+        }
+        return isInteger(from) && isInteger(to);
+    }
+
+    private static boolean hasScaleAtMost(Type type, long scale) {
+        return isInteger(type)
+                ? scale >= 0
+                : type.kind() == Type.Kind.NUMERIC && type.scale() != Type.UNCONSTRAINED && type.scale() <= scale;
+    }
+
+    /** The stored value that equals the constant, if there can be one. */
+    private static Optional<Object> asStored(Object constant, Type stored) {
+        if (constant instanceof BigDecimal number && isInteger(stored)) {
+            long whole = number.longValue();
+            return BigDecimal.valueOf(whole).compareTo(number) == 0 ? Optional.of(whole) : Optional.empty();
+        }
+        return Optional.ofNullable(constant).map(KeyCodec::canonical);
+    }
+
+    private static boolean isInteger(Type type) {
+        return type.kind() == Type.Kind.SMALLINT || type.kind() == Type.Kind.INT || type.kind() == Type.Kind.BIGINT;
+    }
+}

@@ -1,0 +1,122 @@
+package dev.shunt.query.scan;
+
+import dev.shunt.database.Snapshot;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.RowFailure;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
+import dev.shunt.query.operator.Cancellation;
+import dev.shunt.value.RowCursor;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.UnaryOperator;
+
+/** The rows of some flows. Until the first is pulled, filters and projections that cannot fail can be folded in. */
+public final class ShardRead implements RowCursor {
+    private record Request(Flow flow, List<Object> keyPrefix) {}
+
+    private final Snapshot snapshot;
+    private final List<Flow> flows;
+    private Queue<Request> requests;
+    private RowCursor current;
+
+    private ShardRead(Snapshot snapshot, List<Flow> flows) {
+        this.snapshot = snapshot;
+        this.flows = flows;
+    }
+
+    /** All of a table or view. Throws the failure of any row that makes it, or a view that it reads, fail. */
+    public static ShardRead of(String name, Snapshot snapshot) {
+        Catalog.Readable readable = snapshot.catalog().relations().get(name);
+        if (readable == null) {
+            throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name));
+        }
+        // A failure turns into NULLs further down, which can fail in turn. Checks are listed with causes first.
+        snapshot.failures().stream()
+                .filter(failure -> readable.checks().contains(failure.check()))
+                .min(Comparator.comparingInt(failure -> readable.checks().indexOf(failure.check())))
+                .ifPresent(failure -> {
+                    throw explain(failure, name, snapshot.catalog());
+                });
+        return new ShardRead(snapshot, readable.flows());
+    }
+
+    public ShardRead filter(Expression condition) {
+        return map(flow -> {
+            var conjuncts = new ArrayList<>(Expressions.conjuncts(flow.filter()));
+            conjuncts.addAll(Expressions.conjuncts(Expressions.substitute(condition, flow.columns())));
+            return new Flow(flow.source(), Expressions.and(conjuncts), flow.columns(), flow.copies());
+        });
+    }
+
+    public ShardRead project(List<Expression> columns) {
+        return map(flow -> new Flow(
+                flow.source(),
+                flow.filter(),
+                columns.stream()
+                        .map(column -> Expressions.substitute(column, flow.columns()))
+                        .toList(),
+                flow.copies()));
+    }
+
+    @Override
+    public Object[] next() {
+        Cancellation.check();
+        if (requests == null) {
+            requests = new ArrayDeque<>();
+            for (Flow flow : flows) {
+                KeyPrefixes.of(flow, snapshot::store).forEach(prefix -> requests.add(new Request(flow, prefix)));
+            }
+        }
+        while (current != null || !requests.isEmpty()) {
+            if (current == null) {
+                Request request = requests.remove();
+                current = snapshot.scan(request.flow(), request.keyPrefix());
+            }
+            Object[] row = current.next();
+            if (row != null) {
+                return row;
+            }
+            close();
+        }
+        return null;
+    }
+
+    @Override
+    public void close() {
+        if (current != null) {
+            current.close();
+            current = null;
+        }
+    }
+
+    private ShardRead map(UnaryOperator<Flow> change) {
+        return new ShardRead(snapshot, flows.stream().map(change).toList());
+    }
+
+    private static SqlException explain(RowFailure failure, String name, Catalog catalog) {
+        // Every view inherits the checks of those it reads, so the one at fault has the fewest.
+        String origin = catalog.relations().entrySet().stream()
+                .filter(view -> view.getValue().checks().contains(failure.check()))
+                .min(Comparator.comparing((Map.Entry<String, Catalog.Readable> view) ->
+                                view.getValue().checks().size())
+                        .thenComparing(view -> !view.getKey().equals(name))
+                        .thenComparing(Map.Entry::getKey))
+                .orElseThrow()
+                .getKey();
+        String place = origin.equals(name)
+                ? "view \"%s\"".formatted(name)
+                : "view \"%s\", which \"%s\" reads,".formatted(origin, name);
+        return new SqlException(
+                failure.state(),
+                "%s in %s for the row %s. The view can be read again once that row is mended."
+                        .formatted(failure.message(), place, failure.row()));
+    }
+}
