@@ -15,7 +15,6 @@ import java.util.Set;
 
 /** From {@code a = b} and {@code a = 5} concludes {@code b = 5}, and likewise for {@code a IN (5, 6)}. */
 final class ConstantCarrier {
-    private static final Set<Type.Kind> INTEGERS = Set.of(Type.Kind.SMALLINT, Type.Kind.INT, Type.Kind.BIGINT);
     private static final Set<Type.Kind> STRINGS = Set.of(Type.Kind.TEXT, Type.Kind.VARCHAR);
 
     private ConstantCarrier() {}
@@ -86,8 +85,7 @@ final class ConstantCarrier {
         if (expression instanceof Call call && call.function() == Function.CAST && !Facts.canFail(call)) {
             Type.Kind from = call.arguments().getFirst().type().kind();
             Type to = call.type();
-            if ((INTEGERS.contains(from) && INTEGERS.contains(to.kind()))
-                    || (STRINGS.contains(from) && to.equals(Type.TEXT))) {
+            if ((from.integral() && to.kind().integral()) || (STRINGS.contains(from) && to.equals(Type.TEXT))) {
                 return bare(call.arguments().getFirst());
             }
         }

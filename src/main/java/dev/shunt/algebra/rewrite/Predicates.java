@@ -1,6 +1,5 @@
 package dev.shunt.algebra.rewrite;
 
-import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Call;
 import dev.shunt.expression.Expression.Column;
@@ -8,7 +7,6 @@ import dev.shunt.expression.Expression.Constant;
 import dev.shunt.expression.Expression.Parameter;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
-import dev.shunt.value.SqlException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -63,23 +61,10 @@ final class Predicates {
         return switch (expression) {
             case Column column -> nullColumns.test(column.index());
             case Constant _, Parameter _ -> false;
+            case Call call when call.function() == Function.IN -> isNull(call.argument(0), nullColumns);
             case Call call ->
-                switch (call.function()) {
-                    case IN -> isNull(call.arguments().getFirst(), nullColumns);
-                    case NOT,
-                            EQUAL,
-                            NOT_EQUAL,
-                            LESS,
-                            LESS_OR_EQUAL,
-                            GREATER,
-                            GREATER_OR_EQUAL,
-                            CAST,
-                            ADD,
-                            SUBTRACT,
-                            MULTIPLY,
-                            DIVIDE -> call.arguments().stream().anyMatch(argument -> isNull(argument, nullColumns));
-                    default -> false;
-                };
+                call.function().propagatesNull()
+                        && call.arguments().stream().anyMatch(argument -> isNull(argument, nullColumns));
         };
     }
 
@@ -111,14 +96,6 @@ final class Predicates {
         List<Expression> arguments =
                 call.arguments().stream().map(Predicates::fold).toList();
         var folded = new Call(call.function(), arguments, call.type());
-        if (!arguments.stream().allMatch(Constant.class::isInstance)) {
-            return folded;
-        }
-        try {
-            return new Constant(Evaluator.strict(folded).evaluate(new Object[0]), call.type());
-        } catch (SqlException e) {
-            // The failure belongs to the first row that reaches it, and perhaps none does.
-            return folded;
-        }
+        return arguments.stream().allMatch(Constant.class::isInstance) ? Expressions.fold(folded) : folded;
     }
 }

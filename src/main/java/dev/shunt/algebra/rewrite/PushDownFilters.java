@@ -36,19 +36,18 @@ public final class PushDownFilters {
 
     static Relation push(Relation relation, List<Expression> fromAbove) {
         var predicates = new ArrayList<>(fromAbove);
-        Relation rewritten =
-                switch (relation) {
-                    case Scan _, Values _ -> relation;
-                    case Filter(Relation input, Expression condition) ->
-                        push(input, concatenate(Predicates.split(condition), takeAll(predicates)));
-                    case Project(Relation input, List<Expression> columns) ->
-                        new Project(push(input, substituted(takeAll(predicates), columns)), columns);
-                    case Join join -> intoJoin(join, predicates);
-                    case Aggregate aggregate -> intoAggregate(aggregate, predicates);
-                    case Rank rank -> intoRank(rank, predicates);
-                    case SetOperation operation -> intoSetOperation(operation, predicates);
-                    case Sort sort -> intoSort(sort, predicates);
-                };
+        Relation rewritten = switch (relation) {
+            case Scan _, Values _ -> relation;
+            case Filter(Relation input, Expression condition) ->
+                push(input, concatenate(Predicates.split(condition), takeAll(predicates)));
+            case Project(Relation input, List<Expression> columns) ->
+                new Project(push(input, substituted(takeAll(predicates), columns)), columns);
+            case Join join -> intoJoin(join, predicates);
+            case Aggregate aggregate -> intoAggregate(aggregate, predicates);
+            case Rank rank -> intoRank(rank, predicates);
+            case SetOperation operation -> intoSetOperation(operation, predicates);
+            case Sort sort -> intoSort(sort, predicates);
+        };
         return filter(rewritten, predicates);
     }
 

@@ -139,31 +139,27 @@ final class KeyPrefixes {
     private static boolean keepsValue(Type from, Type to) {
         if (to.kind() == Type.Kind.NUMERIC) {
             return to.scale() == Type.UNCONSTRAINED
-                    ? isInteger(from) || from.kind() == Type.Kind.NUMERIC
+                    ? from.kind().integral() || from.kind() == Type.Kind.NUMERIC
                     : hasScaleAtMost(from, to.scale());
         }
         if (from.kind() == Type.Kind.TEXT || from.kind() == Type.Kind.VARCHAR) {
             return to.equals(Type.TEXT) || to.equals(Type.of(Type.Kind.VARCHAR));
         }
-        return isInteger(from) && isInteger(to);
+        return from.kind().integral() && to.kind().integral();
     }
 
     private static boolean hasScaleAtMost(Type type, long scale) {
-        return isInteger(type)
+        return type.kind().integral()
                 ? scale >= 0
                 : type.kind() == Type.Kind.NUMERIC && type.scale() != Type.UNCONSTRAINED && type.scale() <= scale;
     }
 
     /** The stored value that equals the constant, if there can be one. */
     private static Optional<Object> asStored(Object constant, Type stored) {
-        if (constant instanceof BigDecimal number && isInteger(stored)) {
+        if (constant instanceof BigDecimal number && stored.kind().integral()) {
             long whole = number.longValue();
             return BigDecimal.valueOf(whole).compareTo(number) == 0 ? Optional.of(whole) : Optional.empty();
         }
         return Optional.ofNullable(constant).map(KeyCodec::canonical);
-    }
-
-    private static boolean isInteger(Type type) {
-        return type.kind() == Type.Kind.SMALLINT || type.kind() == Type.Kind.INT || type.kind() == Type.Kind.BIGINT;
     }
 }
