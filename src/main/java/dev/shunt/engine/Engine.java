@@ -2,26 +2,113 @@ package dev.shunt.engine;
 
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.RowChange;
+import dev.shunt.engine.program.Program;
+import dev.shunt.engine.shard.Shard;
 import dev.shunt.storage.ShardState;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 
-/** One node's part in computing epochs, for one generation. */
+/**
+ * One node's part in computing epochs, for one generation. Every node among the leaders runs the same epochs with the
+ * same dataflows, in rising order. No method blocks, and the engine has no clock or thread of its own.
+ */
 public final class Engine {
-    public Engine(NodeId self, List<NodeId> leaders, Map<ShardId, ShardState> led, Outbox outbox, Executor executor) {}
+    private final NavigableMap<ShardId, ShardState> states;
+    private final Map<ShardId, Shard> shards = new ConcurrentHashMap<>();
+    private final Tasks tasks;
+    private final Exchange exchange;
 
-    public CompletableFuture<EpochOutcome> run(
-            long epoch, Dataflow dataflow, Map<ShardId, List<RowChange>> changes, long fillRowsPerShard) {
-        throw new UnsupportedOperationException();
+    private Dataflow compiled;
+    private Program program;
+    private CompletableFuture<EpochOutcome> latest = CompletableFuture.completedFuture(null);
+
+    /**
+     * @param leaders the leader of each shard, by its number
+     * @param led the states of the shards that this node leads; the engine owns all their spaces
+     */
+    public Engine(NodeId self, List<NodeId> leaders, Map<ShardId, ShardState> led, Outbox outbox, Executor executor) {
+        for (int shard = 0; shard < leaders.size(); shard++) {
+            if (leaders.get(shard).equals(self) != led.containsKey(new ShardId(shard))) {
+                throw new IllegalArgumentException(self + " has the states " + led.keySet() + " under " + leaders);
+            }
+        }
+        this.states = new TreeMap<>(led);
+        this.tasks = new Tasks(executor);
+        this.exchange = new Exchange(self, leaders, outbox);
     }
 
-    public void receive(NodeId from, byte[] message) {}
+    /**
+     * Runs an epoch, after the one before has succeeded. The caller then seals the states. If it fails they are left
+     * halfway, and are good only for closing.
+     *
+     * @param dataflow compiled anew only if it is another object than last time
+     * @param changes the last change of a key wins, and those of unknown tables are ignored
+     * @param fillRowsPerShard how many entries each shard may scan for fills, the upstream ones first
+     */
+    public CompletableFuture<EpochOutcome> run(
+            long epoch, Dataflow dataflow, Map<ShardId, List<RowChange>> changes, long fillRowsPerShard) {
+        CompletableFuture<EpochOutcome> outcome = new CompletableFuture<>();
+        synchronized (this) {
+            if (!latest.isDone()) {
+                throw new IllegalStateException("Epoch " + epoch + " was started before the last one ended");
+            }
+            if (latest.isCompletedExceptionally()) {
+                return latest.copy();
+            }
+            latest = outcome;
+        }
+        var _ = tasks.submit(() -> compile(dataflow))
+                .thenCompose(current -> new EpochRun(epoch, current, states.navigableKeySet(), tasks, exchange)
+                        .start(id -> shard(id).begin(current, fillRowsPerShard), changes))
+                .whenComplete((result, failure) -> {
+                    exchange.endEpoch(epoch);
+                    if (failure == null) {
+                        outcome.complete(result);
+                    } else {
+                        outcome.completeExceptionally(failure);
+                    }
+                });
+        return outcome;
+    }
 
+    @SuppressWarnings("ReferenceEquality") // Comparing whole dataflows each epoch would cost more than an idle epoch.
+    private Program compile(Dataflow dataflow) {
+        if (dataflow != compiled) {
+            program = Program.compile(dataflow);
+            compiled = dataflow;
+        }
+        return program;
+    }
+
+    private Shard shard(ShardId id) {
+        if (!shards.containsKey(id)) {
+            shards.put(id, new Shard(id, states.get(id)));
+        }
+        return shards.get(id);
+    }
+
+    /** Takes what a peer gave its outbox. Messages may come on any thread, early, late, twice or out of order. */
+    public void receive(NodeId from, byte[] message) {
+        exchange.receive(from, message);
+    }
+
+    /** Abandons the running epoch. Completes once no task touches a state any more; the states stay open. */
     public CompletableFuture<Void> close() {
-        return CompletableFuture.completedFuture(null);
+        CompletableFuture<Void> drained = tasks.close();
+        exchange.endEpoch(Long.MAX_VALUE);
+        CompletableFuture<EpochOutcome> abandoned;
+        synchronized (this) {
+            abandoned = latest;
+        }
+        abandoned.completeExceptionally(new CancellationException("The engine is closed"));
+        return drained;
     }
 }

@@ -1,20 +1,80 @@
 package dev.shunt.engine;
 
 import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.join.Join;
+import dev.shunt.engine.row.Projection;
+import dev.shunt.engine.row.RowScan;
+import dev.shunt.engine.store.Layout;
 import dev.shunt.storage.StateReader;
 import dev.shunt.topology.ShardId;
+import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCursor;
 import java.util.List;
 import java.util.function.Function;
 
 /** Streams one shard's part of a flow, in bounded memory. */
-public final class FlowReader {
-    private FlowReader() {}
+public final class FlowReader implements RowCursor {
+    private final Projection projection;
 
+    /** Null for the unit source, which has nothing to scan. */
+    private final RowScan scan;
+
+    private Object[] row;
+    private long copiesLeft;
+    private boolean ended;
+
+    private FlowReader(Projection projection, RowScan scan) {
+        this.projection = projection;
+        this.scan = scan;
+        this.ended = scan == null;
+    }
+
+    /** {@code keyPrefix} has values of the first key columns of the flow's store, or of its join's key. */
     public static RowCursor open(
             StateReader state, ShardId shard, Function<StoreId, Store> stores, Flow flow, List<Object> keyPrefix) {
-        throw new UnsupportedOperationException();
+        Projection projection = Projection.of(flow);
+        RowScan.Range range = RowScan.Range.within(KeyCodec.encode(keyPrefix));
+        return switch (flow.source()) {
+            case Source.Unit _ -> {
+                FlowReader reader = new FlowReader(projection, null);
+                reader.take(new Object[0], shard.number() == 0 ? 1 : 0);
+                yield reader;
+            }
+            case Source.Stored(StoreId id) ->
+                new FlowReader(
+                        projection,
+                        Layout.of(stores.apply(id), projection.inputs()).scan(state, range));
+            case Source.Joined joined -> new FlowReader(projection, new Join(joined, stores).scan(state, range));
+        };
+    }
+
+    @Override
+    public Object[] next() {
+        while (copiesLeft <= 0) {
+            ended = ended || !scan.next();
+            if (ended) {
+                return null;
+            }
+            take(scan.row(), scan.count());
+        }
+        copiesLeft--;
+        return row;
+    }
+
+    private void take(Object[] source, long count) {
+        copiesLeft = projection.weight(source) * count;
+        row = copiesLeft > 0 ? projection.project(source) : null;
+    }
+
+    @Override
+    public void close() {
+        ended = true;
+        copiesLeft = 0;
+        if (scan != null) {
+            scan.close();
+        }
     }
 }

@@ -1,0 +1,69 @@
+package dev.shunt.engine.join;
+
+import dev.shunt.algebra.JoinKind;
+import dev.shunt.dataflow.Source;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.row.Change;
+import dev.shunt.engine.row.RowScan;
+import dev.shunt.engine.store.Layout;
+import dev.shunt.expression.Evaluator;
+import dev.shunt.expression.Expression;
+import dev.shunt.storage.StateReader;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** A compiled join, which all shards share. */
+public final class Join implements Layout {
+    final int keyWidth;
+    final Side left;
+    final Side right;
+
+    /** Together the passes give the join's rows. Only a full join has two. */
+    final List<Pass> passes = new ArrayList<>();
+
+    public Join(Source.Joined joined, Function<StoreId, Store> stores) {
+        this.keyWidth = joined.keyWidth();
+        this.left = new Side(joined.left(), stores.apply(joined.left().store()), keyWidth);
+        this.right = new Side(joined.right(), stores.apply(joined.right().store()), keyWidth);
+        Evaluator condition = joined.condition().equals(Expression.TRUE) ? null : Evaluator.lenient(joined.condition());
+        JoinKind kind = joined.kind();
+        int width = left.width() + (kind.keepsRightColumns() ? right.width() : 0);
+        passes.add(new Pass(kind == JoinKind.FULL ? JoinKind.LEFT : kind, false, condition, width));
+        if (kind == JoinKind.FULL) {
+            passes.add(new Pass(JoinKind.ANTI, true, condition, width));
+        }
+    }
+
+    /** The columns of the left store that the join reads. */
+    public BitSet leftInputs() {
+        return left.inputs();
+    }
+
+    public BitSet rightInputs() {
+        return right.inputs();
+    }
+
+    @Override
+    public RowScan scan(StateReader state, RowScan.Range range) {
+        return new JoinScan(this, state, range);
+    }
+
+    /**
+     * Finds the join's changes from its stores' changes, which the state must already hold.
+     *
+     * @param wanted the join keys whose changes anyone will use
+     */
+    public void derive(
+            StateReader state,
+            List<Change> leftChanges,
+            List<Change> rightChanges,
+            Predicate<byte[]> wanted,
+            Consumer<Change> output) {
+        new JoinDelta(this, state, output).run(leftChanges, rightChanges, wanted);
+    }
+}

@@ -1,0 +1,97 @@
+package dev.shunt.engine.join;
+
+import dev.shunt.engine.row.Change;
+import dev.shunt.engine.row.KeyMap;
+import dev.shunt.engine.row.Keys;
+import dev.shunt.storage.StateReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Sorts one epoch's changes of a join's sides by join key, and fetches the untouched rows that each key needs. */
+final class JoinDelta {
+    private final Join join;
+    private final StateReader state;
+    private final Consumer<Change> output;
+    private final KeyMap<Touched> touched = new KeyMap<>();
+
+    JoinDelta(Join join, StateReader state, Consumer<Change> output) {
+        this.join = join;
+        this.state = state;
+        this.output = output;
+    }
+
+    void run(List<Change> leftChanges, List<Change> rightChanges, Predicate<byte[]> wanted) {
+        collect(join.left, leftChanges, wanted);
+        collect(join.right, rightChanges, wanted);
+        findUntouched(join.left);
+        findUntouched(join.right);
+        for (Touched key : touched.values()) {
+            try (Bucket _ = key.left.untouched;
+                    Bucket _ = key.right.untouched) {
+                for (Pass pass : join.passes) {
+                    KeyDelta.Input outer = pass.exchanged() ? key.right : key.left;
+                    KeyDelta.Input inner = pass.exchanged() ? key.left : key.right;
+                    new KeyDelta(pass, key.key, outer, inner, output).run();
+                }
+            }
+            // The rows of every key would otherwise stay in memory until the last is done.
+            key.left.untouched = null;
+            key.right.untouched = null;
+        }
+    }
+
+    private void collect(Side side, List<Change> changes, Predicate<byte[]> wanted) {
+        for (Change stored : changes) {
+            Change change = side.change(stored);
+            if (change == null) {
+                continue;
+            }
+            byte[] key = side.unique ? change.afterAt() : Keys.leading(change.afterAt(), join.keyWidth);
+            if (wanted.test(key)) {
+                inputOf(touched.computeIfAbsent(key, key.length, Touched::new), side)
+                        .add(change);
+            }
+        }
+    }
+
+    /** A unique side that changed has no other row. Otherwise its one row is fetched, for all keys at once. */
+    private void findUntouched(Side side) {
+        List<Touched> fetched = new ArrayList<>();
+        for (Touched key : touched.values()) {
+            KeyDelta.Input input = inputOf(key, side);
+            if (!side.unique) {
+                input.untouched = Bucket.untouchedBy(input.changes, side, state, key.key);
+            } else if (input.changes.isEmpty()) {
+                fetched.add(key);
+            }
+        }
+        if (fetched.isEmpty()) {
+            return;
+        }
+        byte[][] values = state.getAll(
+                side.layout.space(), fetched.stream().map(key -> key.key).toList());
+        for (int index = 0; index < values.length; index++) {
+            Touched key = fetched.get(index);
+            Object[] row = values[index] == null ? null : side.row(side.layout.row(key.key, values[index]));
+            if (row != null) {
+                inputOf(key, side).untouched = Bucket.of(List.of(new Bucket.Copies(row, 1)));
+            }
+        }
+    }
+
+    private KeyDelta.Input inputOf(Touched key, Side side) {
+        return side == join.left ? key.left : key.right;
+    }
+
+    private static final class Touched {
+        private final byte[] key;
+        private final KeyDelta.Input left = new KeyDelta.Input();
+        private final KeyDelta.Input right = new KeyDelta.Input();
+
+        Touched(byte[] key) {
+            this.key = key;
+        }
+    }
+}

@@ -1,0 +1,154 @@
+package dev.shunt.engine.join;
+
+import dev.shunt.algebra.JoinKind;
+import dev.shunt.engine.row.Change;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The changes of one pass for one join key.
+ *
+ * <p>Each side is its changes plus its untouched rows, and an untouched row counts as a change from itself to itself.
+ * Two changes join into one: old row with old row, and new with new. Summed over all pairs that is exactly the new join
+ * less the old. Two untouched rows give nothing, so a side's untouched rows are read only if the other side changed.
+ */
+final class KeyDelta {
+    private static final int BEFORE = 1;
+    private static final int AFTER = 2;
+    private static final int BOTH = BEFORE | AFTER;
+
+    /** One side's part of a join key. */
+    static final class Input {
+        List<Change> changes = List.of();
+        Bucket untouched = Bucket.EMPTY;
+
+        /** The times, of BEFORE and AFTER, at which some change has a row. */
+        private int present;
+
+        void add(Change change) {
+            if (changes.isEmpty()) {
+                changes = new ArrayList<>(1);
+            }
+            changes.add(change);
+            present |= times(change.before() != null, change.after() != null);
+        }
+    }
+
+    private final Pass pass;
+    private final byte[] key;
+    private final Input outer;
+    private final Input inner;
+    private final Consumer<Change> output;
+
+    KeyDelta(Pass pass, byte[] key, Input outer, Input inner, Consumer<Change> output) {
+        this.pass = pass;
+        this.key = key;
+        this.outer = outer;
+        this.inner = inner;
+        this.output = output;
+    }
+
+    void run() {
+        for (Change change : outer.changes) {
+            joinChanged(change.before(), change.after(), change.count());
+        }
+        if (untouchedMayChange()) {
+            try (Bucket.Cursor rows = outer.untouched.cursor()) {
+                for (Bucket.Copies next = rows.next(); next != null; next = rows.next()) {
+                    joinUntouched(next.row(), next.count());
+                }
+            }
+        }
+    }
+
+    /** Where only existence counts, the outer side is left unread unless the key gains or loses its last partner. */
+    private boolean untouchedMayChange() {
+        if (inner.changes.isEmpty()) {
+            return false;
+        }
+        return pass.givesPairs() || pass.condition() != null || (inner.present != BOTH && inner.untouched.isEmpty());
+    }
+
+    private void joinChanged(Object[] before, Object[] after, long count) {
+        int matched = meetChanges(before, after, count);
+        if (pass.givesPairs()) {
+            try (Bucket.Cursor rows = inner.untouched.cursor()) {
+                for (Bucket.Copies next = rows.next(); next != null; next = rows.next()) {
+                    matched |= emit(pass.pair(before, next.row()), pass.pair(after, next.row()), count * next.count());
+                }
+            }
+        } else {
+            matched = searchUntouched(before, after, matched);
+        }
+        emitAlone(before, after, matched, count);
+    }
+
+    private void joinUntouched(Object[] row, long count) {
+        int matched = meetChanges(row, row, count);
+        if (pass.kind() != JoinKind.INNER && (matched == BEFORE || matched == AFTER)) {
+            // Any untouched partner is there at both times.
+            boolean alwaysMatched = searchUntouched(row, null, 0) != 0;
+            if (!alwaysMatched) {
+                emitAlone(row, row, matched, count);
+            }
+        }
+    }
+
+    /** Joins with the inner side's changes, and returns the times at which one of them matched. */
+    private int meetChanges(Object[] before, Object[] after, long count) {
+        int possible = times(before != null, after != null) & inner.present;
+        if (possible == 0 || (!pass.givesPairs() && pass.condition() == null)) {
+            return possible;
+        }
+        int matched = 0;
+        for (Change change : inner.changes) {
+            if (pass.givesPairs()) {
+                matched |= emit(
+                        pass.pair(before, change.before()), pass.pair(after, change.after()), count * change.count());
+            } else {
+                matched |= times(pass.matches(before, change.before()), pass.matches(after, change.after()));
+                if (matched == possible) {
+                    break;
+                }
+            }
+        }
+        return matched;
+    }
+
+    /** Adds the times at which an untouched inner row matches, reading no further than it must. */
+    private int searchUntouched(Object[] before, Object[] after, int known) {
+        int possible = times(before != null, after != null);
+        int matched = known;
+        try (Bucket.Cursor rows = inner.untouched.cursor()) {
+            while (matched != possible) {
+                Bucket.Copies next = rows.next();
+                if (next == null) {
+                    break;
+                }
+                matched |= times(pass.matches(before, next.row()), pass.matches(after, next.row()));
+            }
+        }
+        return matched;
+    }
+
+    private void emitAlone(Object[] before, Object[] after, int matched, long count) {
+        emit(
+                before != null && pass.givesAlone((matched & BEFORE) != 0) ? pass.alone(before) : null,
+                after != null && pass.givesAlone((matched & AFTER) != 0) ? pass.alone(after) : null,
+                count);
+    }
+
+    /** Returns the times at which there is a row. */
+    private int emit(Object[] before, Object[] after, long count) {
+        int present = times(before != null, after != null);
+        if (present != 0) {
+            output.accept(Change.at(key, before, after, count));
+        }
+        return present;
+    }
+
+    private static int times(boolean before, boolean after) {
+        return (before ? BEFORE : 0) | (after ? AFTER : 0);
+    }
+}

@@ -1,0 +1,98 @@
+package dev.shunt.engine.join;
+
+import dev.shunt.engine.row.Keys;
+import dev.shunt.engine.row.RowScan;
+import dev.shunt.storage.StateReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Goes through one side of a join in key order, a join key at a time. */
+final class SideScan implements AutoCloseable {
+    /** A seek costs about as much as this many steps. */
+    private static final int STEPS_BEFORE_SEEK = 16;
+
+    private final Side side;
+    private final int keyWidth;
+    private final StateReader state;
+    private final byte[] prefix;
+    private RowScan scan;
+    private byte[] key;
+    private long readByEarlierScans;
+
+    SideScan(Side side, int keyWidth, StateReader state, RowScan.Range range) {
+        this.side = side;
+        this.keyWidth = keyWidth;
+        this.state = state;
+        this.prefix = range.prefix();
+        seek(range.from());
+    }
+
+    /** The join key of the next stored row, or null at the end. */
+    byte[] key() {
+        return key;
+    }
+
+    long entriesRead() {
+        return readByEarlierScans + (scan == null ? 0 : scan.entriesRead());
+    }
+
+    void skipTo(byte[] target) {
+        for (int steps = 0; key != null && Arrays.compareUnsigned(key, target) < 0; steps++) {
+            if (steps < STEPS_BEFORE_SEEK) {
+                step();
+            } else {
+                seek(target);
+            }
+        }
+    }
+
+    /** The rows of a join key that is not beyond the next one. */
+    Bucket take(byte[] wanted) {
+        if (!Arrays.equals(key, wanted)) {
+            return Bucket.EMPTY;
+        }
+        List<Bucket.Copies> rows = new ArrayList<>(1);
+        while (Arrays.equals(key, wanted)) {
+            if (rows.size() == Bucket.KEPT_ROWS) {
+                Bucket hot = Bucket.startingWith(rows, side, state, wanted, scan.position());
+                seek(wanted.length == prefix.length ? null : Keys.beyond(wanted));
+                return hot;
+            }
+            Object[] row = side.row(scan.row());
+            if (row != null) {
+                rows.add(new Bucket.Copies(row, scan.count()));
+            }
+            step();
+        }
+        return Bucket.of(rows);
+    }
+
+    private void seek(byte[] from) {
+        close();
+        key = null;
+        if (from != null) {
+            scan = side.layout.scan(state, RowScan.Range.within(prefix, from));
+            step();
+        }
+    }
+
+    private void step() {
+        if (!scan.next()) {
+            key = null;
+        } else if (side.unique) {
+            key = scan.position();
+        } else if (key == null || !Keys.startsWith(scan.position(), key)) {
+            key = Keys.leading(scan.position(), keyWidth);
+        }
+    }
+
+    @Override
+    public void close() {
+        if (scan != null) {
+            readByEarlierScans += scan.entriesRead();
+            scan.close();
+            scan = null;
+        }
+    }
+}

@@ -1,0 +1,24 @@
+package dev.shunt.engine.program;
+
+import dev.shunt.dataflow.Dataflow;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Level 0 holds the tables. A derived store lies one level below the deepest of its sources, and a source on the level
+ * of the deepest of its stores. So a level's stores have all their input once the levels above are done.
+ *
+ * @param stores in the dataflow's order, which gives each its {@link StoreNode#index}
+ * @param fillLevels the level of each fill's source
+ */
+public record Program(List<StoreNode> stores, List<Level> levels, Map<Integer, Integer> fillLevels) {
+    public record Level(List<StoreNode> stores, List<SourceNode> sources) {}
+
+    public static Program compile(Dataflow dataflow) {
+        return new Compiler(dataflow).compile();
+    }
+
+    public int lastLevel() {
+        return levels.size() - 1;
+    }
+}

@@ -1,0 +1,28 @@
+package dev.shunt.engine.program;
+
+import dev.shunt.engine.join.Join;
+import dev.shunt.engine.store.Feeder;
+import dev.shunt.engine.store.Layout;
+import java.util.List;
+
+/**
+ * One source and all the feeds that read it, so that its changes are found once.
+ *
+ * @param feeds those without a fill
+ */
+public record SourceNode(Input input, List<FeedNode> feeds, List<FillNode> fills) {
+    /** Where the changes come from; the numbers are {@link StoreNode#index indexes}. */
+    public sealed interface Input {
+        record Unit() implements Input {}
+
+        /** {@code layout} decodes the columns that the source's fills need. */
+        record Stored(int store, Layout layout) implements Input {}
+
+        record Joined(int left, int right, Join join) implements Input {}
+    }
+
+    /** {@code mask} has the columns that the feed reads. */
+    public record FeedNode(StoreNode.Derived target, long mask, Feeder feeder) {}
+
+    public record FillNode(int id, List<FeedNode> feeds) {}
+}

@@ -1,0 +1,33 @@
+package dev.shunt.engine.shard;
+
+import dev.shunt.engine.row.Change;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Passes on a stream of changes in lists small enough to stay in the processor's cache while every feed reads them. */
+final class Batcher implements Consumer<Change> {
+    private static final int SIZE = 512;
+
+    private final Consumer<List<Change>> receiver;
+    private final List<Change> batch = new ArrayList<>();
+
+    Batcher(Consumer<List<Change>> receiver) {
+        this.receiver = receiver;
+    }
+
+    @Override
+    public void accept(Change change) {
+        batch.add(change);
+        if (batch.size() == SIZE) {
+            flush();
+        }
+    }
+
+    void flush() {
+        if (!batch.isEmpty()) {
+            receiver.accept(batch);
+            batch.clear();
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package dev.shunt.engine.shard;
+
+import dev.shunt.engine.program.SourceNode;
+import dev.shunt.engine.program.SourceNode.FillNode;
+import dev.shunt.engine.program.SourceNode.Input;
+import dev.shunt.engine.row.Change;
+import dev.shunt.engine.row.Keys;
+import dev.shunt.engine.row.RowScan;
+import dev.shunt.engine.store.Layout;
+import dev.shunt.storage.StateReader;
+import dev.shunt.topology.ShardId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+
+/** Spends one shard's budget for one epoch on the fills, in the order in which it is asked to. */
+final class FillScans {
+    private final ShardId shard;
+    private final StateReader state;
+    private final Cursors cursors;
+    private final Outgoing outgoing;
+    private final Map<Integer, Long> scanned = new TreeMap<>();
+    private long budget;
+
+    FillScans(ShardId shard, StateReader state, Cursors cursors, Outgoing outgoing, long budget) {
+        this.shard = shard;
+        this.state = state;
+        this.cursors = cursors;
+        this.outgoing = outgoing;
+        this.budget = budget;
+    }
+
+    boolean hasBudget() {
+        return budget > 0;
+    }
+
+    Map<Integer, Long> scannedByFill() {
+        return scanned;
+    }
+
+    /**
+     * Goes on with a source's fills, once its changes of this epoch have been fed. Fills at one cursor share a scan.
+     *
+     * @param arrivals the rows that the source's stores gained in this epoch. A scan under way may read as many on top
+     *     of the budget, so it gains on the end however fast keys are added ahead of it. They would have cost as much
+     *     had the fill been finished
+     */
+    void advance(SourceNode source, LongSupplier arrivals) {
+        Map<Cursor, List<FillNode>> byCursor = new TreeMap<>();
+        for (FillNode fill : source.fills()) {
+            if (!cursors.of(fill.id()).finished()) {
+                byCursor.computeIfAbsent(cursors.of(fill.id()), _ -> new ArrayList<>())
+                        .add(fill);
+            }
+        }
+        byCursor.forEach((cursor, fills) -> {
+            if (hasBudget()) {
+                long extra = cursor.started() ? Math.min(arrivals.getAsLong(), Long.MAX_VALUE - budget) : 0;
+                Cursor reached = switch (source.input()) {
+                    case Input.Unit _ -> giveUnit(fills);
+                    case Input.Stored stored -> scan(stored.layout(), fills, cursor, extra);
+                    case Input.Joined joined -> scan(joined.join(), fills, cursor, extra);
+                };
+                fills.forEach(fill -> cursors.move(fill.id(), reached));
+            }
+        });
+    }
+
+    private Cursor giveUnit(List<FillNode> fills) {
+        if (shard.number() == 0) {
+            feed(fills, List.of(Change.at(Keys.EMPTY, null, new Object[0], 1)));
+        }
+        return Cursor.END;
+    }
+
+    private Cursor scan(Layout layout, List<FillNode> fills, Cursor from, long extra) {
+        try (RowScan rows = layout.scan(state, new RowScan.Range(Keys.EMPTY, from.next(), budget + extra))) {
+            Batcher batcher = new Batcher(batch -> feed(fills, batch));
+            while (rows.next()) {
+                batcher.accept(Change.at(rows.position(), null, rows.row(), rows.count()));
+            }
+            batcher.flush();
+            budget -= Math.max(0, rows.entriesRead() - extra);
+            fills.forEach(fill -> scanned.merge(fill.id(), rows.entriesRead(), Long::sum));
+            return Cursor.at(rows.stoppedAt());
+        }
+    }
+
+    private void feed(List<FillNode> fills, List<Change> rows) {
+        fills.forEach(fill -> fill.feeds().forEach(feed -> outgoing.feed(feed, rows, Cursor.END)));
+    }
+}

@@ -1,0 +1,75 @@
+package dev.shunt.engine.shard;
+
+import dev.shunt.engine.exchange.Packer;
+import dev.shunt.engine.program.Program;
+import dev.shunt.engine.program.SourceNode.FeedNode;
+import dev.shunt.engine.program.StoreNode;
+import dev.shunt.engine.row.Change;
+import dev.shunt.engine.row.KeyMap;
+import dev.shunt.engine.store.Feeder;
+import dev.shunt.engine.store.Tally;
+import dev.shunt.value.ByteWriter;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+
+/** The tallies that a shard's feeds have made. They wait until their store's level, so that all its feeds add up. */
+final class Outgoing {
+    private final Program program;
+    private final List<KeyMap<Tally>> talliesByStore;
+    private final BitSet levels = new BitSet();
+    private final ByteWriter scratch = new ByteWriter();
+
+    Outgoing(Program program) {
+        this.program = program;
+        this.talliesByStore =
+                new ArrayList<>(Collections.nCopies(program.stores().size(), null));
+    }
+
+    /** Feeds the rows that are behind the cursor. An update across it becomes an insert or a delete. */
+    void feed(FeedNode feed, List<Change> changes, Cursor cursor) {
+        Feeder feeder = feed.feeder();
+        KeyMap<Tally> tallies = null;
+        for (Change change : changes) {
+            Change passed = cursor.finished() ? change : behind(change, cursor);
+            if (passed != null && passed.affects(feed.mask())) {
+                tallies = tallies == null ? talliesOf(feed.target()) : tallies;
+                feeder.add(passed, tallies, scratch);
+            }
+        }
+    }
+
+    private static Change behind(Change change, Cursor cursor) {
+        boolean before = cursor.passed(change.beforeAt());
+        boolean after = cursor.passed(change.afterAt());
+        if (before == after) {
+            return before ? change : null;
+        }
+        return before
+                ? Change.at(change.beforeAt(), change.before(), null, change.count())
+                : Change.at(change.afterAt(), null, change.after(), change.count());
+    }
+
+    private KeyMap<Tally> talliesOf(StoreNode store) {
+        if (talliesByStore.get(store.index()) == null) {
+            talliesByStore.set(store.index(), new KeyMap<>());
+            levels.set(store.level());
+        }
+        return talliesByStore.get(store.index());
+    }
+
+    /** The levels for which there are tallies, or were. */
+    BitSet levels() {
+        return levels;
+    }
+
+    void ship(int level, Packer packer) {
+        for (StoreNode store : program.levels().get(level).stores()) {
+            KeyMap<Tally> tallies = talliesByStore.set(store.index(), null);
+            if (tallies != null) {
+                packer.add(store, tallies.values());
+            }
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package dev.shunt.engine.shard;
+
+import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.Store;
+import dev.shunt.engine.program.Program;
+import dev.shunt.engine.program.SourceNode.FillNode;
+import dev.shunt.engine.program.StoreNode;
+import dev.shunt.storage.ShardState;
+import dev.shunt.topology.ShardId;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** What the engine knows of a led shard between epochs. All of it can be read again from the state. */
+public final class Shard {
+    final ShardId id;
+    final ShardState state;
+    final Spaces spaces;
+    final Cursors cursors;
+    final Checks checks;
+
+    private Program program;
+
+    /** The spaces of each fork and of each store with a fill, by the store's number. */
+    private final Map<Integer, Set<Integer>> migrating = new TreeMap<>();
+
+    /** Reads the state, so it belongs on the shard's thread. */
+    public Shard(ShardId id, ShardState state) {
+        this.id = id;
+        this.state = state;
+        this.spaces = new Spaces(state);
+        this.cursors = new Cursors(state);
+        this.checks = new Checks(state);
+    }
+
+    public ShardEpoch begin(Program next, long fillRows) {
+        if (next != program) {
+            adopt(next);
+        }
+        return new ShardEpoch(this, next, fillRows);
+    }
+
+    private void adopt(Program next) {
+        List<Store> stores = next.stores().stream().map(StoreNode::store).toList();
+        spaces.reconcile(stores);
+        checks.reconcile(stores);
+        migrating.clear();
+        for (Store store : stores) {
+            if (store instanceof Store.Derived derived && isMigrating(derived)) {
+                migrating.put(store.id().number(), spaces.of(store));
+            }
+        }
+        cursors.retain(next.fillLevels().keySet());
+        program = next;
+    }
+
+    private static boolean isMigrating(Store.Derived store) {
+        return store.forkOf().isPresent()
+                || store.feeds().stream().anyMatch(feed -> feed.fill().isPresent());
+    }
+
+    /** The levels of the sources that a fill has yet to finish. */
+    BitSet unfilledLevels() {
+        BitSet levels = new BitSet();
+        program.fillLevels().forEach((fill, level) -> {
+            if (!cursors.of(fill).finished()) {
+                levels.set(level);
+            }
+        });
+        return levels;
+    }
+
+    /** The entries written to each migrating store since the state was opened. */
+    Map<Integer, Long> migrationWrites() {
+        Map<Integer, Long> written = new TreeMap<>();
+        migrating.forEach((store, owned) ->
+                owned.forEach(space -> written.merge(store, state.usage(space).written(), Long::sum)));
+        return written;
+    }
+}

@@ -1,0 +1,197 @@
+package dev.shunt.engine.shard;
+
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.exchange.Packer;
+import dev.shunt.engine.exchange.Parcel;
+import dev.shunt.engine.exchange.Shipment;
+import dev.shunt.engine.program.Program;
+import dev.shunt.engine.program.SourceNode;
+import dev.shunt.engine.program.SourceNode.Input;
+import dev.shunt.engine.program.StoreNode;
+import dev.shunt.engine.row.Change;
+import dev.shunt.engine.row.KeyMap;
+import dev.shunt.engine.store.Tally;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One shard going through the levels of one epoch. Its methods are called one at a time. */
+public final class ShardEpoch {
+    private final Shard shard;
+    private final Program program;
+    private final Outgoing outgoing;
+    private final FillScans fills;
+    private final Map<Integer, Long> writtenBefore;
+
+    /** Each store's changes, by its index, from when it is applied until its last reader has run. */
+    private final Int2ObjectMap<List<Change>> changes = new Int2ObjectOpenHashMap<>();
+
+    private final BitSet levelsWithChanges = new BitSet();
+    private final BitSet unfilledLevels;
+    private long rowsChanged;
+
+    ShardEpoch(Shard shard, Program program, long fillRows) {
+        this.shard = shard;
+        this.program = program;
+        this.outgoing = new Outgoing(program);
+        this.fills = new FillScans(shard.id, shard.state, shard.cursors, outgoing, fillRows);
+        this.writtenBefore = shard.migrationWrites();
+        this.unfilledLevels = shard.unfilledLevels();
+    }
+
+    /** Level 0. */
+    public void runTables(List<RowChange> writes) {
+        Map<StoreId, List<RowChange>> byTable = new HashMap<>();
+        writes.forEach(write ->
+                byTable.computeIfAbsent(write.table(), _ -> new ArrayList<>()).add(write));
+        for (StoreNode node : program.levels().getFirst().stores()) {
+            List<RowChange> own = byTable.get(node.store().id());
+            if (own != null && node instanceof StoreNode.Table table) {
+                rowsChanged += own.size();
+                if (table.readerLevels().isEmpty()) {
+                    table.operator().overwrite(shard.state, own);
+                } else {
+                    publish(table, table.operator().apply(shard.state, own));
+                }
+            }
+        }
+        runSources(0);
+    }
+
+    /** Any other level, given all that the shards sent to this one for it. */
+    public void runLevel(int level, List<Parcel> parcels) {
+        Int2ObjectMap<KeyMap<Tally>> inbox = new Int2ObjectOpenHashMap<>();
+        for (Parcel parcel : parcels) {
+            Packer.unpack(parcel, program, (tally, store) -> {
+                Tally earlier =
+                        inbox.computeIfAbsent(store, _ -> new KeyMap<>()).putIfAbsent(tally.key(), tally);
+                if (earlier != null) {
+                    earlier.absorb(tally);
+                }
+            });
+        }
+        for (StoreNode node : program.levels().get(level).stores()) {
+            KeyMap<Tally> tallies = inbox.remove(node.index());
+            if (tallies != null) {
+                apply((StoreNode.Derived) node, new ArrayList<>(tallies.values()));
+            }
+        }
+        runSources(level);
+    }
+
+    private void apply(StoreNode.Derived node, List<Tally> tallies) {
+        tallies.removeIf(Tally::isEmpty);
+        rowsChanged += tallies.size();
+        StoreId id = node.store().id();
+        publish(node, node.operator().apply(shard.state, tallies, extreme -> shard.spaces.overflow(id, extreme)));
+        if (node.store() instanceof Store.Check check) {
+            shard.checks.refresh(check);
+        }
+    }
+
+    private void publish(StoreNode store, List<Change> made) {
+        if (!made.isEmpty() && !store.readerLevels().isEmpty()) {
+            changes.put(store.index(), made);
+            levelsWithChanges.or(store.readerLevels());
+        }
+    }
+
+    private void runSources(int level) {
+        for (SourceNode source : program.levels().get(level).sources()) {
+            if (levelsWithChanges.get(level)) {
+                feedChanges(source);
+            }
+            if (unfilledLevels.get(level)) {
+                fills.advance(source, () -> arrivals(source.input()));
+            }
+        }
+        changes.keySet()
+                .removeIf(store -> program.stores().get(store).readerLevels().length() <= level + 1);
+    }
+
+    private void feedChanges(SourceNode source) {
+        switch (source.input()) {
+            case Input.Unit _ -> {}
+            case Input.Stored stored -> feed(source, changesOf(stored.store()));
+            case Input.Joined joined -> {
+                Cursor furthest = furthest(source);
+                List<Change> left = changesOf(joined.left());
+                List<Change> right = changesOf(joined.right());
+                if (furthest.started() && !(left.isEmpty() && right.isEmpty())) {
+                    Batcher batcher = new Batcher(batch -> {
+                        rowsChanged += batch.size();
+                        feed(source, batch);
+                    });
+                    joined.join().derive(shard.state, left, right, furthest::passed, batcher);
+                    batcher.flush();
+                }
+            }
+        }
+    }
+
+    /** No feed wants the changes beyond this. */
+    private Cursor furthest(SourceNode source) {
+        if (!source.feeds().isEmpty()) {
+            return Cursor.END;
+        }
+        return source.fills().stream()
+                .map(fill -> shard.cursors.of(fill.id()))
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+    }
+
+    private void feed(SourceNode source, List<Change> batch) {
+        source.feeds().forEach(feed -> outgoing.feed(feed, batch, Cursor.END));
+        for (SourceNode.FillNode fill : source.fills()) {
+            Cursor cursor = shard.cursors.of(fill.id());
+            if (cursor.started()) {
+                fill.feeds().forEach(feed -> outgoing.feed(feed, batch, cursor));
+            }
+        }
+    }
+
+    private long arrivals(Input input) {
+        return switch (input) {
+            case Input.Unit _ -> 0;
+            case Input.Stored stored -> arrivals(stored.store());
+            case Input.Joined joined -> arrivals(joined.left()) + arrivals(joined.right());
+        };
+    }
+
+    private long arrivals(int store) {
+        return changesOf(store).stream()
+                .filter(change -> change.before() == null)
+                .count();
+    }
+
+    private List<Change> changesOf(int store) {
+        return changes.getOrDefault(store, List.of());
+    }
+
+    /** What this shard sends for a level, once all the levels above it have run or been found idle. */
+    public Shipment ship(int level, Packer packer) {
+        outgoing.ship(level, packer);
+        BitSet busy = new BitSet();
+        busy.or(outgoing.levels());
+        busy.or(levelsWithChanges);
+        if (fills.hasBudget()) {
+            busy.or(unfilledLevels);
+        }
+        int busyLevel = busy.nextSetBit(level);
+        return new Shipment(packer.finish(), busyLevel < 0 ? Shipment.IDLE : busyLevel);
+    }
+
+    public ShardReport report() {
+        Map<Integer, Long> written = shard.migrationWrites();
+        written.replaceAll((store, total) -> total - writtenBefore.get(store));
+        return new ShardReport(
+                shard.unfilledLevels().isEmpty(), shard.checks.failures(), fills.scannedByFill(), written, rowsChanged);
+    }
+}

@@ -1,0 +1,37 @@
+package dev.shunt.engine.store;
+
+import dev.shunt.dataflow.Store;
+import dev.shunt.engine.row.RowScan;
+import dev.shunt.storage.StateReader;
+import java.util.BitSet;
+
+/** A layout in which each entry gives one row by itself. A row's position is its entry's key. */
+public interface EntryLayout extends Layout {
+    static EntryLayout of(Store store, BitSet needed) {
+        return switch (store) {
+            case Store.Table table -> new TableLayout(table, needed);
+            case Store.Groups groups -> new GroupLayout(groups, needed);
+            case Store.Index index -> new MultisetLayout(index.id().number(), index.keyWidth(), needed);
+            case Store.Check check -> new MultisetLayout(check.id().number(), 1, needed);
+            case Store.Ranking _ -> throw new IllegalArgumentException("A rank depends on other rows: " + store.id());
+        };
+    }
+
+    int space();
+
+    /** Whether the first {@code columns} key columns are an entry's whole key. */
+    boolean isKeyedBy(int columns);
+
+    /** The entry's row, or null if it shows none. */
+    Object[] row(byte[] key, byte[] value);
+
+    /** How many copies of its row an entry stands for. */
+    default long count(byte[] value) {
+        return 1;
+    }
+
+    @Override
+    default RowScan scan(StateReader state, RowScan.Range range) {
+        return new EntryScan(this, state.scan(space(), range.prefix(), range.from()), range.limit());
+    }
+}

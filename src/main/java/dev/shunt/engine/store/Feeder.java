@@ -1,0 +1,11 @@
+package dev.shunt.engine.store;
+
+import dev.shunt.engine.row.Change;
+import dev.shunt.engine.row.KeyMap;
+import dev.shunt.value.ByteWriter;
+
+/** A compiled feed: it adds a source's changes to the tallies of a store. */
+public interface Feeder {
+    /** {@code scratch} is any buffer that the calling thread has to spare. */
+    void add(Change change, KeyMap<Tally> tallies, ByteWriter scratch);
+}

@@ -1,0 +1,144 @@
+package dev.shunt.engine.store;
+
+import dev.shunt.dataflow.Accumulator.Kind;
+import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.Store;
+import dev.shunt.engine.row.Change;
+import dev.shunt.engine.row.Projection;
+import dev.shunt.storage.ShardState;
+import dev.shunt.value.ByteReader;
+import dev.shunt.value.ByteWriter;
+import dev.shunt.value.KeyCodec;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+
+/** Maintains groups. A record lasts while any accumulator holds something, even if the group has no row. */
+final class GroupOperator implements Operator {
+    private final GroupLayout layout;
+    private final int keyWidth;
+    private final int[] ids;
+    private final Kind[] kinds;
+
+    GroupOperator(Store.Groups groups, BitSet needed) {
+        this.layout = new GroupLayout(groups, needed);
+        this.keyWidth = groups.keyWidth();
+        this.ids = GroupRecord.ids(groups.accumulators());
+        this.kinds = GroupRecord.kinds(groups.accumulators());
+    }
+
+    @Override
+    public Feeder feeder(Feed feed, Projection projection) {
+        List<Integer> named = Arrays.stream(ids).boxed().toList();
+        if (!named.containsAll(feed.accumulators())
+                || projection.width() != keyWidth + feed.accumulators().size()) {
+            throw new IllegalArgumentException("A feed does not fit the groups " + layout.space() + ": " + feed);
+        }
+        int[] positions = feed.accumulators().stream().mapToInt(named::indexOf).toArray();
+        return new GroupFeeder(projection, keyWidth, positions, kinds);
+    }
+
+    @Override
+    public Tally readTally(byte[] key, ByteReader reader) {
+        return GroupTally.read(key, kinds, reader);
+    }
+
+    @Override
+    public List<Change> apply(ShardState state, List<Tally> tallies, IntUnaryOperator overflowSpaces) {
+        byte[][] stored =
+                state.getAll(layout.space(), tallies.stream().map(Tally::key).toList());
+        Batch batch = new Batch(state, overflowSpaces);
+        for (int index = 0; index < stored.length; index++) {
+            batch.apply((GroupTally) tallies.get(index), stored[index]);
+        }
+        return batch.changes;
+    }
+
+    private final class Batch {
+        private final ShardState state;
+        private final IntUnaryOperator overflowSpaces;
+        private final GroupRecord record = layout.newRecord();
+        private final ByteWriter writer = new ByteWriter();
+        private final ByteWriter scratch = new ByteWriter();
+        private final List<Change> changes = new ArrayList<>();
+
+        /** The new value of each needed accumulator that the current tally touches. */
+        private final Object[] updated = new Object[kinds.length];
+
+        private final boolean[] isUpdated = new boolean[kinds.length];
+
+        Batch(ShardState state, IntUnaryOperator overflowSpaces) {
+            this.state = state;
+            this.overflowSpaces = overflowSpaces;
+        }
+
+        void apply(GroupTally tally, byte[] stored) {
+            record.open(stored);
+            writer.reset();
+            boolean noticed = false;
+            for (int accumulator = 0; accumulator < kinds.length; accumulator++) {
+                boolean touched = tally.touches(accumulator);
+                isUpdated[accumulator] = touched && layout.needs(accumulator);
+                noticed |= isUpdated[accumulator];
+                if (touched) {
+                    update(accumulator, tally);
+                } else {
+                    record.copyField(accumulator, writer);
+                }
+            }
+            if (writer.size() == 0) {
+                state.delete(layout.space(), tally.key());
+            } else {
+                state.put(layout.space(), tally.key(), writer.toByteArray());
+            }
+            boolean hasRow = record.integer(0) + tally.integer(0) != 0;
+            if (hasRow != record.hasRow() || (hasRow && noticed)) {
+                report(tally.key(), hasRow);
+            }
+        }
+
+        private void update(int accumulator, GroupTally tally) {
+            switch (kinds[accumulator]) {
+                case BIGINT_TOTAL -> {
+                    long total = record.integer(accumulator) + tally.integer(accumulator);
+                    record.writeField(accumulator, total, writer);
+                    updated[accumulator] = isUpdated[accumulator] ? Long.valueOf(total) : null;
+                }
+                case NUMERIC_TOTAL -> {
+                    // The canonical form keeps a group's row independent of the rows that came and went.
+                    BigDecimal total = (BigDecimal)
+                            KeyCodec.canonical(record.numeric(accumulator).add(tally.numeric(accumulator)));
+                    record.writeField(accumulator, total, writer);
+                    updated[accumulator] = total;
+                }
+                case MINIMUM, MAXIMUM -> {
+                    Extremes extremes = record.extremes(accumulator);
+                    int space = overflowSpaces.applyAsInt(ids[accumulator]);
+                    extremes.apply(tally.values(accumulator), state, space, tally.key());
+                    record.writeField(accumulator, extremes, writer, scratch);
+                    updated[accumulator] = extremes.value();
+                }
+            }
+        }
+
+        private void report(byte[] key, boolean hasRow) {
+            Object[] before = layout.row(key, record);
+            Object[] after = null;
+            if (hasRow) {
+                after = record.hasRow() ? before.clone() : before;
+                for (int accumulator = 0; accumulator < kinds.length; accumulator++) {
+                    if (isUpdated[accumulator]) {
+                        after[keyWidth + accumulator] = updated[accumulator];
+                    }
+                }
+            }
+            Change change = Change.at(key, record.hasRow() ? before : null, after, 1);
+            if (!change.isEmpty()) {
+                changes.add(change);
+            }
+        }
+    }
+}

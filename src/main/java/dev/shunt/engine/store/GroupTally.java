@@ -1,0 +1,137 @@
+package dev.shunt.engine.store;
+
+import dev.shunt.dataflow.Accumulator.Kind;
+import dev.shunt.value.ByteReader;
+import dev.shunt.value.ByteWriter;
+import dev.shunt.value.RowCodec;
+import java.math.BigDecimal;
+
+/** What some rows add to each accumulator of one group. */
+final class GroupTally extends Tally {
+    private final Kind[] kinds;
+    private final long[] integers;
+
+    /** A BigDecimal for a numeric total and {@link ValueCounts} for an extreme; null until there is one. */
+    private Object[] others;
+
+    GroupTally(byte[] key, Kind[] kinds) {
+        super(key);
+        this.kinds = kinds;
+        this.integers = new long[kinds.length];
+    }
+
+    void add(int accumulator, Object value, long copies) {
+        if (value == null) {
+            return;
+        }
+        switch (kinds[accumulator]) {
+            case BIGINT_TOTAL -> integers[accumulator] += (Long) value * copies;
+            case NUMERIC_TOTAL ->
+                addNumeric(
+                        accumulator,
+                        value instanceof Long integer ? BigDecimal.valueOf(integer) : (BigDecimal) value,
+                        copies);
+            case MINIMUM, MAXIMUM -> valuesFor(accumulator).add(value, copies);
+        }
+    }
+
+    private void addNumeric(int accumulator, BigDecimal value, long copies) {
+        BigDecimal total = numeric(accumulator);
+        if (copies == -1) {
+            total = total == null ? value.negate() : total.subtract(value);
+        } else {
+            BigDecimal added = copies == 1 ? value : value.multiply(BigDecimal.valueOf(copies));
+            total = total == null ? added : total.add(added);
+        }
+        set(accumulator, total);
+    }
+
+    private ValueCounts valuesFor(int accumulator) {
+        ValueCounts values = values(accumulator);
+        if (values == null) {
+            values = new ValueCounts(kinds[accumulator] == Kind.MAXIMUM);
+            set(accumulator, values);
+        }
+        return values;
+    }
+
+    private void set(int accumulator, Object other) {
+        if (others == null) {
+            others = new Object[kinds.length];
+        }
+        others[accumulator] = other;
+    }
+
+    long integer(int accumulator) {
+        return integers[accumulator];
+    }
+
+    BigDecimal numeric(int accumulator) {
+        return others == null ? null : (BigDecimal) others[accumulator];
+    }
+
+    ValueCounts values(int accumulator) {
+        return others == null ? null : (ValueCounts) others[accumulator];
+    }
+
+    boolean touches(int accumulator) {
+        return switch (kinds[accumulator]) {
+            case BIGINT_TOTAL -> integers[accumulator] != 0;
+            case NUMERIC_TOTAL -> numeric(accumulator) != null && numeric(accumulator).signum() != 0;
+            case MINIMUM, MAXIMUM -> values(accumulator) != null && !values(accumulator).isEmpty();
+        };
+    }
+
+    @Override
+    public boolean isEmpty() {
+        for (int accumulator = 0; accumulator < kinds.length; accumulator++) {
+            if (touches(accumulator)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    @Override
+    public void absorb(Tally tally) {
+        GroupTally other = (GroupTally) tally;
+        for (int accumulator = 0; accumulator < kinds.length; accumulator++) {
+            integers[accumulator] += other.integers[accumulator];
+            Object held = other.others == null ? null : other.others[accumulator];
+            if (held instanceof BigDecimal numeric) {
+                addNumeric(accumulator, numeric, 1);
+            } else if (held instanceof ValueCounts values) {
+                valuesFor(accumulator).addAll(values);
+            }
+        }
+    }
+
+    /** Each touched accumulator's position plus one and its amount, then a zero. */
+    @Override
+    public void writeTo(ByteWriter writer) {
+        for (int accumulator = 0; accumulator < kinds.length; accumulator++) {
+            if (touches(accumulator)) {
+                writer.writeVarLong(accumulator + 1L);
+                switch (kinds[accumulator]) {
+                    case BIGINT_TOTAL -> writer.writeSignedVarLong(integers[accumulator]);
+                    case NUMERIC_TOTAL -> RowCodec.write(writer, numeric(accumulator));
+                    case MINIMUM, MAXIMUM -> values(accumulator).writeTo(writer);
+                }
+            }
+        }
+        writer.writeVarLong(0);
+    }
+
+    static GroupTally read(byte[] key, Kind[] kinds, ByteReader reader) {
+        GroupTally tally = new GroupTally(key, kinds);
+        for (int accumulator = reader.readVarInt() - 1; accumulator >= 0; accumulator = reader.readVarInt() - 1) {
+            switch (kinds[accumulator]) {
+                case BIGINT_TOTAL -> tally.integers[accumulator] = reader.readSignedVarLong();
+                case NUMERIC_TOTAL -> tally.set(accumulator, RowCodec.read(reader));
+                case MINIMUM, MAXIMUM ->
+                    tally.set(accumulator, ValueCounts.read(reader, kinds[accumulator] == Kind.MAXIMUM));
+            }
+        }
+        return tally;
+    }
+}

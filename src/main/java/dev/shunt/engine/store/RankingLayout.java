@@ -1,0 +1,54 @@
+package dev.shunt.engine.store;
+
+import dev.shunt.algebra.SortKey;
+import dev.shunt.dataflow.Store;
+import dev.shunt.engine.row.RowScan;
+import dev.shunt.expression.Evaluator;
+import dev.shunt.storage.StateReader;
+import dev.shunt.value.ByteWriter;
+import dev.shunt.value.KeyCodec;
+import dev.shunt.value.RowCodec;
+import dev.shunt.value.ByteReader;
+import dev.shunt.engine.row.Keys;
+import java.util.Arrays;
+
+/** A ranking keeps its rows in order but not their ranks, which are counted on reading. */
+final class RankingLayout implements Layout {
+    private final Store.Ranking ranking;
+    private final Evaluator[] order;
+
+    RankingLayout(Store.Ranking ranking) {
+        this.ranking = ranking;
+        this.order = ranking.order().stream()
+                .map(key -> Evaluator.lenient(key.value()))
+                .toArray(Evaluator[]::new);
+    }
+
+    void writeEntryKey(ByteWriter writer, Object[] row) {
+        for (int column = 0; column < ranking.keyWidth(); column++) {
+            KeyCodec.write(writer, row[column]);
+        }
+        for (int index = 0; index < order.length; index++) {
+            SortKey key = ranking.order().get(index);
+            KeyCodec.write(writer, order[index].evaluate(row), key.descending(), key.nullsFirst());
+        }
+        RowCodec.writeRow(writer, row);
+    }
+
+    /** Where the row starts in an entry's key. Entries that agree up to there are tied. */
+    int rowStart(byte[] entryKey) {
+        return Keys.lengthOf(entryKey, ranking.keyWidth() + order.length);
+    }
+
+    Object[] row(byte[] entryKey, long rank) {
+        Object[] fed = RowCodec.readRow(new ByteReader(entryKey, rowStart(entryKey)));
+        Object[] row = Arrays.copyOf(fed, fed.length + 1);
+        row[fed.length] = rank;
+        return row;
+    }
+
+    @Override
+    public RankingScan scan(StateReader state, RowScan.Range range) {
+        return new RankingScan(ranking, this, state, range);
+    }
+}

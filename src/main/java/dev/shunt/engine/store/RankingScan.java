@@ -1,0 +1,149 @@
+package dev.shunt.engine.store;
+
+import dev.shunt.algebra.RankKind;
+import dev.shunt.dataflow.Store;
+import dev.shunt.engine.row.Keys;
+import dev.shunt.engine.row.RowScan;
+import dev.shunt.storage.StateReader;
+import dev.shunt.value.ByteReader;
+import dev.shunt.value.RowCodec;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** Counts ranks along each partition, and skips what lies beyond the limit. A row's position is its partition. */
+final class RankingScan implements RowScan {
+    private final Store.Ranking ranking;
+    private final RankingLayout layout;
+    private final StateReader state;
+    private final Range range;
+    private final long lastRank;
+    private StateReader.Entries entries;
+    private long entriesRead;
+    private byte[] stoppedAt;
+
+    private byte[] partition;
+    private byte[] entryKey;
+    private int rowStart;
+    private long rowsBefore;
+    private long rank;
+    private long count;
+
+    /** Copies of the current entry that are still to get a ROW_NUMBER of their own. */
+    private long unnumbered;
+
+    RankingScan(Store.Ranking ranking, RankingLayout layout, StateReader state, Range range) {
+        this.layout = layout;
+        this.ranking = ranking;
+        this.state = state;
+        this.range = range;
+        this.lastRank = ranking.limit().orElse(Long.MAX_VALUE);
+        this.entries = state.scan(ranking.id().number(), range.prefix(), range.from());
+    }
+
+    @Override
+    public boolean next() {
+        while (nextRanked()) {
+            if (rank <= lastRank) {
+                return true;
+            }
+            skipPartition();
+        }
+        return false;
+    }
+
+    private boolean nextRanked() {
+        if (unnumbered > 0) {
+            unnumbered--;
+            rank++;
+            return true;
+        }
+        while (entries != null && entries.next()) {
+            byte[] key = entries.key();
+            if ((partition == null || !Keys.startsWith(key, partition)) && !enterPartition(key)) {
+                return false;
+            }
+            entriesRead++;
+            long copies = Counts.of(entries.value());
+            if (copies > 0) {
+                rank(key, copies);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean enterPartition(byte[] key) {
+        partition = Keys.leading(key, ranking.keyWidth());
+        entryKey = null;
+        rowsBefore = 0;
+        rank = 0;
+        stoppedAt = entriesRead >= range.limit() ? partition : null;
+        return stoppedAt == null;
+    }
+
+    private void rank(byte[] key, long copies) {
+        int start = layout.rowStart(key);
+        boolean tied = entryKey != null && Arrays.equals(entryKey, 0, rowStart, key, 0, start);
+        rank = switch (ranking.kind()) {
+            case ROW_NUMBER -> rowsBefore + 1;
+            case RANK -> tied ? rank : rowsBefore + 1;
+            case DENSE_RANK -> tied ? rank : rank + 1;
+        };
+        count = ranking.kind() == RankKind.ROW_NUMBER ? 1 : copies;
+        unnumbered = copies - count;
+        rowsBefore += copies;
+        entryKey = key;
+        rowStart = start;
+    }
+
+    private void skipPartition() {
+        close();
+        unnumbered = 0;
+        byte[] beyond = Keys.beyond(partition);
+        if (beyond != null && partition.length > range.prefix().length) {
+            entries = state.scan(ranking.id().number(), range.prefix(), beyond);
+        }
+    }
+
+    /** The key of the current row's entry, which is the same for all its copies and under any rank. */
+    byte[] entryKey() {
+        return entryKey;
+    }
+
+    long rank() {
+        return rank;
+    }
+
+    @Override
+    public byte[] position() {
+        return partition;
+    }
+
+    @Override
+    public Object[] row() {
+        return layout.row(entryKey, rank);
+    }
+
+    @Override
+    public long count() {
+        return count;
+    }
+
+    @Override
+    public long entriesRead() {
+        return entriesRead;
+    }
+
+    @Override
+    public byte[] stoppedAt() {
+        return stoppedAt;
+    }
+
+    @Override
+    public void close() {
+        if (entries != null) {
+            entries.close();
+            entries = null;
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package dev.shunt.engine.store;
+
+import dev.shunt.engine.row.Change;
+import dev.shunt.engine.row.KeyMap;
+import dev.shunt.engine.row.Projection;
+import dev.shunt.value.ByteWriter;
+import java.util.Arrays;
+import java.util.function.BiConsumer;
+
+/** Feeds a store that keeps whole rows. {@code entryKey} writes the key of a row's entry. */
+record RowFeeder(Projection projection, BiConsumer<ByteWriter, Object[]> entryKey) implements Feeder {
+    @Override
+    public void add(Change change, KeyMap<Tally> tallies, ByteWriter scratch) {
+        long removed = projection.weight(change.before());
+        long added = change.affects(projection.weightMask()) ? projection.weight(change.after()) : removed;
+        Object[] before = removed == 0 ? null : projection.project(change.before());
+        Object[] after = null;
+        if (added != 0) {
+            after = before == null ? projection.project(change.after()) : projection.projectAfter(change, before);
+        }
+        if (removed == added && Arrays.equals(before, after)) {
+            return;
+        }
+        if (before != null) {
+            count(before, -removed * change.count(), tallies, scratch);
+        }
+        if (after != null) {
+            count(after, added * change.count(), tallies, scratch);
+        }
+    }
+
+    private void count(Object[] row, long copies, KeyMap<Tally> tallies, ByteWriter scratch) {
+        scratch.reset();
+        entryKey.accept(scratch, row);
+        ((RowTally) tallies.computeIfAbsent(scratch.array(), scratch.size(), RowTally::new)).add(copies);
+    }
+}

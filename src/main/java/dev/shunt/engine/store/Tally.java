@@ -1,0 +1,26 @@
+package dev.shunt.engine.store;
+
+import dev.shunt.value.ByteWriter;
+
+/** The sum of what an epoch's rows add to one entry of a store. */
+public abstract sealed class Tally permits RowTally, GroupTally {
+    private final byte[] key;
+
+    Tally(byte[] key) {
+        this.key = key;
+    }
+
+    /** The entry's key, which starts with the store's partition columns. */
+    public final byte[] key() {
+        return key;
+    }
+
+    /** Whether the rows cancelled out. */
+    public abstract boolean isEmpty();
+
+    /** Adds another tally of the same entry, which must not be used afterwards. */
+    public abstract void absorb(Tally other);
+
+    /** Writes all but the key, for {@link Operator#readTally}. */
+    public abstract void writeTo(ByteWriter writer);
+}

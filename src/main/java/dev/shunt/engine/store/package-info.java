@@ -1,0 +1,15 @@
+/**
+ * How each kind of store lies in a shard's state, and how it takes in an epoch's changes. A store's rows are in the
+ * space that has the store's number:
+ *
+ * <pre>
+ * table         primary key                  -> slots
+ * groups        group key                    -> the accumulators that are not empty, by id
+ * index, check  key, exact row               -> count
+ * ranking       partition, order, exact row  -> count
+ * </pre>
+ *
+ * <p>Feeds add rows up as {@link Tally tallies}, one for each entry that they touch. Tallies cross the exchange, and
+ * an {@link Operator} applies them. While two fills run a count may be negative for a time; readers see that as no row.
+ */
+package dev.shunt.engine.store;
