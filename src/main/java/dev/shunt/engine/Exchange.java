@@ -50,7 +50,8 @@ final class Exchange {
         for (Parcel parcel : outgoing.parcels()) {
             switch (parcel) {
                 case Parcel.Local local -> staying.add(local);
-                case Parcel.Packed packed -> leaving.get(leaders.get(packed.shard())).add(packed);
+                case Parcel.Packed packed ->
+                    leaving.get(leaders.get(packed.shard())).add(packed);
             }
         }
         leaving.forEach((peer, parcels) ->

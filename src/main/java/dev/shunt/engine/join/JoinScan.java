@@ -1,6 +1,5 @@
 package dev.shunt.engine.join;
 
-import dev.shunt.algebra.JoinKind;
 import dev.shunt.engine.row.RowScan;
 import dev.shunt.storage.StateReader;
 import java.util.Arrays;

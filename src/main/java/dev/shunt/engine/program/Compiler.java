@@ -34,7 +34,8 @@ final class Compiler {
     Program compile() {
         dataflow.stores().forEach(this::survey);
         List<Program.Level> levels = new ArrayList<>();
-        int lastLevel = stores.values().stream().mapToInt(use -> use.level).max().orElse(0);
+        int lastLevel =
+                stores.values().stream().mapToInt(use -> use.level).max().orElse(0);
         for (int level = 0; level <= lastLevel; level++) {
             levels.add(new Program.Level(new ArrayList<>(), new ArrayList<>()));
         }
@@ -121,7 +122,8 @@ final class Compiler {
             Feed feed = feedUse.feed();
             Projection projection = feedUse.projection();
             StoreNode.Derived target = (StoreNode.Derived) nodes.get(feedUse.target());
-            FeedNode node = new FeedNode(target, projection.mask(), target.operator().feeder(feed, projection));
+            FeedNode node =
+                    new FeedNode(target, projection.mask(), target.operator().feeder(feed, projection));
             if (feed.fill().isEmpty()) {
                 live.add(node);
             } else {
@@ -135,7 +137,8 @@ final class Compiler {
             case Source.Unit _ -> new Input.Unit();
             case Source.Stored(StoreId id) -> new Input.Stored(use(id).index, Layout.of(use(id).store, scanned));
             case Source.Joined joined ->
-                new Input.Joined(use(joined.left().store()).index, use(joined.right().store()).index, use.join);
+                new Input.Joined(
+                        use(joined.left().store()).index, use(joined.right().store()).index, use.join);
         };
         return new SourceNode(input, live, List.copyOf(fills.values()));
     }

@@ -1,14 +1,11 @@
 package dev.shunt.engine.shard;
 
-import dev.shunt.dataflow.Feed;
 import dev.shunt.dataflow.Store;
 import dev.shunt.engine.program.Program;
-import dev.shunt.engine.program.SourceNode.FillNode;
 import dev.shunt.engine.program.StoreNode;
 import dev.shunt.storage.ShardState;
 import dev.shunt.topology.ShardId;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -77,8 +77,10 @@ final class GroupTally extends Tally {
     boolean touches(int accumulator) {
         return switch (kinds[accumulator]) {
             case BIGINT_TOTAL -> integers[accumulator] != 0;
-            case NUMERIC_TOTAL -> numeric(accumulator) != null && numeric(accumulator).signum() != 0;
-            case MINIMUM, MAXIMUM -> values(accumulator) != null && !values(accumulator).isEmpty();
+            case NUMERIC_TOTAL ->
+                numeric(accumulator) != null && numeric(accumulator).signum() != 0;
+            case MINIMUM, MAXIMUM ->
+                values(accumulator) != null && !values(accumulator).isEmpty();
         };
     }
 

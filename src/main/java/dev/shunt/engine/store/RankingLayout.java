@@ -2,14 +2,14 @@ package dev.shunt.engine.store;
 
 import dev.shunt.algebra.SortKey;
 import dev.shunt.dataflow.Store;
+import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.RowScan;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.storage.StateReader;
+import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCodec;
-import dev.shunt.value.ByteReader;
-import dev.shunt.engine.row.Keys;
 import java.util.Arrays;
 
 /** A ranking keeps its rows in order but not their ranks, which are counted on reading. */

@@ -5,9 +5,6 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.RowScan;
 import dev.shunt.storage.StateReader;
-import dev.shunt.value.ByteReader;
-import dev.shunt.value.RowCodec;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Counts ranks along each partition, and skips what lies beyond the limit. A row's position is its partition. */
