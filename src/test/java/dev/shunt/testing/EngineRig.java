@@ -1,0 +1,236 @@
+package dev.shunt.testing;
+
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Snapshot;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.Partitioner;
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.RowFailure;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.Engine;
+import dev.shunt.engine.EpochOutcome;
+import dev.shunt.storage.ShardState;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.ShardId;
+import dev.shunt.value.KeyCodec;
+import dev.shunt.value.RowCodec;
+import dev.shunt.value.RowCursor;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The engines of several nodes in one JVM, with no log or network between them. */
+public final class EngineRig implements AutoCloseable {
+    private static final int MOST_FILL_EPOCHS = 100_000;
+
+    private final int nodes;
+    private final RigScheduler scheduler;
+    private List<? extends ShardState> states;
+    private List<Engine> engines;
+    private Dataflow dataflow = Dataflow.EMPTY;
+    private List<RowFailure> failures = List.of();
+    private long epoch;
+
+    private EngineRig(int nodes, List<? extends ShardState> states, RigScheduler scheduler) {
+        this.nodes = nodes;
+        this.scheduler = scheduler;
+        start(states);
+    }
+
+    /** Repeatable, on the caller's thread. The seed orders the tasks and messages, and doubles some messages. */
+    public static EngineRig inMemory(int nodes, int shards, long seed) {
+        return seeded(nodes, Stream.generate(MemoryState::new).limit(shards).toList(), seed);
+    }
+
+    public static EngineRig seeded(int nodes, List<? extends ShardState> states, long seed) {
+        return new EngineRig(nodes, states, new RigScheduler.Seeded(seed));
+    }
+
+    public static EngineRig pooled(int nodes, List<? extends ShardState> states, Executor pool) {
+        return new EngineRig(nodes, states, new RigScheduler.Pooled(pool));
+    }
+
+    private void start(List<? extends ShardState> opened) {
+        List<NodeId> leaders = IntStream.range(0, opened.size())
+                .mapToObj(shard -> new NodeId(shard % nodes))
+                .toList();
+        List<Engine> started = new ArrayList<>();
+        for (int node = 0; node < nodes; node++) {
+            NodeId self = new NodeId(node);
+            Map<ShardId, ShardState> led = new HashMap<>();
+            for (int shard = node; shard < opened.size(); shard += nodes) {
+                led.put(new ShardId(shard), opened.get(shard));
+            }
+            started.add(new Engine(
+                    self,
+                    leaders,
+                    led,
+                    (to, message) -> scheduler.deliver(() -> started.get(to.number()).receive(self, message)),
+                    scheduler));
+        }
+        states = opened;
+        engines = started;
+    }
+
+    /** {@code slots} holds a value for each of the table's slots. */
+    public static RowChange upsert(Store.Table table, Object... slots) {
+        Object[] key = table.keyColumns().stream().map(slot -> slots[slot]).toArray();
+        return new RowChange(table.id(), KeyCodec.encode(key), RowCodec.encode(slots));
+    }
+
+    /** {@code values} is in the order of the table's definition. */
+    public static RowChange upsert(Catalog.Writable table, Object... values) {
+        Object[] slots = new Object[table.store().missingValues().size()];
+        for (int column = 0; column < values.length; column++) {
+            slots[table.slots().get(column)] = values[column];
+        }
+        return upsert(table.store(), slots);
+    }
+
+    public static RowChange delete(Store.Table table, Object... key) {
+        return RowChange.delete(table.id(), KeyCodec.encode(key));
+    }
+
+    /** Runs and seals one epoch on every node, and sums their outcomes. */
+    public EpochOutcome epoch(Dataflow next, List<RowChange> changes, long fillRowsPerShard) {
+        List<CompletableFuture<EpochOutcome>> outcomes = begin(next, changes, fillRowsPerShard);
+        CompletableFuture<Void> done = CompletableFuture.allOf(outcomes.toArray(CompletableFuture[]::new));
+        for (CompletableFuture<EpochOutcome> outcome : outcomes) {
+            // The others would wait for a failed node for ever.
+            var _ = outcome.whenComplete((_, failure) -> {
+                if (failure != null) {
+                    done.completeExceptionally(failure);
+                }
+            });
+        }
+        scheduler.await(done);
+        states.forEach(state -> state.seal().close());
+        EpochOutcome sum = sum(outcomes.stream().map(CompletableFuture::join).toList());
+        dataflow = next;
+        failures = sum.failures();
+        return sum;
+    }
+
+    /** Runs an epoch in which the fills stand still. */
+    public EpochOutcome write(Dataflow next, List<RowChange> changes) {
+        return epoch(next, changes, 0);
+    }
+
+    /** Runs epochs without writes until every fill has finished, and sums their outcomes. */
+    public EpochOutcome fill(Dataflow next, long fillRowsPerShard) {
+        List<EpochOutcome> outcomes = new ArrayList<>();
+        do {
+            if (outcomes.size() == MOST_FILL_EPOCHS) {
+                throw new IllegalStateException("The fills do not end");
+            }
+            outcomes.add(epoch(next, List.of(), fillRowsPerShard));
+        } while (!outcomes.getLast().filled());
+        EpochOutcome sum = sum(outcomes);
+        return new EpochOutcome(true, failures, sum.rowsScannedByFill(), sum.rowsWrittenByStore(), sum.rowsChanged());
+    }
+
+    /** Runs only so many tasks of an epoch of a seeded rig, as if it crashed there. A {@link #restart} must follow. */
+    public void interrupt(Dataflow next, List<RowChange> changes, long fillRowsPerShard, int tasks) {
+        begin(next, changes, fillRowsPerShard);
+        for (int task = 0; task < tasks; task++) {
+            ((RigScheduler.Seeded) scheduler).step();
+        }
+    }
+
+    private List<CompletableFuture<EpochOutcome>> begin(Dataflow next, List<RowChange> changes, long fillRows) {
+        Map<ShardId, List<RowChange>> byShard = changes.stream()
+                .collect(Collectors.groupingBy(
+                        change -> new ShardId(Partitioner.shardOf(change.key(), change.key().length, states.size()))));
+        epoch++;
+        return engines.stream()
+                .map(engine -> engine.run(epoch, next, byShard, fillRows))
+                .toList();
+    }
+
+    private static EpochOutcome sum(List<EpochOutcome> outcomes) {
+        Map<Integer, RowFailure> failures = new TreeMap<>();
+        Map<Integer, Long> scanned = new TreeMap<>();
+        Map<Integer, Long> written = new TreeMap<>();
+        for (EpochOutcome outcome : outcomes) {
+            outcome.failures().forEach(each -> failures.putIfAbsent(each.check().number(), each));
+            outcome.rowsScannedByFill().forEach((fill, rows) -> scanned.merge(fill, rows, Long::sum));
+            outcome.rowsWrittenByStore().forEach((store, rows) -> written.merge(store, rows, Long::sum));
+        }
+        return new EpochOutcome(
+                outcomes.stream().allMatch(EpochOutcome::filled),
+                List.copyOf(failures.values()),
+                scanned,
+                written,
+                outcomes.stream().mapToLong(EpochOutcome::rowsChanged).sum());
+    }
+
+    /** The last epoch, read through a catalog that fits its dataflow. */
+    public Snapshot snapshot(Catalog catalog) {
+        return new RigSnapshot(
+                new CommitPoint(epoch),
+                catalog,
+                dataflow.stores().stream().collect(Collectors.toMap(Store::id, store -> store)),
+                failures,
+                states.stream().map(ShardState::seal).toList());
+    }
+
+    /** A flow's rows after the last epoch, in no particular order. */
+    public List<Object[]> read(Flow flow, Object... keyPrefix) {
+        List<Object[]> rows = new ArrayList<>();
+        try (Snapshot snapshot = snapshot(Catalog.EMPTY);
+                RowCursor cursor = snapshot.scan(flow, Arrays.asList(keyPrefix))) {
+            for (Object[] row = cursor.next(); row != null; row = cursor.next()) {
+                rows.add(row);
+            }
+        }
+        return rows;
+    }
+
+    public List<? extends ShardState> states() {
+        return states;
+    }
+
+    /** The entries of one store's own space that were read and written since the last start, on all shards. */
+    public ShardState.Usage usage(StoreId store) {
+        return total(states.stream().map(state -> state.usage(store.number())));
+    }
+
+    /** The same for all spaces that exist. */
+    public ShardState.Usage usage() {
+        return total(states.stream().flatMap(state -> state.spaces().stream().map(state::usage)));
+    }
+
+    private static ShardState.Usage total(Stream<ShardState.Usage> usages) {
+        return usages.reduce(
+                new ShardState.Usage(0, 0),
+                (sum, next) -> new ShardState.Usage(sum.read() + next.read(), sum.written() + next.written()));
+    }
+
+    /** Copies the states of a rig in memory, for {@link #restart}. */
+    public List<MemoryState> checkpoint() {
+        return states.stream().map(state -> ((MemoryState) state).copy()).toList();
+    }
+
+    /** Starts a new generation on a copy of a checkpoint. The caller replays the writes since. */
+    public void restart(List<MemoryState> checkpoint) {
+        close();
+        start(checkpoint.stream().map(MemoryState::copy).toList());
+    }
+
+    @Override
+    public void close() {
+        engines.forEach(engine -> scheduler.await(engine.close()));
+        states.forEach(ShardState::close);
+    }
+}
