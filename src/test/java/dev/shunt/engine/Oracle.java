@@ -36,14 +36,18 @@ final class Oracle {
     Oracle(Dataflow dataflow, Function<StoreId, List<List<Object>>> tables) {
         for (Store store : dataflow.stores()) {
             stores.put(store.id(), store);
-            contents.put(store.id(), switch (store) {
-                case Store.Table table ->
-                    tables.apply(table.id()).stream().map(row -> pad(table, row)).toList();
-                case Store.Groups groups -> group(groups);
-                case Store.Ranking ranking -> rank(ranking);
-                case Store.Index index -> fed(index);
-                case Store.Check check -> fed(check);
-            });
+            contents.put(
+                    store.id(),
+                    switch (store) {
+                        case Store.Table table ->
+                            tables.apply(table.id()).stream()
+                                    .map(row -> pad(table, row))
+                                    .toList();
+                        case Store.Groups groups -> group(groups);
+                        case Store.Ranking ranking -> rank(ranking);
+                        case Store.Index index -> fed(index);
+                        case Store.Check check -> fed(check);
+                    });
         }
     }
 
@@ -79,7 +83,8 @@ final class Oracle {
 
     private List<List<Object>> fed(Store.Derived store) {
         Map<List<Object>, Long> sum = new LinkedHashMap<>();
-        store.feeds().forEach(feed -> weighted(feed.flow()).forEach((row, copies) -> sum.merge(row, copies, Long::sum)));
+        store.feeds()
+                .forEach(feed -> weighted(feed.flow()).forEach((row, copies) -> sum.merge(row, copies, Long::sum)));
         return expand(sum);
     }
 
@@ -97,8 +102,8 @@ final class Oracle {
         List<Integer> keyColumns = stores.get(side.store()).keyColumns().subList(0, keyWidth);
         return contents.get(side.store()).stream()
                 .filter(row -> holds(side.filter(), row))
-                .map(row -> new Keyed(
-                        canonical(keyColumns.stream().map(row::get).toList()), project(side.columns(), row)))
+                .map(row ->
+                        new Keyed(canonical(keyColumns.stream().map(row::get).toList()), project(side.columns(), row)))
                 .toList();
     }
 
@@ -113,12 +118,13 @@ final class Oracle {
                     .filter(right -> matches(joined, left, right))
                     .map(right -> concatenate(left.row, right.row))
                     .toList();
-            result.addAll(switch (joined.kind()) {
-                case INNER -> pairs;
-                case LEFT, FULL -> pairs.isEmpty() ? List.of(concatenate(left.row, noRight)) : pairs;
-                case SEMI -> pairs.isEmpty() ? List.of() : List.of(left.row);
-                case ANTI -> pairs.isEmpty() ? List.of(left.row) : List.of();
-            });
+            result.addAll(
+                    switch (joined.kind()) {
+                        case INNER -> pairs;
+                        case LEFT, FULL -> pairs.isEmpty() ? List.of(concatenate(left.row, noRight)) : pairs;
+                        case SEMI -> pairs.isEmpty() ? List.of() : List.of(left.row);
+                        case ANTI -> pairs.isEmpty() ? List.of(left.row) : List.of();
+                    });
         }
         for (Keyed right : joined.kind() == JoinKind.FULL ? rights : List.<Keyed>of()) {
             if (lefts.stream().noneMatch(left -> matches(joined, left, right))) {
@@ -167,7 +173,8 @@ final class Oracle {
                                 new BigDecimal(value.toString()).multiply(BigDecimal.valueOf(values.get(value))))
                         .reduce(BigDecimal.ZERO, BigDecimal::add));
             case MINIMUM -> present.min(ascending.thenComparing(byBytes)).orElse(null);
-            case MAXIMUM -> present.min(ascending.reversed().thenComparing(byBytes)).orElse(null);
+            case MAXIMUM ->
+                present.min(ascending.reversed().thenComparing(byBytes)).orElse(null);
         };
     }
 

@@ -48,7 +48,8 @@ final class RandomDataflow {
     List<Type> types(Store store) {
         if (store instanceof Store.Groups groups) {
             Stream<Type> accumulators = groups.accumulators().stream()
-                    .map(each -> each.kind() == Accumulator.Kind.NUMERIC_TOTAL ? Type.NUMERIC : inputTypes.get(each.id()));
+                    .map(each ->
+                            each.kind() == Accumulator.Kind.NUMERIC_TOTAL ? Type.NUMERIC : inputTypes.get(each.id()));
             return Stream.concat(types.get(store.id()).stream(), accumulators).toList();
         }
         return store instanceof Store.Table table
@@ -81,12 +82,14 @@ final class RandomDataflow {
         int keyWidth = draw.oneIn(8) ? 0 : 1 + draw.random().nextInt(2);
         int partitionWidth = keyWidth == 0 || draw.oneIn(2) ? keyWidth : 1;
         types.put(id, columns);
-        stores.add(switch (draw.random().nextInt(10)) {
-            case 0, 1, 2, 3 -> groups(id, columns.subList(0, keyWidth), partitionWidth);
-            case 4, 5, 6, 7 -> new Store.Index(id, keyWidth, partitionWidth, rowFeeds(columns), Optional.empty());
-            case 8 -> ranking(id, keyWidth, columns);
-            default -> check(id);
-        });
+        stores.add(
+                switch (draw.random().nextInt(10)) {
+                    case 0, 1, 2, 3 -> groups(id, columns.subList(0, keyWidth), partitionWidth);
+                    case 4, 5, 6, 7 ->
+                        new Store.Index(id, keyWidth, partitionWidth, rowFeeds(columns), Optional.empty());
+                    case 8 -> ranking(id, keyWidth, columns);
+                    default -> check(id);
+                });
     }
 
     private Store groups(StoreId id, List<Type> key, int partitionWidth) {
@@ -100,18 +103,22 @@ final class RandomDataflow {
             List<Expression> columns = new ArrayList<>(draw.scalars(key, types(source)));
             columns.add(Expression.ONE);
             accumulators.stream().skip(1).forEach(each -> columns.add(input(each, source)));
-            feeds.add(feed(flow(source, columns), accumulators.stream().map(Accumulator::id).toList()));
+            feeds.add(feed(
+                    flow(source, columns),
+                    accumulators.stream().map(Accumulator::id).toList()));
         } while (draw.oneIn(4));
         return new Store.Groups(id, key.size(), partitionWidth, accumulators, feeds, Optional.empty());
     }
 
     private Accumulator accumulator() {
         Accumulator accumulator = new Accumulator(nextNumber++, draw.pick(List.of(Accumulator.Kind.values())));
-        inputTypes.put(accumulator.id(), switch (accumulator.kind()) {
-            case BIGINT_TOTAL -> Type.BIGINT;
-            case NUMERIC_TOTAL -> draw.pick(List.of(Type.BIGINT, Type.NUMERIC));
-            case MINIMUM, MAXIMUM -> draw.type();
-        });
+        inputTypes.put(
+                accumulator.id(),
+                switch (accumulator.kind()) {
+                    case BIGINT_TOTAL -> Type.BIGINT;
+                    case NUMERIC_TOTAL -> draw.pick(List.of(Type.BIGINT, Type.NUMERIC));
+                    case MINIMUM, MAXIMUM -> draw.type();
+                });
         return accumulator;
     }
 
@@ -125,7 +132,9 @@ final class RandomDataflow {
                         () -> new SortKey(draw.scalar(draw.pick(columns), columns), draw.oneIn(2), draw.oneIn(2)))
                 .limit(draw.random().nextInt(3))
                 .toList();
-        OptionalLong limit = draw.oneIn(3) ? OptionalLong.empty() : OptionalLong.of(draw.random().nextInt(4));
+        OptionalLong limit = draw.oneIn(3)
+                ? OptionalLong.empty()
+                : OptionalLong.of(draw.random().nextInt(4));
         return new Store.Ranking(
                 id, keyWidth, draw.pick(List.of(RankKind.values())), order, limit, rowFeeds(columns), Optional.empty());
     }
@@ -168,13 +177,15 @@ final class RandomDataflow {
             Accumulator added = accumulator();
             Source source = source(stores.subList(0, position));
             Flow flow = flow(source, with(draw.scalars(types.get(groups.id()), types(source)), input(added, source)));
-            stores.set(position, new Store.Groups(
-                    groups.id(),
-                    groups.keyWidth(),
-                    groups.partitionWidth(),
-                    with(groups.accumulators(), added),
-                    with(groups.feeds(), feed(flow, List.of(added.id()))),
-                    groups.forkOf()));
+            stores.set(
+                    position,
+                    new Store.Groups(
+                            groups.id(),
+                            groups.keyWidth(),
+                            groups.partitionWidth(),
+                            with(groups.accumulators(), added),
+                            with(groups.feeds(), feed(flow, List.of(added.id()))),
+                            groups.forkOf()));
         }
     }
 
@@ -214,7 +225,8 @@ final class RandomDataflow {
                     case Source.Unit _ -> false;
                     case Source.Stored(StoreId read) -> read.equals(id);
                     case Source.Joined joined ->
-                        joined.left().store().equals(id) || joined.right().store().equals(id);
+                        joined.left().store().equals(id)
+                                || joined.right().store().equals(id);
                 });
     }
 
@@ -239,8 +251,9 @@ final class RandomDataflow {
 
     /** Any source over these stores. */
     Source source(List<Store> available) {
-        List<Store> readable =
-                available.stream().filter(store -> !(store instanceof Store.Check)).toList();
+        List<Store> readable = available.stream()
+                .filter(store -> !(store instanceof Store.Check))
+                .toList();
         if (draw.oneIn(20)) {
             return new Source.Unit();
         }
@@ -248,7 +261,8 @@ final class RandomDataflow {
         if (draw.oneIn(3) || left instanceof Store.Ranking) {
             return new Source.Stored(left.id());
         }
-        int keyWidth = left.keyColumns().size() - draw.random().nextInt(left.keyColumns().size() - left.partitionWidth() + 1);
+        int keyWidth = left.keyColumns().size()
+                - draw.random().nextInt(left.keyColumns().size() - left.partitionWidth() + 1);
         Store right = draw.pick(readable.stream()
                 .filter(store -> !(store instanceof Store.Ranking) && store.partitionWidth() == left.partitionWidth())
                 .filter(store -> keyTypes(store, keyWidth).equals(keyTypes(left, keyWidth)))
@@ -260,7 +274,10 @@ final class RandomDataflow {
     }
 
     private List<Type> keyTypes(Store store, int keyWidth) {
-        return store.keyColumns().stream().limit(keyWidth).map(types(store)::get).toList();
+        return store.keyColumns().stream()
+                .limit(keyWidth)
+                .map(types(store)::get)
+                .toList();
     }
 
     private Source.Side side(Store store) {
@@ -274,7 +291,10 @@ final class RandomDataflow {
         return switch (source) {
             case Source.Unit _ -> List.of();
             case Source.Stored(StoreId id) ->
-                types(stores.stream().filter(store -> store.id().equals(id)).findAny().orElseThrow());
+                types(stores.stream()
+                        .filter(store -> store.id().equals(id))
+                        .findAny()
+                        .orElseThrow());
             case Source.Joined joined ->
                 joined.kind().keepsRightColumns() ? types(joined.left(), joined.right()) : types(joined.left());
         };

@@ -76,10 +76,12 @@ class RandomDataflowTest {
         }
         for (int edit = draw.random().nextInt(5); edit >= 0; edit--) {
             Dataflow before = builder.dataflow();
-            draw.pick(List.<Runnable>of(builder::addStore, builder::addStore, builder::addAccumulator, builder::addFork))
+            draw.pick(List.<Runnable>of(
+                            builder::addStore, builder::addStore, builder::addAccumulator, builder::addFork))
                     .run();
             Oracle oracle = oracle(builder.dataflow());
-            if (builder.dataflow().stores().stream().anyMatch(store -> oracle.rows(store.id()).size() > MOST_ROWS)) {
+            if (builder.dataflow().stores().stream()
+                    .anyMatch(store -> oracle.rows(store.id()).size() > MOST_ROWS)) {
                 builder.returnTo(before);
             }
         }
@@ -126,7 +128,9 @@ class RandomDataflowTest {
     private RowChange write() {
         Store.Table table = (Store.Table) live.stores().get(draw.random().nextInt(3));
         Object[] row = builder.types(table).stream().map(draw::valueOrNull).toArray();
-        table.keyColumns().forEach(slot -> row[slot] = draw.random().nextLong(-1, table.keyColumns().size() == 1 ? 40 : 6));
+        table.keyColumns()
+                .forEach(slot -> row[slot] =
+                        draw.random().nextLong(-1, table.keyColumns().size() == 1 ? 40 : 6));
         List<Object> key = table.keyColumns().stream().map(slot -> row[slot]).toList();
         Map<List<Object>, List<Object>> rows = tables.computeIfAbsent(table.id(), _ -> new LinkedHashMap<>());
         if (draw.oneIn(4)) {
@@ -143,23 +147,31 @@ class RandomDataflowTest {
 
     private void emptyTheTables() {
         for (Store store : live.stores().subList(0, 3)) {
-            List<List<Object>> keys = List.copyOf(tables.getOrDefault(store.id(), Map.of()).keySet());
+            List<List<Object>> keys =
+                    List.copyOf(tables.getOrDefault(store.id(), Map.of()).keySet());
             tables.remove(store.id());
-            compare(live, rig.write(live, keys.stream()
-                    .map(key -> EngineRig.delete((Store.Table) store, key.toArray()))
-                    .toList()));
+            compare(
+                    live,
+                    rig.write(
+                            live,
+                            keys.stream()
+                                    .map(key -> EngineRig.delete((Store.Table) store, key.toArray()))
+                                    .toList()));
         }
     }
 
     private Oracle oracle(Dataflow dataflow) {
-        return new Oracle(dataflow, table -> List.copyOf(tables.getOrDefault(table, Map.of()).values()));
+        return new Oracle(
+                dataflow,
+                table -> List.copyOf(tables.getOrDefault(table, Map.of()).values()));
     }
 
     private void compare(Dataflow dataflow, EpochOutcome outcome) {
         Oracle oracle = compareStores(dataflow);
         assertThat(outcome.failures().stream().map(RowFailure::check))
                 .containsExactlyInAnyOrderElementsOf(dataflow.stores().stream()
-                        .filter(store -> store instanceof Store.Check && !oracle.rows(store.id()).isEmpty())
+                        .filter(store -> store instanceof Store.Check
+                                && !oracle.rows(store.id()).isEmpty())
                         .map(Store::id)
                         .toList());
         Source source = builder.source(dataflow.stores());
@@ -178,9 +190,12 @@ class RandomDataflowTest {
                 int column = store.keyColumns().getFirst();
                 List<Object> prefix = Oracle.canonical(draw.pick(expected).subList(column, column + 1));
                 List<List<Object>> within = expected.stream()
-                        .filter(row -> Oracle.canonical(row.subList(column, column + 1)).equals(prefix))
+                        .filter(row -> Oracle.canonical(row.subList(column, column + 1))
+                                .equals(prefix))
                         .toList();
-                assertThat(counted(read(flow, prefix.toArray()))).as("%s", store).isEqualTo(counted(within));
+                assertThat(counted(read(flow, prefix.toArray())))
+                        .as("%s", store)
+                        .isEqualTo(counted(within));
             }
         }
         return oracle;

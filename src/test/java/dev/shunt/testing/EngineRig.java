@@ -76,7 +76,8 @@ public final class EngineRig implements AutoCloseable {
                     self,
                     leaders,
                     led,
-                    (to, message) -> scheduler.deliver(() -> started.get(to.number()).receive(self, message)),
+                    (to, message) ->
+                            scheduler.deliver(() -> started.get(to.number()).receive(self, message)),
                     scheduler));
         }
         states = opened;

@@ -38,8 +38,8 @@ record RigSnapshot(
                 Object[] row = current == null ? null : current.next();
                 while (row == null && nextShard < shards.size()) {
                     close();
-                    current =
-                            FlowReader.open(shards.get(nextShard), new ShardId(nextShard), stores::get, flow, keyPrefix);
+                    current = FlowReader.open(
+                            shards.get(nextShard), new ShardId(nextShard), stores::get, flow, keyPrefix);
                     nextShard++;
                     row = current.next();
                 }
