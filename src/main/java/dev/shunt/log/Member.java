@@ -1,0 +1,269 @@
+package dev.shunt.log;
+
+import dev.shunt.log.disk.LogDisk;
+import dev.shunt.log.disk.SnapshotFile;
+import dev.shunt.log.raft.Budget;
+import dev.shunt.log.raft.Host;
+import dev.shunt.log.raft.Names;
+import dev.shunt.log.raft.Seat;
+import dev.shunt.log.raft.Wire;
+import dev.shunt.log.trust.Floor;
+import dev.shunt.log.trust.Position;
+import dev.shunt.log.trust.Report;
+import dev.shunt.log.trust.Seating;
+import dev.shunt.topology.NodeId;
+import dev.shunt.transport.Transport;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens and closes this node's seat. A node that starts goes through three stages:
+ *
+ * <ol>
+ *   <li>It only tells others what its disk holds, and asks them, until it knows its {@link Floor}.
+ *   <li>If it has a seat, Ratis runs. It follows a leader, but votes only for a log that reaches the floor.
+ *   <li>Once its own log reaches the floor it is trusted, and may stand.
+ * </ol>
+ *
+ * One thread calls everything but {@link #seat}, {@link #seats} and {@link #report}. That also keeps a vote from falling
+ * between Ratis's check of an append and its writing of it.
+ */
+final class Member {
+    static final int TICK_MILLIS = 100;
+    private static final Logger LOG = LoggerFactory.getLogger(Member.class);
+    private static final int TICKS_BETWEEN_IDLE_SURVEYS = 10;
+    private static final int TICKS_OF_NEGLECT = 30;
+    private static final int TICKS_BETWEEN_COMPLAINTS = 300;
+
+    private final NodeId self;
+    private final Host host;
+    private final LogDisk disk;
+    private final Survey survey;
+    private final SortedSet<NodeId> firstSeats;
+
+    private volatile Optional<Seat> seat = Optional.empty();
+    /** Present exactly while no seat is open. */
+    private volatile Optional<LogDisk.Contents> resting = Optional.empty();
+
+    private volatile Seating seating = Seating.UNKNOWN;
+    private volatile boolean intact;
+    private volatile boolean trusted;
+    private Optional<Floor> floor = Optional.empty();
+    private Optional<byte[]> initialState = Optional.empty();
+    private long ticks;
+    private long tickOfLeaderCall = -TICKS_OF_NEGLECT;
+
+    Member(
+            Transport transport,
+            LogDisk disk,
+            LogApplier applier,
+            Budget budget,
+            Survey survey,
+            SortedSet<NodeId> firstSeats,
+            Consumer<Throwable> fatal) {
+        this.disk = disk;
+        this.survey = survey;
+        this.firstSeats = firstSeats;
+        self = transport.self();
+        host = new Host(transport, disk, applier, budget, () -> trusted, fatal);
+    }
+
+    Optional<Seat> seat() {
+        return seat;
+    }
+
+    SortedSet<NodeId> seats() {
+        Seating known = seat.filter(Seat::leads).map(Seat::seating).orElse(seating);
+        return known.isKnown() ? known.current() : firstSeats;
+    }
+
+    /** Empty while the seat is being opened or closed. */
+    Optional<Report> report() {
+        return seat.flatMap(open -> open.report(intact)).or(() -> resting.map(this::reportOf));
+    }
+
+    void start(boolean firstStart) throws IOException {
+        if (firstStart && firstSeats.contains(self) && !disk.wasEverUsed()) {
+            disk.format();
+            floor = Optional.of(Floor.NONE);
+        }
+        rest();
+    }
+
+    void tick() throws IOException {
+        if (seat.isPresent()) {
+            supervise(seat.get());
+        }
+        boolean seated = seats().contains(self) || seating.includes(self) || calledByLeader();
+        boolean content =
+                trusted && (calledByLeader() || seat.filter(Seat::leads).isPresent());
+        if (!content && ((seated && !trusted) || ticks % TICKS_BETWEEN_IDLE_SURVEYS == 0)) {
+            survey.refresh(seating.all());
+        }
+        review();
+        if (++ticks % TICKS_BETWEEN_COMPLAINTS == 0 && seated && floor.isEmpty()) {
+            LOG.warn(
+                    "This node cannot tell whether its log is complete until more of the seats {} answer with an intact"
+                            + " one. Its own is {}; it has heard from {}",
+                    seats(),
+                    intact ? "intact" : "empty or damaged",
+                    survey.reports().keySet());
+        }
+    }
+
+    /** Acts on what is known now. */
+    void review() throws IOException {
+        Optional<Report> own = report();
+        if (own.isEmpty()) {
+            return;
+        }
+        seating = Floor.newestSeating(own.get(), survey.reports());
+        // A sole seat needs nobody, but its disk may be from before the seats were moved.
+        if (!trusted && (survey.hasTriedEveryone() || !seating.all().equals(Set.of(self)))) {
+            Floor.of(self, own.get(), survey.reports())
+                    .ifPresent(next -> floor = Optional.of(floor.orElse(next).lowerOf(next)));
+        }
+        boolean wanted = seating.includes(self) || calledByLeader();
+        if (floor.isPresent() && (wanted || seat.isPresent())) {
+            if (!trusted
+                    && !own.get().leads()
+                    && own.get().last().reaches(floor.get().position())) {
+                trusted = true;
+            }
+            if (seat.isEmpty()) {
+                open();
+            } else if (!wanted && !own.get().leads() && survey.foundLeader()) {
+                LOG.info("This node no longer has a seat in the log");
+                rest();
+            }
+            if (trusted && !intact) {
+                disk.markIntact();
+                intact = true;
+            }
+        }
+    }
+
+    byte[] vote(byte[] request) throws IOException {
+        review();
+        return requireSeat().vote(request, floor.orElseThrow());
+    }
+
+    Wire.Appended follow(byte[] request) throws IOException {
+        return seatForLeader().follow(request);
+    }
+
+    /** As Raft says, a snapshot replaces the whole log unless that has the snapshot's last entry. */
+    boolean receive(Wire.SnapshotPiece piece) throws IOException {
+        if (seatForLeader().holds(piece.last())) {
+            return true;
+        }
+        disk.snapshots().receive(piece.offset(), piece.bytes());
+        if (piece.ends()) {
+            SnapshotFile received = disk.snapshots().received();
+            LOG.info(
+                    "Catching up from the leader's snapshot at entry {}",
+                    received.last().index());
+            close();
+            disk.replaceLogWith(received);
+            rest();
+            open();
+        }
+        return piece.ends();
+    }
+
+    void close() throws IOException {
+        if (seat.isPresent()) {
+            seat.get().close();
+            seat = Optional.empty();
+        }
+    }
+
+    private void supervise(Seat open) throws IOException {
+        if (!open.isAlive()) {
+            if (open.seating().includes(self)) {
+                throw new IOException("Ratis has closed the log");
+            }
+            rest();
+        } else if (open.leads() && !trusted) {
+            // A log that is back at a time when this was the only seat lets Ratis take the lead without asking anyone.
+            close();
+            disk.discard();
+            rest();
+        } else {
+            open.checkLeadership();
+        }
+    }
+
+    private void rest() throws IOException {
+        close();
+        LogDisk.Contents contents = disk.repair();
+        if (intact && !contents.intact()) {
+            trusted = false;
+            floor = Optional.empty();
+            survey.forget();
+        }
+        intact = contents.intact();
+        resting = Optional.of(contents);
+    }
+
+    private void open() throws IOException {
+        LogDisk.Contents contents = resting.orElseThrow();
+        try {
+            restore(contents.snapshot());
+            var opened = new Seat(host, contents, floor.orElseThrow(), contents.intact() ? firstSeats : Set.of());
+            resting = Optional.empty();
+            seat = Optional.of(opened);
+            opened.start();
+        } catch (IOException | RuntimeException e) {
+            host.fatal().accept(e);
+            throw e;
+        }
+    }
+
+    /** Ratis applies the log from the snapshot on, or from its very start, each time that it is opened. */
+    private void restore(Optional<SnapshotFile> snapshot) throws IOException {
+        if (initialState.isEmpty()) {
+            var bytes = new ByteArrayOutputStream();
+            host.applier().snapshot().writeTo(bytes);
+            initialState = Optional.of(bytes.toByteArray());
+        } else if (snapshot.isEmpty()) {
+            host.applier().restore(new ByteArrayInputStream(initialState.get()));
+        }
+        if (snapshot.isPresent()) {
+            try (InputStream state = snapshot.get().openState()) {
+                host.applier().restore(state);
+            }
+        }
+    }
+
+    private Report reportOf(LogDisk.Contents contents) {
+        boolean justFormatted = contents.intact() && contents.last().equals(Position.EMPTY);
+        Seating known =
+                contents.seats().map(Names::seating).orElse(justFormatted ? Seating.of(firstSeats) : Seating.UNKNOWN);
+        return new Report(contents.term(), contents.last(), known, contents.intact(), false);
+    }
+
+    private boolean calledByLeader() {
+        return ticks - tickOfLeaderCall < TICKS_OF_NEGLECT;
+    }
+
+    private Seat seatForLeader() throws IOException {
+        tickOfLeaderCall = ticks;
+        if (seat.isEmpty()) {
+            review();
+        }
+        return requireSeat();
+    }
+
+    private Seat requireSeat() throws IOException {
+        return seat.filter(Seat::isAlive).orElseThrow(() -> new IOException(self + " has not taken a seat"));
+    }
+}

@@ -1,0 +1,196 @@
+package dev.shunt.log;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toSet;
+
+import dev.shunt.log.disk.LogDisk;
+import dev.shunt.log.raft.Budget;
+import dev.shunt.log.raft.Seat;
+import dev.shunt.log.raft.Wire;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.Peer;
+import dev.shunt.transport.Transport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The log on Apache Ratis, whose messages travel over the transport. A node without a seat runs no Ratis server, and
+ * opens one when a leader calls on it. If the log cannot be written or applied, the process halts.
+ *
+ * <p>A seat that restarts takes no part until it has heard from enough others, which with three seats is both of them:
+ * it cannot know that its disk is not an old copy. So a dead seat should be moved before another is restarted.
+ */
+public final class RatisLog implements ReplicatedLog, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
+    private static final int EXIT_STATUS = 70;
+
+    private final Transport transport;
+    private final boolean firstStart;
+    private final Member member;
+    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("log").daemon().factory());
+    /** For what must be answered even while the main thread waits for the disk. */
+    private final ExecutorService sideThread = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("log-side").daemon().factory());
+
+    private volatile Consumer<Throwable> onFatal = RatisLog::halt;
+    private volatile boolean closed;
+
+    /**
+     * @param firstSeats the seats at the cluster's first start, the same ever after
+     * @param firstStart lets one of those seats begin an empty log; must never be true for a disk that was wiped
+     */
+    public RatisLog(
+            Path folder,
+            Transport transport,
+            List<Peer> peers,
+            SortedSet<NodeId> firstSeats,
+            boolean firstStart,
+            LogApplier applier,
+            long memoryBudgetBytes) {
+        this.transport = transport;
+        this.firstStart = firstStart;
+        var survey = new Survey(transport, peers.stream().map(Peer::id).collect(toSet()), this::executeAndReview);
+        member = new Member(
+                transport,
+                new LogDisk(folder),
+                applier,
+                new Budget(memoryBudgetBytes),
+                survey,
+                Collections.unmodifiableSortedSet(new TreeSet<>(firstSeats)),
+                this::fail);
+    }
+
+    /** Returns at once. The applier hears when this node is elected. */
+    public void start() {
+        thread.execute(() -> orFail(() -> member.start(firstStart)));
+        var _ = thread.scheduleWithFixedDelay(() -> orFail(member::tick), 0, Member.TICK_MILLIS, MILLISECONDS);
+        transport.serve(Wire.VOTE, (_, request) -> on(thread, () -> member.vote(request)));
+        transport.serve(Wire.APPEND, (_, request) -> on(thread, () -> member.follow(request)));
+        transport.serve(Wire.SNAPSHOT, (_, piece) -> on(thread, () -> member.receive(piece)));
+        transport.serve(Wire.KEEP_ALIVE, (_, request) -> on(sideThread, () -> keepAlive(request)));
+        transport.serve(
+                Wire.REPORT, (_, _) -> on(sideThread, () -> member.report().orElseThrow()));
+    }
+
+    @Override
+    public void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        sideThread.close();
+        thread.close();
+        try {
+            member.close();
+        } catch (IOException e) {
+            LOG.warn("The log did not close in good order", e);
+        }
+    }
+
+    /** The entry is not copied, and must not change afterwards. */
+    @Override
+    public CompletableFuture<byte[]> append(byte[] entry) {
+        return member.seat().map(seat -> seat.append(entry)).orElseGet(Seat::notLeading);
+    }
+
+    @Override
+    public SortedSet<NodeId> seats() {
+        return member.seats();
+    }
+
+    @Override
+    public SortedSet<NodeId> seatsCaughtUp() {
+        return member.seat().map(Seat::seatsCaughtUp).orElseGet(TreeSet::new);
+    }
+
+    @Override
+    public CompletableFuture<Void> reseat(SortedSet<NodeId> seats) {
+        // Ratis takes a lock for this that it also holds while it waits for the disk.
+        return on(thread, () -> member.seat().map(seat -> seat.reseat(seats)).orElseGet(Seat::notLeading))
+                .thenCompose(done -> done);
+    }
+
+    /** For tests, which share a process among nodes. */
+    void insteadOfHalting(Consumer<Throwable> action) {
+        onFatal = action;
+    }
+
+    private Void keepAlive(byte[] request) throws IOException {
+        Seat seat = member.seat().filter(Seat::isAlive).orElse(null);
+        if (seat != null) {
+            seat.keepAlive(request);
+        }
+        return null;
+    }
+
+    private <T> CompletableFuture<T> on(Executor executor, Callable<T> work) {
+        var result = new CompletableFuture<T>();
+        try {
+            executor.execute(() -> {
+                try {
+                    if (closed) {
+                        throw new IOException("The log is closed");
+                    }
+                    result.complete(work.call());
+                } catch (Exception e) {
+                    result.completeExceptionally(e);
+                } catch (Error e) {
+                    fail(e);
+                }
+            });
+        } catch (RejectedExecutionException e) {
+            result.completeExceptionally(e);
+        }
+        return result;
+    }
+
+    private void executeAndReview(Runnable task) {
+        thread.execute(() -> orFail(() -> {
+            task.run();
+            member.review();
+        }));
+    }
+
+    private void orFail(Work work) {
+        try {
+            if (!closed) {
+                work.run();
+            }
+        } catch (IOException | RuntimeException | Error e) {
+            fail(e);
+        }
+    }
+
+    private void fail(Throwable cause) {
+        if (!closed) {
+            onFatal.accept(cause);
+        }
+    }
+
+    private static void halt(Throwable cause) {
+        try {
+            LOG.error("Stopping, as the log cannot go on", cause);
+        } finally {
+            Runtime.getRuntime().halt(EXIT_STATUS);
+        }
+    }
+
+    private interface Work {
+        void run() throws IOException;
+    }
+}

@@ -1,0 +1,75 @@
+package dev.shunt.log;
+
+import dev.shunt.log.raft.Wire;
+import dev.shunt.log.trust.Report;
+import dev.shunt.topology.NodeId;
+import dev.shunt.transport.Transport;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
+
+/** The latest that each other node has said of its log since this one started. It belongs to one thread. */
+final class Survey {
+    private final Transport transport;
+    private final Set<NodeId> peers;
+    private final Executor thread;
+    private final Map<NodeId, Report> reports = new HashMap<>();
+    private final Set<NodeId> beingAsked = new HashSet<>();
+    private final Set<NodeId> tried = new HashSet<>();
+    private final Set<NodeId> leaders = new HashSet<>();
+
+    Survey(Transport transport, Set<NodeId> peers, Executor thread) {
+        this.transport = transport;
+        this.peers = peers;
+        this.thread = thread;
+        tried.add(transport.self());
+    }
+
+    Map<NodeId, Report> reports() {
+        return Collections.unmodifiableMap(reports);
+    }
+
+    boolean hasTriedEveryone() {
+        return tried.containsAll(peers);
+    }
+
+    boolean foundLeader() {
+        return !leaders.isEmpty();
+    }
+
+    /** What was heard before this node lost something says nothing of what it lost. */
+    void forget() {
+        reports.clear();
+    }
+
+    /** Asks the seats, and everyone else too if none of them leads, as the seats may have moved. */
+    void refresh(Collection<NodeId> seats) {
+        var asked = new TreeSet<>(seats);
+        asked.addAll(foundLeader() ? leaders : peers);
+        asked.remove(transport.self());
+        for (NodeId node : asked) {
+            if (beingAsked.add(node)) {
+                var _ = transport
+                        .call(node, Wire.REPORT, null)
+                        .whenCompleteAsync((report, _) -> record(node, report), thread);
+            }
+        }
+    }
+
+    private void record(NodeId node, Report reportOrNull) {
+        beingAsked.remove(node);
+        tried.add(node);
+        leaders.remove(node);
+        if (reportOrNull != null) {
+            reports.put(node, reportOrNull);
+            if (reportOrNull.leads()) {
+                leaders.add(node);
+            }
+        }
+    }
+}

@@ -1,0 +1,238 @@
+package dev.shunt.log.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.shunt.log.disk.SnapshotFile;
+import dev.shunt.topology.NodeId;
+import dev.shunt.transport.Endpoint;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.Timestamp;
+
+/**
+ * The leader's thread for one follower. It sends one batch at a time, so batches grow with the load. Unlike Ratis's own
+ * appenders it forgets what the follower had whenever a call fails, so one that returns with less simply catches up.
+ */
+final class Replicator extends LogAppenderBase {
+    private static final int BATCH_BYTES = 4 << 20;
+    private static final int PIECE_BYTES = 2 << 20;
+    private static final long HEARTBEAT_MILLIS = 200;
+    /** How long news of a commit waits for an entry to travel with. */
+    private static final long COMMIT_NEWS_MILLIS = 10;
+
+    private static final long RETRY_MILLIS = 50;
+    private static final long RECENT_MILLIS = 2_000;
+
+    private final Host host;
+    private final NodeId node;
+    private final Semaphore news = new Semaphore(0);
+
+    /** Until the follower's log is known to match, requests carry no entries. */
+    private boolean probing = true;
+
+    private long commitSent = RaftLog.INVALID_LOG_INDEX;
+    private volatile Timestamp lastCaughtUp = Timestamp.currentTime().addTimeMs(-RECENT_MILLIS);
+    private volatile long oldestNeeded = Long.MAX_VALUE;
+
+    Replicator(Host host, RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
+        super(server, leader, follower);
+        this.host = host;
+        node = Names.node(follower.getId().toByteString());
+    }
+
+    NodeId node() {
+        return node;
+    }
+
+    boolean answers() {
+        return getFollower().getLastRpcResponseTime().elapsedTimeMs() < RECENT_MILLIS;
+    }
+
+    boolean isCaughtUp() {
+        return lastCaughtUp.elapsedTimeMs() < RECENT_MILLIS;
+    }
+
+    /** The first entry that the log should keep for this follower. A follower that is away has no claim. */
+    long oldestNeeded() {
+        return oldestNeeded;
+    }
+
+    @Override
+    public void run() throws InterruptedException {
+        // Ratis would otherwise not let a new seat count until it had been offered a snapshot.
+        getFollower().setAttemptedToInstallSnapshot();
+        try {
+            forget();
+            while (isRunning()) {
+                try {
+                    step();
+                } catch (ExecutionException | NoSuchFileException e) {
+                    LOG.debug("Cannot replicate to {}", node, e);
+                    forget();
+                    Thread.sleep(RETRY_MILLIS);
+                }
+            }
+        } catch (IOException | RuntimeException e) {
+            // Ratis closes things under a replicator that it has stopped.
+            if (isRunning()) {
+                host.fatal().accept(e);
+            }
+        }
+    }
+
+    private void forget() {
+        // This is the only way that Ratis offers to lower a follower's match index.
+        getFollower().setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+        getFollower().setNextIndex(getRaftLog().getNextIndex());
+        probing = true;
+        oldestNeeded = Long.MAX_VALUE;
+        lastCaughtUp = Timestamp.currentTime().addTimeMs(-RECENT_MILLIS);
+    }
+
+    private void step() throws IOException, InterruptedException, ExecutionException {
+        long next = getFollower().getNextIndex();
+        TermIndex previous = getPrevious(next);
+        if (previous == null && (next > 0 || getRaftLog().getStartIndex() > 0)) {
+            sendSnapshot();
+            return;
+        }
+        news.drainPermits();
+        if (!probing && !hasAppendEntries()) {
+            boolean knowsCommit = commitSent >= getRaftLog().getLastCommittedIndex();
+            long wait = (knowsCommit ? HEARTBEAT_MILLIS : COMMIT_NEWS_MILLIS) - millisSinceHeartbeat();
+            if (wait > 0) {
+                var _ = news.tryAcquire(wait, MILLISECONDS);
+                return;
+            }
+        }
+        sendEntries(previous, next, probing ? List.of() : batchFrom(next));
+    }
+
+    private List<LogEntryProto> batchFrom(long first) throws IOException {
+        var batch = new ArrayList<LogEntryProto>();
+        for (long bytes = 0; bytes < BATCH_BYTES; ) {
+            LogEntryProto entry = getRaftLog().get(first + batch.size());
+            if (entry == null) {
+                break;
+            }
+            batch.add(entry);
+            bytes += entry.getSerializedSize();
+        }
+        return batch;
+    }
+
+    private void sendEntries(TermIndex previous, long first, List<LogEntryProto> entries)
+            throws IOException, InterruptedException, ExecutionException {
+        long last = first + entries.size() - 1;
+        long committed = getRaftLog().getLastCommittedIndex();
+        commitSent = Math.min(committed, last);
+        Wire.Appended answer = call(Wire.APPEND, request(previous, entries, commitSent));
+        AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(answer.reply());
+        switch (reply.getResult()) {
+            case SUCCESS -> {
+                probing = false;
+                oldestNeeded = last;
+                if (answer.trusted() && last >= committed) {
+                    lastCaughtUp = Timestamp.currentTime();
+                }
+                getFollower().setNextIndex(last + 1);
+                if (getFollower().updateMatchIndex(last)) {
+                    getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+                }
+            }
+            case INCONSISTENCY -> {
+                forget();
+                // What the follower knows to be committed matches, even if it has purged it.
+                getFollower().setNextIndex(Math.max(reply.getNextIndex(), reply.getFollowerCommit() + 1));
+            }
+            case NOT_LEADER, UNRECOGNIZED -> {
+                getLeaderState().onFollowerTerm(getFollower(), reply.getTerm());
+                Thread.sleep(RETRY_MILLIS);
+            }
+        }
+    }
+
+    private void sendSnapshot() throws IOException, InterruptedException, ExecutionException {
+        SnapshotFile snapshot =
+                ((Machine) getServer().getStateMachine()).snapshot().orElseThrow();
+        oldestNeeded = snapshot.last().index();
+        try (InputStream input = Files.newInputStream(snapshot.path())) {
+            if (SnapshotFile.verify(snapshot.path()).isEmpty()) {
+                throw new IOException(snapshot.path() + " is damaged");
+            }
+            boolean installed = false;
+            for (long offset = 0; !installed; offset += PIECE_BYTES) {
+                byte[] bytes = input.readNBytes(PIECE_BYTES);
+                var piece = new Wire.SnapshotPiece(snapshot.last(), offset, bytes, bytes.length < PIECE_BYTES);
+                installed = call(Wire.SNAPSHOT, piece);
+            }
+        }
+        getFollower().setNextIndex(snapshot.last().index() + 1);
+    }
+
+    /** A slow disk or a large message must look neither like a dead leader nor like a dead follower. */
+    private <Q, R> R call(Endpoint<Q, R> endpoint, Q request) throws InterruptedException, ExecutionException {
+        CompletableFuture<R> reply = host.transport().call(node, endpoint, request);
+        while (true) {
+            if (millisSinceHeartbeat() >= HEARTBEAT_MILLIS) {
+                byte[] keepAlive = request(getRaftLog().getLastEntryTermIndex(), List.of(), RaftLog.INVALID_LOG_INDEX);
+                var _ = host.transport()
+                        .call(node, Wire.KEEP_ALIVE, keepAlive)
+                        .thenRun(getFollower()::updateLastRpcResponseTime);
+            }
+            try {
+                R answer = reply.get(HEARTBEAT_MILLIS, MILLISECONDS);
+                getFollower().updateLastRpcResponseTime();
+                return answer;
+            } catch (TimeoutException _) {
+                // The transport ends the wait if the follower has gone.
+            }
+        }
+    }
+
+    private byte[] request(TermIndex previous, List<LogEntryProto> entries, long committed) {
+        getFollower().updateLastRpcSendTime(true);
+        AppendEntriesRequestProto request = getLeaderState()
+                .newAppendEntriesRequestProto(getFollower(), entries, previous, CallId.getAndIncrement());
+        // Ratis takes "no previous entry" to mean index 0, and would have the follower commit an unchecked entry.
+        return request.toBuilder().setLeaderCommit(committed).build().toByteArray();
+    }
+
+    private long millisSinceHeartbeat() {
+        return getFollower().getLastHeartbeatSendTime().elapsedTimeMs();
+    }
+
+    @Override
+    public void notifyLogAppender() {
+        news.release();
+    }
+
+    @Override
+    public long getCallId() {
+        return CallId.get();
+    }
+
+    @Override
+    public Comparator<Long> getCallIdComparator() {
+        return CallId.getComparator();
+    }
+}

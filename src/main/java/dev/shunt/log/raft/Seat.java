@@ -1,0 +1,245 @@
+package dev.shunt.log.raft;
+
+import static java.util.stream.Collectors.toCollection;
+
+import dev.shunt.log.disk.LogDisk;
+import dev.shunt.log.disk.SnapshotFile;
+import dev.shunt.log.trust.Floor;
+import dev.shunt.log.trust.Position;
+import dev.shunt.log.trust.Report;
+import dev.shunt.log.trust.Seating;
+import dev.shunt.topology.NodeId;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running Ratis server, spoken to in our terms. */
+public final class Seat implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Seat.class);
+    /** A follower that is catching up can hold the log back by this many snapshots. */
+    private static final int MAX_SNAPSHOTS_BEHIND = 8;
+
+    private static final int CHECKS_WITHOUT_MAJORITY = 10;
+    private static final long STEP_DOWN_MILLIS = 5_000;
+
+    private final Host host;
+    private final NodeId self;
+    private final RatisRpc rpc;
+    private final Machine machine;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final Appends appends;
+    private final Deque<Long> earlierSnapshots = new ArrayDeque<>();
+    private volatile boolean started;
+    private int checksWithoutMajority;
+
+    /**
+     * The applier must hold the state of the disk's snapshot.
+     *
+     * @param firstSeats who votes for as long as the log is empty
+     */
+    public Seat(Host host, LogDisk.Contents contents, Floor floor, Collection<NodeId> firstSeats) throws IOException {
+        this.host = host;
+        self = host.transport().self();
+        host.disk().prepare(contents, floor.term(), Names.id(self).toString());
+        contents.snapshot().ifPresent(file -> earlierSnapshots.add(file.last().index()));
+        rpc = new RatisRpc(host);
+        machine = new Machine(host, contents.snapshot(), this::termLed, this::purgeBehind);
+        server = RaftServer.newBuilder()
+                .setServerId(Names.id(self))
+                .setGroup(RaftGroup.valueOf(Names.GROUP, Names.peers(firstSeats)))
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setProperties(host.budget().toProperties(host.disk().ratisFolder()))
+                .setParameters(rpc.asParameters())
+                .setStateMachine(machine)
+                .build();
+        division = server.getDivision(Names.GROUP);
+        appends = new Appends(division, host.budget());
+    }
+
+    public void start() throws IOException {
+        server.start();
+        started = true;
+    }
+
+    /** Ratis closes a server that fails, or that finds that it has no seat. */
+    public boolean isAlive() {
+        return division.getInfo().isAlive();
+    }
+
+    public boolean leads() {
+        return division.getInfo().isLeader();
+    }
+
+    public Seating seating() {
+        return Names.seating(division.getRaftConf());
+    }
+
+    /** Empty while the server is starting or after it has closed. */
+    public Optional<Report> report(boolean intact) {
+        if (!started || !isAlive()) {
+            return Optional.empty();
+        }
+        Position last = Optional.ofNullable(division.getRaftLog().getLastEntryTermIndex())
+                .map(Names::position)
+                .or(() -> machine.snapshot().map(SnapshotFile::last))
+                .orElse(Position.EMPTY);
+        var report = new Report(division.getInfo().getCurrentTerm(), last, seating(), intact, leads());
+        // A log that has just been closed looks empty.
+        return isAlive() ? Optional.of(report) : Optional.empty();
+    }
+
+    /** Whether this seat's log or snapshot has an entry that is known to be committed. */
+    public boolean holds(Position committed) {
+        return division.getRaftLog().getLastCommittedIndex() >= committed.index()
+                || division.getRaftLog().contains(Names.termIndex(committed));
+    }
+
+    public CompletableFuture<byte[]> append(byte[] entry) {
+        OptionalLong term = termLed();
+        return term.isPresent() ? appends.submit(term.getAsLong(), entry) : notLeading();
+    }
+
+    public CompletableFuture<Void> reseat(SortedSet<NodeId> seats) {
+        if (termLed().isEmpty()) {
+            return notLeading();
+        }
+        var request = new SetConfigurationRequest(
+                ClientId.randomId(), server.getId(), Names.GROUP, CallId.getAndIncrement(), Names.peers(seats));
+        try {
+            return server.setConfigurationAsync(request).thenAccept(Appends::requireSuccess);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    public SortedSet<NodeId> seatsCaughtUp() {
+        SortedSet<NodeId> caughtUp = termLed().isPresent() ? selfAnd(Replicator::isCaughtUp) : new TreeSet<>();
+        caughtUp.retainAll(seating().current());
+        return caughtUp;
+    }
+
+    /** Refuses a candidate whose log might lack something that this seat has forgotten. */
+    public byte[] vote(byte[] bytes, Floor floor) throws IOException {
+        RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(bytes);
+        Position candidate = Names.position(TermIndex.valueOf(request.getCandidateLastEntry()));
+        if (!host.trusted().getAsBoolean() && !candidate.reaches(floor.position())) {
+            throw new IOException("%s votes only for a log that reaches %s".formatted(self, floor.position()));
+        }
+        byte[] reply = server.requestVote(request).toByteArray();
+        if (!request.getPreVote()) {
+            host.disk().syncNames();
+        }
+        return reply;
+    }
+
+    /** Returns once all that the reply acknowledges has been flushed. */
+    public Wire.Appended follow(byte[] bytes) throws IOException {
+        AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(bytes);
+        AppendEntriesReplyProto reply = server.appendEntries(request);
+        // A leader that has just been deposed may still be writing entries that its successor has too.
+        while (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
+                && request.hasPreviousLog()
+                && division.getRaftLog().getFlushIndex()
+                        < request.getPreviousLog().getIndex()) {
+            if (!isAlive()) {
+                throw new IOException("The log has closed");
+            }
+            LockSupport.parkNanos(1_000_000);
+        }
+        return new Wire.Appended(reply.toByteArray(), host.trusted().getAsBoolean());
+    }
+
+    public void keepAlive(byte[] bytes) throws IOException {
+        if (started) {
+            server.appendEntries(AppendEntriesRequestProto.parseFrom(bytes));
+        }
+    }
+
+    /**
+     * To be called ten times a second. Ratis looks for a lost majority only while the leader has nothing else to do,
+     * which under load is never.
+     */
+    public void checkLeadership() throws IOException {
+        boolean lost = leads() && !seating().hasMajorityIn(selfAnd(Replicator::answers));
+        checksWithoutMajority = lost ? checksWithoutMajority + 1 : 0;
+        if (checksWithoutMajority == CHECKS_WITHOUT_MAJORITY) {
+            checksWithoutMajority = 0;
+            LOG.warn(
+                    "Giving up the lead of the log, as most of {} do not answer",
+                    seating().all());
+            var _ = server.transferLeadershipAsync(new TransferLeadershipRequest(
+                    ClientId.randomId(),
+                    server.getId(),
+                    Names.GROUP,
+                    CallId.getAndIncrement(),
+                    null,
+                    STEP_DOWN_MILLIS));
+        }
+        machine.announceLeadership();
+    }
+
+    @Override
+    public void close() throws IOException {
+        server.close();
+        appends.close();
+        machine.close();
+        machine.announceLeadership();
+    }
+
+    public static <T> CompletableFuture<T> notLeading() {
+        return Appends.refusal("This node does not lead the log");
+    }
+
+    private OptionalLong termLed() {
+        DivisionInfo info = division.getInfo();
+        long term = info.getCurrentTerm();
+        boolean leads = info.isAlive() && info.isLeaderReady() && info.getCurrentTerm() == term;
+        return leads && host.trusted().getAsBoolean() ? OptionalLong.of(term) : OptionalLong.empty();
+    }
+
+    private SortedSet<NodeId> selfAnd(Predicate<Replicator> test) {
+        SortedSet<NodeId> nodes =
+                rpc.replicators().stream().filter(test).map(Replicator::node).collect(toCollection(TreeSet::new));
+        nodes.add(self);
+        return nodes;
+    }
+
+    /** Keeps the log back to the snapshot before this one, and further for a follower that is catching up. */
+    private void purgeBehind(long snapshotIndex) {
+        if (!earlierSnapshots.isEmpty() && isAlive()) {
+            long needed = rpc.replicators().stream()
+                    .mapToLong(Replicator::oldestNeeded)
+                    .min()
+                    .orElse(Long.MAX_VALUE);
+            long kept = Math.clamp(needed, earlierSnapshots.getFirst(), earlierSnapshots.getLast());
+            var _ = division.getRaftLog().purge(kept - 1);
+        }
+        earlierSnapshots.add(snapshotIndex);
+        if (earlierSnapshots.size() > MAX_SNAPSHOTS_BEHIND) {
+            earlierSnapshots.removeFirst();
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package dev.shunt.log.raft;
+
+import dev.shunt.log.trust.Position;
+import dev.shunt.log.trust.Report;
+import dev.shunt.transport.Endpoint;
+
+/** The log's messages. Plain bytes are Ratis's own protocol buffers. */
+public final class Wire {
+    public static final Endpoint<Void, Report> REPORT = new Endpoint<>("log.report", Void.class, Report.class);
+    public static final Endpoint<byte[], byte[]> VOTE = new Endpoint<>("log.vote", byte[].class, byte[].class);
+    public static final Endpoint<byte[], Appended> APPEND = new Endpoint<>("log.append", byte[].class, Appended.class);
+
+    /** An append without entries, which does not wait behind one that is still being sent or flushed. */
+    public static final Endpoint<byte[], Void> KEEP_ALIVE = new Endpoint<>("log.keep-alive", byte[].class, Void.class);
+
+    /** The reply says whether the follower now has everything that the snapshot holds. */
+    public static final Endpoint<SnapshotPiece, Boolean> SNAPSHOT =
+            new Endpoint<>("log.snapshot", SnapshotPiece.class, Boolean.class);
+
+    private Wire() {}
+
+    /** @param trusted whether the follower may vote and stand without conditions */
+    @SuppressWarnings("ArrayRecordComponent")
+    public record Appended(byte[] reply, boolean trusted) {}
+
+    /** @param last the snapshot's last entry */
+    @SuppressWarnings("ArrayRecordComponent")
+    public record SnapshotPiece(Position last, long offset, byte[] bytes, boolean ends) {}
+}

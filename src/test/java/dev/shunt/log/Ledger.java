@@ -1,0 +1,84 @@
+package dev.shunt.log;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** An applier that remembers the number at the start of each entry, and answers with the place that it got. */
+final class Ledger implements LogApplier {
+    static final long POISON = -1;
+
+    private final List<Long> numbers = new ArrayList<>();
+    private volatile boolean leads;
+    private volatile boolean everLed;
+
+    static byte[] entry(long number, int bytes) {
+        return ByteBuffer.allocate(bytes).putLong(number).array();
+    }
+
+    static int placeIn(byte[] reply) {
+        return ByteBuffer.wrap(reply).getInt();
+    }
+
+    synchronized List<Long> numbers() {
+        return List.copyOf(numbers);
+    }
+
+    boolean leads() {
+        return leads;
+    }
+
+    boolean everLed() {
+        return everLed;
+    }
+
+    @Override
+    public synchronized byte[] apply(long term, byte[] entry) {
+        long number = ByteBuffer.wrap(entry).getLong();
+        if (number == POISON) {
+            throw new IllegalStateException("poisoned");
+        }
+        numbers.add(number);
+        return ByteBuffer.allocate(Integer.BYTES).putInt(numbers.size() - 1).array();
+    }
+
+    @Override
+    public Snapshot snapshot() {
+        List<Long> captured = numbers();
+        return output -> {
+            try (var data = new DataOutputStream(output)) {
+                data.writeInt(captured.size());
+                for (long number : captured) {
+                    data.writeLong(number);
+                }
+            }
+        };
+    }
+
+    @Override
+    public synchronized void restore(InputStream snapshot) throws IOException {
+        var data = new DataInputStream(snapshot);
+        numbers.clear();
+        for (int left = data.readInt(); left > 0; left--) {
+            numbers.add(data.readLong());
+        }
+    }
+
+    @Override
+    public void elected(long term) {
+        if (leads) {
+            throw new IllegalStateException("elected twice");
+        }
+        leads = true;
+        everLed = true;
+    }
+
+    @Override
+    public void deposed() {
+        leads = false;
+    }
+}

@@ -1,0 +1,143 @@
+package dev.shunt.log;
+
+import static dev.shunt.testing.Eventually.eventually;
+import static java.util.stream.Collectors.toCollection;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.testing.Switchboard;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.Peer;
+import dev.shunt.transport.NettyTransport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+
+/** Real servers, sockets and files in one process, and a record of every entry that was acknowledged. */
+final class LogRig implements AutoCloseable {
+    /** So small that half a mebibyte of entries makes a snapshot. */
+    static final long BUDGET_BYTES = 1 << 20;
+
+    final Switchboard network;
+    final Queue<Throwable> halts = new ConcurrentLinkedQueue<>();
+    private final Path folder;
+    private final List<Peer> peers;
+    private final SortedSet<NodeId> firstSeats;
+    private final Map<Integer, Running> running = new TreeMap<>();
+    private final Map<Integer, Long> acknowledged = new TreeMap<>();
+    private long nextNumber;
+
+    private record Running(NettyTransport transport, RatisLog log, Ledger ledger) {}
+
+    /** Starts a new cluster, whose seats are the first nodes. */
+    LogRig(Path folder, int nodes, int seats) {
+        this.folder = folder;
+        peers = Switchboard.freePeers(nodes);
+        network = new Switchboard(peers);
+        firstSeats = nodes(IntStream.range(0, seats).toArray());
+        IntStream.range(0, nodes).forEach(node -> start(node, true));
+    }
+
+    static SortedSet<NodeId> nodes(int... numbers) {
+        return IntStream.of(numbers).mapToObj(NodeId::new).collect(toCollection(TreeSet::new));
+    }
+
+    Path diskOf(int node) {
+        return folder.resolve("node-" + node);
+    }
+
+    RatisLog log(int node) {
+        return running.get(node).log();
+    }
+
+    Ledger ledger(int node) {
+        return running.get(node).ledger();
+    }
+
+    void start(int... nodes) {
+        IntStream.of(nodes).forEach(node -> start(node, false));
+    }
+
+    void start(int node, boolean firstStart) {
+        var transport = new NettyTransport(new NodeId(node), peers, Switchboard.BIND_ADDRESS, new UUID(1, 1));
+        var ledger = new Ledger();
+        var log = new RatisLog(diskOf(node), transport, peers, firstSeats, firstStart, ledger, BUDGET_BYTES);
+        log.insteadOfHalting(halts::add);
+        running.put(node, new Running(transport, log, ledger));
+        log.start();
+        transport.start();
+    }
+
+    void stop(int... nodes) {
+        List<Running> stopped = IntStream.of(nodes).mapToObj(running::remove).toList();
+        stopped.forEach(node -> node.transport().close());
+        stopped.parallelStream().forEach(node -> node.log().close());
+    }
+
+    /** Waits until there is exactly one. */
+    int leader() {
+        var leaders = new ArrayList<Integer>();
+        eventually(() -> {
+            leaders.clear();
+            running.keySet().stream().filter(node -> ledger(node).leads()).forEach(leaders::add);
+            assertThat(leaders).hasSize(1);
+        });
+        return leaders.getFirst();
+    }
+
+    /** Appends through the leader, all at once, and requires every entry to be acknowledged in order. */
+    void write(int count, int bytesEach) {
+        RatisLog log = log(leader());
+        var replies = new TreeMap<Long, CompletableFuture<byte[]>>();
+        for (int i = 0; i < count; i++, nextNumber++) {
+            replies.put(nextNumber, log.append(Ledger.entry(nextNumber, bytesEach)));
+        }
+        replies.forEach((number, reply) -> assertThat(acknowledged.put(Ledger.placeIn(reply.join()), number))
+                .isNull());
+        assertThat(List.copyOf(acknowledged.values())).isSorted();
+    }
+
+    void writeLittle() {
+        write(10, 20);
+    }
+
+    /** Enough that the log is purged of all that came before. */
+    void writePastSnapshots() {
+        IntStream.range(0, 8).forEach(_ -> write(30, 10_000));
+    }
+
+    /** Waits until these are the seats, each may vote, and each holds every acknowledged entry in its place. */
+    void assertHealthy(int... seats) {
+        eventually(() -> assertThat(log(leader()).seatsCaughtUp()).isEqualTo(nodes(seats)));
+        for (int seat : seats) {
+            eventually(() -> {
+                List<Long> numbers = ledger(seat).numbers();
+                acknowledged.forEach((place, number) -> assertThat(place < numbers.size() ? numbers.get(place) : null)
+                        .as("place %d on node %d", place, seat)
+                        .isEqualTo(number));
+            });
+        }
+    }
+
+    /** Gives the running nodes time for several elections. */
+    void assertNobodyServes() throws InterruptedException {
+        Thread.sleep(4_000);
+        assertThat(running.values()).noneMatch(node -> node.ledger().everLed());
+    }
+
+    @Override
+    public void close() throws IOException {
+        stop(running.keySet().stream().mapToInt(node -> node).toArray());
+        network.close();
+        assertThat(halts).isEmpty();
+    }
+}

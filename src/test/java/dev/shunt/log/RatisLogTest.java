@@ -1,0 +1,127 @@
+package dev.shunt.log;
+
+import static dev.shunt.log.LogRig.nodes;
+import static dev.shunt.testing.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunt.topology.NodeId;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RatisLogTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void aSoleSeatKeepsItsEntriesAndTrimsItsLog() throws IOException {
+        try (var rig = new LogRig(folder, 1, 1)) {
+            rig.writeLittle();
+            rig.stop(0);
+            rig.start(0, true);
+            rig.writePastSnapshots();
+            rig.stop(0);
+            assertThat(Disks.files(folder, "snapshot-.*")).hasSize(2);
+            assertThat(Disks.files(folder, "log_0-.*")).isEmpty();
+
+            rig.start(0);
+            rig.assertHealthy(0);
+        }
+    }
+
+    @Test
+    void takesTheLargestEntryAndRefusesALargerOne() throws IOException {
+        try (var rig = new LogRig(folder, 3, 3)) {
+            int leader = rig.leader();
+            assertThatThrownBy(rig.log(leader).append(new byte[ReplicatedLog.MAX_ENTRY_BYTES + 1])::join)
+                    .hasMessageContaining("too large");
+            assertThatThrownBy(rig.log((leader + 1) % 3).append(new byte[8])::join)
+                    .hasMessageContaining("does not lead");
+
+            rig.write(2, ReplicatedLog.MAX_ENTRY_BYTES);
+            rig.write(2_000, 20);
+            rig.assertHealthy(0, 1, 2);
+        }
+    }
+
+    @Test
+    void failsOverAndCatchesTheOldLeaderUpBySnapshot() throws IOException {
+        try (var rig = new LogRig(folder, 3, 3)) {
+            rig.writeLittle();
+            rig.assertHealthy(0, 1, 2);
+            int first = rig.leader();
+            rig.stop(first);
+            rig.writePastSnapshots();
+            assertThat(rig.log(rig.leader()).seatsCaughtUp()).doesNotContain(new NodeId(first));
+
+            rig.start(first);
+            rig.writeLittle();
+            rig.assertHealthy(0, 1, 2);
+        }
+    }
+
+    @Test
+    void aLeaderThatHearsNothingStepsDownUnderLoadAndDropsItsTail() throws IOException {
+        try (var rig = new LogRig(folder, 3, 3)) {
+            rig.writeLittle();
+            rig.assertHealthy(0, 1, 2);
+            int cutOff = rig.leader();
+            rig.network.isolate(new NodeId(cutOff));
+
+            CompletableFuture<byte[]> doomed = rig.log(cutOff).append(Ledger.entry(1_000_000, 20));
+            eventually(() -> {
+                var _ = rig.log(cutOff).append(Ledger.entry(1_000_000, 20));
+                assertThat(rig.ledger(cutOff).leads()).isFalse();
+            });
+            eventually(() -> assertThat(doomed).isCompletedExceptionally());
+
+            rig.writeLittle();
+            rig.network.heal();
+            rig.assertHealthy(0, 1, 2);
+        }
+    }
+
+    @Test
+    void seatsMoveAndAFormerSeatDoesNotDisturb() throws Exception {
+        try (var rig = new LogRig(folder, 5, 3)) {
+            rig.writePastSnapshots();
+            rig.assertHealthy(0, 1, 2);
+            assertThat(rig.diskOf(3)).doesNotExist();
+            int leader = rig.leader();
+            int stays = (leader + 1) % 3;
+            int dead = (leader + 2) % 3;
+            rig.stop(dead);
+
+            rig.log(leader).reseat(nodes(leader, stays, 3)).join();
+            rig.start(dead);
+            eventually(() -> assertThat(rig.log(dead).seats()).isEqualTo(nodes(leader, stays, 3)));
+            rig.writeLittle();
+            assertThat(rig.ledger(dead).everLed()).isFalse();
+
+            rig.log(leader).reseat(nodes(stays, dead, 3)).join();
+            eventually(() -> assertThat(rig.ledger(leader).leads()).isFalse());
+            rig.writeLittle();
+            rig.assertHealthy(stays, dead, 3);
+            eventually(() -> assertThat(rig.log(4).seats()).isEqualTo(nodes(stays, dead, 3)));
+
+            rig.log(rig.leader()).reseat(nodes(0, 1, 2, 3, 4)).join();
+            rig.assertHealthy(0, 1, 2, 3, 4);
+        }
+    }
+
+    @Test
+    void anApplierThatThrowsStopsTheNode() throws IOException {
+        try (var rig = new LogRig(folder, 1, 1)) {
+            var _ = rig.log(rig.leader()).append(Ledger.entry(Ledger.POISON, 8));
+
+            eventually(() -> assertThat(rig.halts).first().hasToString("java.lang.IllegalStateException: poisoned"));
+            rig.stop(0);
+            rig.halts.clear();
+        }
+    }
+}
