@@ -18,8 +18,8 @@ public sealed interface BoundStatement {
     List<Type> parameterTypes();
 
     /**
-     * Whether a LIMIT or OFFSET depends on a parameter. If so this statement is good only for describing its parameters
-     * and columns, and must be bound again with the values before it is run.
+     * Whether it reads the clock, or has a parameter in LIMIT or OFFSET. If so it is good only for describing its
+     * parameters and columns, and must be bound again with the values each time that it is run.
      */
     boolean needsValues();
 

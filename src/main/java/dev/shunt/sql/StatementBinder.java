@@ -1,8 +1,18 @@
 package dev.shunt.sql;
 
 import dev.shunt.algebra.Schema;
+import dev.shunt.sql.bind.Binding;
+import dev.shunt.sql.bind.BoundQuery;
+import dev.shunt.sql.bind.Environment;
+import dev.shunt.sql.bind.QueryBinder;
+import dev.shunt.sql.parse.StatementParser;
+import dev.shunt.sql.syntax.Query;
+import dev.shunt.sql.syntax.SourceError;
+import dev.shunt.sql.syntax.Statement;
 import dev.shunt.value.Type;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 
 /** Binds one SELECT, INSERT, UPDATE or DELETE. Errors are {@link LocatedException}s. */
 public final class StatementBinder {
@@ -10,11 +20,37 @@ public final class StatementBinder {
 
     /** Parameters that are UNKNOWN, or beyond the end of the list, have their types inferred. */
     public static BoundStatement bind(String sql, Schema schema, List<Type> parameterTypes) {
-        throw new UnsupportedOperationException();
+        return bind(sql, schema, parameterTypes, new Binding.Execution(Instant.now(), Optional.empty()));
     }
 
-    /** Binds a statement that {@linkplain BoundStatement#needsValues needs its values}. */
+    /** Binds a statement that {@linkplain BoundStatement#needsValues needs its values}, which are of the given types. */
     public static BoundStatement bind(String sql, Schema schema, List<Type> parameterTypes, List<Object> values) {
-        throw new UnsupportedOperationException();
+        return bind(sql, schema, parameterTypes, new Binding.Execution(Instant.now(), Optional.of(values)));
+    }
+
+    private static BoundStatement bind(String sql, Schema schema, List<Type> declared, Binding.Execution execution) {
+        try {
+            Statement statement = StatementParser.parse(sql);
+            BoundStatement bound = bind(statement, Binding.ofStatement(schema, declared, execution));
+            // A parameter may have been met before the use that gave it a type.
+            return bound.parameterTypes().equals(declared)
+                    ? bound
+                    : bind(statement, Binding.ofStatement(schema, bound.parameterTypes(), execution));
+        } catch (SourceError error) {
+            throw new LocatedException(error.state(), error.getMessage(), sql.codePointCount(0, error.offset()) + 1);
+        }
+    }
+
+    private static BoundStatement bind(Statement statement, Binding binding) {
+        return switch (statement) {
+            case Query query -> {
+                BoundQuery bound = QueryBinder.bind(query, Environment.of(binding));
+                yield new BoundStatement.Query(
+                        bound.relation(), bound.fields(), binding.parameters().types(), binding.usedExecution());
+            }
+            case Statement.Insert insert -> new WriteBinder(binding, insert.with(), insert.target()).insert(insert);
+            case Statement.Update update -> new WriteBinder(binding, update.with(), update.target()).update(update);
+            case Statement.Delete delete -> new WriteBinder(binding, delete.with(), delete.target()).delete(delete);
+        };
     }
 }

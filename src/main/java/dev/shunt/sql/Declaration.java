@@ -1,0 +1,48 @@
+package dev.shunt.sql;
+
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.sql.syntax.Definition;
+import dev.shunt.sql.syntax.Name;
+import dev.shunt.sql.syntax.SourceError;
+import dev.shunt.value.SqlException;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** A definition, and the file that holds it. */
+record Declaration(SourceFile file, Definition definition) {
+    String name() {
+        return definition.name().text();
+    }
+
+    List<Name> inputs() {
+        return definition instanceof Definition.View view ? view.inputs() : List.of();
+    }
+
+    String place() {
+        return place(file, definition.name().offset());
+    }
+
+    SqlException located(SourceError error) {
+        return located(file, error);
+    }
+
+    /** Runs a step on a file's text, and puts the path, line and column before any error. */
+    static <T> T within(SourceFile file, Supplier<T> step) {
+        try {
+            return step.get();
+        } catch (SourceError error) {
+            throw located(file, error);
+        }
+    }
+
+    private static SqlException located(SourceFile file, SourceError error) {
+        return new SqlException(error.state(), place(file, error.offset()) + ": " + error.getMessage());
+    }
+
+    private static String place(SourceFile file, int offset) {
+        String before = file.text().substring(0, offset);
+        long line = before.chars().filter(character -> character == '\n').count() + 1;
+        int column = before.codePointCount(before.lastIndexOf('\n') + 1, offset) + 1;
+        return file.path() + ":" + line + ":" + column;
+    }
+}

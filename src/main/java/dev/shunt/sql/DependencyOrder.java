@@ -1,0 +1,86 @@
+package dev.shunt.sql;
+
+import dev.shunt.sql.bind.FromBinder;
+import dev.shunt.sql.bind.Spelling;
+import dev.shunt.sql.syntax.Name;
+import dev.shunt.sql.syntax.SourceError;
+import dev.shunt.value.SqlState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Puts each definition after those that it reads. It keeps its own stack, as a chain may be thousands long. */
+final class DependencyOrder {
+    private record Visit(Declaration declaration, Iterator<Name> remainingInputs) {}
+
+    private final Map<String, Declaration> byName = new HashMap<>();
+    private final Set<String> entered = new HashSet<>();
+    private final Set<String> finished = new HashSet<>();
+    private final Deque<Visit> path = new ArrayDeque<>();
+    private final List<Declaration> order = new ArrayList<>();
+
+    private DependencyOrder() {}
+
+    /** Refuses duplicates, missing inputs and cycles. */
+    static List<Declaration> of(List<Declaration> declarations) {
+        var sorter = new DependencyOrder();
+        declarations.forEach(sorter::register);
+        declarations.forEach(sorter::visit);
+        return List.copyOf(sorter.order);
+    }
+
+    private void register(Declaration declaration) {
+        Declaration earlier = byName.putIfAbsent(declaration.name(), declaration);
+        if (earlier != null) {
+            throw declaration.located(new SourceError(
+                    declaration.definition().name().offset(),
+                    SqlState.DUPLICATE_TABLE,
+                    "relation \"" + declaration.name() + "\" is already defined at " + earlier.place()));
+        }
+    }
+
+    private void visit(Declaration root) {
+        enter(root);
+        while (!path.isEmpty()) {
+            Visit current = path.getLast();
+            if (current.remainingInputs().hasNext()) {
+                enter(find(current.remainingInputs().next(), current.declaration()));
+            } else {
+                path.removeLast();
+                finished.add(current.declaration().name());
+                order.add(current.declaration());
+            }
+        }
+    }
+
+    private void enter(Declaration declaration) {
+        if (entered.add(declaration.name())) {
+            path.addLast(new Visit(declaration, declaration.inputs().iterator()));
+        }
+    }
+
+    private Declaration find(Name input, Declaration reader) {
+        String name = input.text();
+        if (!byName.containsKey(name)) {
+            throw reader.located(FromBinder.noSuchRelation(input, Spelling.hint(name, byName.keySet())));
+        }
+        if (entered.contains(name) && !finished.contains(name)) {
+            String cycle = path.stream()
+                    .map(visit -> visit.declaration().name())
+                    .dropWhile(member -> !member.equals(name))
+                    .collect(Collectors.joining(" -> "));
+            throw reader.located(new SourceError(
+                    input.offset(),
+                    SqlState.INVALID_DEFINITION,
+                    "views read each other in a cycle: " + cycle + " -> " + name));
+        }
+        return byName.get(name);
+    }
+}

@@ -1,0 +1,95 @@
+package dev.shunt.sql.bind;
+
+import dev.shunt.algebra.Schema;
+import dev.shunt.expression.Calls;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expression.Parameter;
+import dev.shunt.sql.syntax.SourceError;
+import dev.shunt.value.SqlState;
+import dev.shunt.value.Type;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** What all parts of one statement or definition share while it is bound. */
+public final class Binding {
+    /** What a client's statement has, and a definition must not depend on. */
+    public record Execution(Instant now, Optional<List<Object>> values) {}
+
+    private final Schema schema;
+    private final Parameters parameters;
+    private final Optional<Execution> execution;
+    private int outerReferences;
+    private boolean usedExecution;
+
+    private Binding(Schema schema, Parameters parameters, Optional<Execution> execution) {
+        this.schema = schema;
+        this.parameters = parameters;
+        this.execution = execution;
+    }
+
+    public static Binding ofDefinition(Schema schema) {
+        return new Binding(schema, new Parameters(List.of()), Optional.empty());
+    }
+
+    public static Binding ofStatement(Schema schema, List<Type> parameterTypes, Execution execution) {
+        return new Binding(schema, new Parameters(parameterTypes), Optional.of(execution));
+    }
+
+    public Schema schema() {
+        return schema;
+    }
+
+    public Parameters parameters() {
+        return parameters;
+    }
+
+    /** Whether the result holds for one execution only. */
+    public boolean usedExecution() {
+        return usedExecution;
+    }
+
+    boolean isDefinition() {
+        return execution.isEmpty();
+    }
+
+    Execution execution() {
+        usedExecution = true;
+        return execution.orElseThrow();
+    }
+
+    /** In a definition, refuses something whose result does not follow from the data alone. */
+    void refuseInDefinition(int offset, String feature) {
+        if (isDefinition()) {
+            throw new SourceError(
+                    offset,
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    feature + " is not deterministic, so a definition cannot use it");
+        }
+    }
+
+    Parameter newOuterReference(Type type) {
+        return new Parameter(-++outerReferences, type);
+    }
+
+    static boolean isOuterReference(Expression expression) {
+        return expression instanceof Parameter parameter && parameter.index() < 0;
+    }
+
+    /** Runs a step of typing, so that its errors have a place and parameters learn from it. */
+    public Expression typed(int offset, Supplier<Expression> step) {
+        Expression result = SourceError.at(offset, step);
+        parameters.observe(result);
+        return result;
+    }
+
+    /** A literal or parameter that nothing gave a type is text. */
+    public Expression settled(int offset, Expression value) {
+        return value.type().equals(Type.UNKNOWN) ? converted(offset, value, Type.TEXT) : value;
+    }
+
+    Expression converted(int offset, Expression value, Type type) {
+        return value.type().equals(type) ? value : typed(offset, () -> Calls.cast(value, type));
+    }
+}

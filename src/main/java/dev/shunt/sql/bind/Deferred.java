@@ -1,0 +1,81 @@
+package dev.shunt.sql.bind;
+
+import dev.shunt.algebra.AggregateCall;
+import dev.shunt.algebra.RankKind;
+import dev.shunt.algebra.Relation;
+import dev.shunt.algebra.SortKey;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expression.Parameter;
+import dev.shunt.sql.decorrelate.Relations;
+import dev.shunt.value.Type;
+import java.util.List;
+import java.util.Map;
+
+/** A value that needs an operator of its own. Its expressions are over the columns of its {@link Block}. */
+sealed interface Deferred {
+    Type type();
+
+    List<Expression> inputs();
+
+    record Aggregate(AggregateCall call) implements Deferred {
+        @Override
+        public Type type() {
+            return call.type();
+        }
+
+        @Override
+        public List<Expression> inputs() {
+            return Relations.operands(call).toList();
+        }
+    }
+
+    sealed interface Windowed extends Deferred {}
+
+    record Rank(RankKind kind, List<Expression> partition, List<SortKey> order) implements Windowed {
+        @Override
+        public Type type() {
+            return Type.BIGINT;
+        }
+
+        @Override
+        public List<Expression> inputs() {
+            return Relations.concatenate(partition, Relations.values(order));
+        }
+    }
+
+    record Total(AggregateCall call, List<Expression> partition) implements Windowed {
+        @Override
+        public Type type() {
+            return call.type();
+        }
+
+        @Override
+        public List<Expression> inputs() {
+            return Relations.concatenate(partition, Relations.operands(call).toList());
+        }
+    }
+
+    sealed interface Nested extends Deferred {
+        Relation query();
+
+        /** What each outer reference stands for. */
+        Map<Parameter, Expression> meanings();
+
+        @Override
+        default List<Expression> inputs() {
+            return List.copyOf(meanings().values());
+        }
+
+        @Override
+        default Type type() {
+            return this instanceof Scalar ? query().types().getFirst() : Type.BOOLEAN;
+        }
+    }
+
+    record Scalar(Relation query, Map<Parameter, Expression> meanings) implements Nested {}
+
+    record Exists(Relation query, Map<Parameter, Expression> meanings) implements Nested {}
+
+    /** {@code test} is over the query's columns and outer references. */
+    record Any(Relation query, Expression test, Map<Parameter, Expression> meanings) implements Nested {}
+}

@@ -1,0 +1,90 @@
+package dev.shunt.sql.bind;
+
+import dev.shunt.algebra.Field;
+import dev.shunt.algebra.Relation;
+import dev.shunt.algebra.Schema;
+import dev.shunt.algebra.TableDefinition;
+import dev.shunt.expression.Expression;
+import dev.shunt.sql.bind.Namespace.Entry;
+import dev.shunt.sql.decorrelate.Relations;
+import dev.shunt.sql.syntax.From;
+import dev.shunt.sql.syntax.Name;
+import dev.shunt.sql.syntax.SourceError;
+import dev.shunt.value.SqlState;
+import java.util.List;
+
+/** Binds FROM clauses. */
+public final class FromBinder {
+    private static final From.Match CROSS = new From.Using(List.of());
+
+    private final Environment environment;
+
+    public FromBinder(Environment environment) {
+        this.environment = environment;
+    }
+
+    public Source bind(List<From> items) {
+        if (items.isEmpty()) {
+            return Source.NONE;
+        }
+        Source source = bind(items.getFirst(), environment);
+        for (From item : items.subList(1, items.size())) {
+            source = join(source, new From.Join(0, From.Side.NEITHER, items.getFirst(), item, CROSS), environment);
+        }
+        return source;
+    }
+
+    public static SourceError noSuchRelation(Name name, String hint) {
+        return new SourceError(
+                name.offset(), SqlState.UNDEFINED_TABLE, "relation \"" + name.text() + "\" does not exist" + hint);
+    }
+
+    /** {@code lateral} also sees the items to the left. */
+    private Source bind(From item, Environment lateral) {
+        return switch (item) {
+            case From.Table table -> table(table);
+            case From.Derived derived ->
+                aliased(
+                        QueryBinder.bind(derived.query(), derived.lateral() ? lateral : environment),
+                        derived.alias(),
+                        List.of());
+            case From.Join join -> join(bind(join.left(), lateral), join, lateral);
+            case From.AliasedJoin(From join, From.Alias alias) -> {
+                Source inner = bind(join, lateral);
+                List<Entry> entries = inner.names().columns();
+                var columns = new Relation.Project(
+                        inner.relation(), entries.stream().map(Entry::value).toList());
+                List<String> names = entries.stream().map(Entry::name).toList();
+                yield aliased(new BoundQuery(alias.name().offset(), columns, names), alias, List.of());
+            }
+        };
+    }
+
+    private Source join(Source left, From.Join join, Environment lateral) {
+        var leftScope = new Block(lateral, left);
+        Source right = bind(join.right(), leftScope.forSubqueries());
+        return new JoinBinder(environment, join, left, right).bind(leftScope.meanings(right.relation()));
+    }
+
+    private Source table(From.Table table) {
+        Name name = table.name();
+        From.Alias alias = table.alias().orElse(new From.Alias(name, List.of()));
+        if (!table.qualified() && environment.commonTables().containsKey(name.text())) {
+            return aliased(environment.commonTables().get(name.text()), alias, List.of());
+        }
+        Schema schema = environment.binding().schema();
+        List<Field> fields = schema.fields(name.text()).orElseThrow(() -> noSuchRelation(name, ""));
+        var scan = new Relation.Scan(name.text(), fields.stream().map(Field::type).toList());
+        List<String> names = fields.stream().map(Field::name).toList();
+        List<Integer> key = schema.table(name.text()).map(TableDefinition::primaryKey).orElse(List.of());
+        return aliased(new BoundQuery(name.offset(), scan, names), alias, key);
+    }
+
+    private static Source aliased(BoundQuery query, From.Alias alias, List<Integer> key) {
+        List<Expression> columns = Relations.columns(query.relation());
+        List<Entry> entries = Namespace.entries(query.renamed(alias.columns()).names(), columns);
+        return new Source(
+                query.relation(),
+                Namespace.of(alias.name(), entries, key.stream().map(columns::get).toList()));
+    }
+}

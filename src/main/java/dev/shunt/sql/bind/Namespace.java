@@ -1,0 +1,84 @@
+package dev.shunt.sql.bind;
+
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
+import dev.shunt.sql.decorrelate.Relations;
+import dev.shunt.sql.syntax.Name;
+import dev.shunt.sql.syntax.SourceError;
+import dev.shunt.value.SqlState;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * The names that a FROM clause brings.
+ *
+ * @param columns those that need no qualifier, in the order of {@code *}
+ */
+public record Namespace(List<Entry> columns, List<Range> ranges) {
+    static final Namespace EMPTY = new Namespace(List.of(), List.of());
+
+    public record Entry(String name, Expression value) {}
+
+    /** A table under its alias. {@code key} is its primary key, if it has one. */
+    public record Range(Name name, List<Entry> columns, List<Expression> key) {}
+
+    static Namespace of(Name name, List<Entry> columns, List<Expression> key) {
+        return new Namespace(columns, List.of(new Range(name, columns, key)));
+    }
+
+    static List<Entry> entries(List<String> names, List<Expression> values) {
+        return IntStream.range(0, names.size())
+                .mapToObj(index -> new Entry(names.get(index), values.get(index)))
+                .toList();
+    }
+
+    Optional<Range> range(String name) {
+        return ranges.stream().filter(range -> range.name().text().equals(name)).findFirst();
+    }
+
+    static Optional<Expression> find(List<Entry> entries, String name, int offset) {
+        Expression found = null;
+        for (Entry entry : entries) {
+            if (entry.name().equals(name)) {
+                if (found != null) {
+                    throw ambiguous(name, offset);
+                }
+                found = entry.value();
+            }
+        }
+        return Optional.ofNullable(found);
+    }
+
+    static SourceError ambiguous(String name, int offset) {
+        return new SourceError(offset, SqlState.AMBIGUOUS_COLUMN, "column reference \"" + name + "\" is ambiguous");
+    }
+
+    Namespace shifted(int offset) {
+        List<Range> moved = ranges.stream()
+                .map(range ->
+                        new Range(range.name(), shifted(range.columns(), offset), Relations.shift(range.key(), offset)))
+                .toList();
+        return new Namespace(shifted(columns, offset), moved);
+    }
+
+    private static List<Entry> shifted(List<Entry> entries, int offset) {
+        return entries.stream()
+                .map(entry -> new Entry(entry.name(), Expressions.shift(entry.value(), offset)))
+                .toList();
+    }
+
+    Namespace plus(Namespace other) {
+        for (Range range : other.ranges) {
+            Name name = range.name();
+            if (range(name.text()).isPresent()) {
+                throw new SourceError(
+                        name.offset(),
+                        SqlState.DUPLICATE_ALIAS,
+                        "table name \"" + name.text() + "\" specified more than once");
+            }
+        }
+        return new Namespace(
+                Relations.concatenate(columns, other.columns), Relations.concatenate(ranges, other.ranges));
+    }
+}

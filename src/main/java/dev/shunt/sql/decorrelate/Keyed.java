@@ -1,0 +1,60 @@
+package dev.shunt.sql.decorrelate;
+
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
+import dev.shunt.expression.Function;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/**
+ * Conditions that, for any enclosing row, keep either all or none of the rows that agree on the keys. They can be
+ * applied after a grouping or ranking instead of before, once the keys join its own.
+ *
+ * @param guards conditions on the enclosing row alone
+ */
+record Keyed(List<Key> keys, List<Expression> guards) {
+    record Key(Function equality, Expression inner, Expression outer) {}
+
+    static Optional<Keyed> of(List<Expression> conditions, Correlation correlation) {
+        var keys = new ArrayList<Key>();
+        var guards = new ArrayList<Expression>();
+        for (Expression condition : conditions) {
+            if (Expressions.columns(condition).isEmpty()) {
+                guards.add(condition);
+            } else {
+                key(condition, 0, correlation)
+                        .or(() -> key(condition, 1, correlation))
+                        .ifPresent(keys::add);
+            }
+        }
+        boolean complete = keys.size() + guards.size() == conditions.size();
+        return complete ? Optional.of(new Keyed(keys, guards)) : Optional.empty();
+    }
+
+    private static Optional<Key> key(Expression condition, int innerSide, Correlation correlation) {
+        if (condition instanceof Expression.Call(Function function, List<Expression> sides, _)
+                && (function == Function.EQUAL || function == Function.NOT_DISTINCT)
+                && !correlation.isUsedBy(sides.get(innerSide))
+                && Expressions.columns(sides.get(1 - innerSide)).isEmpty()) {
+            return Optional.of(new Key(function, sides.get(innerSide), sides.get(1 - innerSide)));
+        }
+        return Optional.empty();
+    }
+
+    /** An operator's own keys, then these, without repeats. */
+    List<Expression> addedTo(List<Expression> own) {
+        return Relations.concatenate(own, keys.stream().map(Key::inner).toList()).stream()
+                .distinct()
+                .toList();
+    }
+
+    /** The conditions again, given where each key is found after the operator. */
+    List<Expression> conditions(UnaryOperator<Expression> newPlace) {
+        List<Expression> equalities = keys.stream()
+                .map(key -> Logic.test(key.equality(), newPlace.apply(key.inner()), key.outer()))
+                .toList();
+        return Relations.concatenate(equalities, guards);
+    }
+}

@@ -1,0 +1,236 @@
+package dev.shunt.sql.decorrelate;
+
+import static dev.shunt.sql.decorrelate.Relations.concatenate;
+import static dev.shunt.sql.decorrelate.Relations.shift;
+import static dev.shunt.sql.decorrelate.Relations.width;
+
+import dev.shunt.algebra.AggregateCall;
+import dev.shunt.algebra.JoinKind;
+import dev.shunt.algebra.RankKind;
+import dev.shunt.algebra.Relation;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expression.Constant;
+import dev.shunt.expression.Expressions;
+import dev.shunt.expression.Function;
+import dev.shunt.value.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * Lifts a subquery's outer references to its top, one operator at a time.
+ *
+ * <p>Any condition passes filters, projections and inner joins. Equalities also pass groupings and rankings, by
+ * becoming keys. Whatever is stuck is joined there with the domain of the outer values, which leaves only equalities.
+ */
+final class Lifter {
+    private final Correlation correlation;
+
+    Lifter(Correlation correlation) {
+        this.correlation = correlation;
+    }
+
+    Lifted lift(Relation relation) {
+        if (!correlation.isUsedBy(relation)) {
+            return Lifted.of(relation);
+        }
+        return switch (relation) {
+            case Relation.Scan scan -> Lifted.of(scan);
+            case Relation.Values values -> values(values);
+            case Relation.Filter filter -> where(lift(filter.input()), filter.condition());
+            case Relation.Project project -> lift(project.input()).select(project.columns());
+            case Relation.Join join -> join.kind() == JoinKind.INNER ? innerJoin(join) : otherJoin(join);
+            case Relation.Aggregate aggregate -> aggregate.keys().isEmpty() ? total(aggregate) : groups(aggregate);
+            case Relation.Rank rank -> rank(rank);
+            case Relation.SetOperation operation -> setOperation(operation);
+            case Relation.Sort sort -> lift(asRanking(sort));
+        };
+    }
+
+    /** Gives no row where the aggregate has no input, even if it has no keys. */
+    Lifted groups(Relation.Aggregate aggregate) {
+        Partitioned input = partitioned(aggregate.input(), aggregate);
+        List<Expression> own = aggregate.keys().stream().map(input.restate()).toList();
+        List<Expression> keys = input.keyed().addedTo(own);
+        List<AggregateCall> calls = aggregate.calls().stream()
+                .map(call -> Relations.rewrite(call, input.restate()))
+                .toList();
+        var grouped = new Relation.Aggregate(input.lifted().rows(), keys, calls);
+        List<Expression> all = Relations.columns(grouped);
+        UnaryOperator<Expression> keyColumn = key -> all.get(keys.indexOf(key));
+        List<Expression> columns =
+                concatenate(own.stream().map(keyColumn).toList(), all.subList(keys.size(), all.size()));
+        return new Lifted(grouped, columns, input.keyed().conditions(keyColumn));
+    }
+
+    /** A LEFT JOIN gives NULL for a missing group, which is right for every aggregate but COUNT. */
+    static List<Expression> countingZero(List<AggregateCall> calls, List<Expression> results) {
+        return IntStream.range(0, calls.size())
+                .mapToObj(index -> calls.get(index).kind() == AggregateCall.Kind.COUNT
+                        ? Logic.coalesce(results.get(index), new Constant(0L, Type.BIGINT))
+                        : results.get(index))
+                .toList();
+    }
+
+    /** The same subquery, with its columns computed by its rows and first among them. */
+    Lifted materialized(Lifted input) {
+        int count = input.columns().size();
+        if (input.columns().stream().anyMatch(correlation::isUsedBy)) {
+            return fromDomain(withDomain(input), count);
+        }
+        var rows = new Relation.Project(input.rows(), concatenate(input.columns(), Relations.columns(input.rows())));
+        return new Lifted(rows, Relations.columns(rows).subList(0, count), shift(input.conditions(), count));
+    }
+
+    private Lifted values(Relation.Values values) {
+        if (values.rows().size() == 1) {
+            return new Lifted(Relations.ONE_EMPTY_ROW, values.rows().getFirst(), List.of());
+        }
+        return lift(Relations.unionAll(values.rows().stream()
+                .map(row -> new Relation.Values(List.of(row), values.types()))
+                .toList()));
+    }
+
+    private Lifted where(Lifted input, Expression condition) {
+        var local = new ArrayList<Expression>();
+        var lifted = new ArrayList<>(input.conditions());
+        for (Expression conjunct : Expressions.conjuncts(input.overRows(condition))) {
+            (correlation.isUsedBy(conjunct) ? lifted : local).add(conjunct);
+        }
+        return new Lifted(Relations.filter(input.rows(), local), input.columns(), lifted);
+    }
+
+    private Lifted innerJoin(Relation.Join join) {
+        Lifted left = lift(join.left());
+        Lifted right = lift(join.right());
+        int offset = width(left.rows());
+        var product = new Lifted(
+                new Relation.Join(JoinKind.INNER, left.rows(), right.rows(), Expression.TRUE),
+                concatenate(left.columns(), shift(right.columns(), offset)),
+                concatenate(left.conditions(), shift(right.conditions(), offset)));
+        return where(product, join.condition());
+    }
+
+    private Lifted otherJoin(Relation.Join join) {
+        Lifted left = lift(join.left());
+        List<Expression> columns =
+                concatenate(left.columns(), shift(Relations.columns(join.right()), width(left.rows())));
+        Expression condition = Expressions.substitute(join.condition(), columns);
+        boolean rightVaries = join.kind() == JoinKind.FULL || correlation.isUsedBy(join.right());
+        if (rightVaries || correlation.isUsedBy(condition)) {
+            return joinWithinDomain(join, withDomain(left), rightVaries);
+        }
+        var joined = new Relation.Join(join.kind(), left.rows(), join.right(), condition);
+        return new Lifted(joined, columns.subList(0, width(join)), left.conditions());
+    }
+
+    /** Joins only rows that belong to the same outer values. The domain's columns follow each side's own. */
+    private Lifted joinWithinDomain(Relation.Join join, Relation left, boolean rightVaries) {
+        int leftWidth = width(join.left());
+        Relation right = rightVaries ? withDomain(lift(join.right())) : join.right();
+        List<Expression> columns =
+                concatenate(Relations.columns(join.left()), shift(Relations.columns(join.right()), width(left)));
+        var conditions = new ArrayList<Expression>();
+        conditions.add(correlation.overDomainAt(leftWidth, Expressions.substitute(join.condition(), columns)));
+        var domain = new ArrayList<>(correlation.domainAt(leftWidth));
+        List<Expression> rightDomain = correlation.domainAt(width(left) + width(join.right()));
+        for (int index = 0; rightVaries && index < domain.size(); index++) {
+            conditions.add(Logic.test(Function.NOT_DISTINCT, domain.get(index), rightDomain.get(index)));
+            if (join.kind() == JoinKind.FULL) {
+                domain.set(index, Logic.coalesce(domain.get(index), rightDomain.get(index)));
+            }
+        }
+        var joined = new Relation.Join(join.kind(), left, right, Expressions.and(conditions));
+        return new Lifted(joined, columns.subList(0, width(join)), correlation.equalTo(domain));
+    }
+
+    /** An aggregate without keys has a row for every outer value, whether or not it has input. */
+    private Lifted total(Relation.Aggregate aggregate) {
+        Lifted groups = groups(aggregate);
+        int offset = correlation.references().size();
+        Expression condition = correlation.overDomainAt(0, groups.conditionAfter(offset));
+        return new Lifted(
+                new Relation.Join(JoinKind.LEFT, correlation.domain(), groups.rows(), condition),
+                countingZero(aggregate.calls(), shift(groups.columns(), offset)),
+                correlation.equalTo(correlation.domainAt(0)));
+    }
+
+    private Lifted rank(Relation.Rank rank) {
+        Partitioned input = partitioned(rank.input(), rank);
+        var ranked = new Relation.Rank(
+                input.lifted().rows(),
+                rank.kind(),
+                input.keyed()
+                        .addedTo(rank.partition().stream().map(input.restate()).toList()),
+                Relations.rewrite(rank.order(), input.restate()));
+        List<Expression> place = List.of(Relations.columns(ranked).getLast());
+        return new Lifted(
+                ranked,
+                concatenate(input.lifted().columns(), place),
+                input.lifted().conditions());
+    }
+
+    private Lifted setOperation(Relation.SetOperation operation) {
+        Relation left = withDomain(lift(operation.left()));
+        Relation right = withDomain(lift(operation.right()));
+        return fromDomain(
+                new Relation.SetOperation(operation.operator(), operation.all(), left, right), width(operation));
+    }
+
+    /** LIMIT counts for each enclosing row apart, which a ranking can do. */
+    private static Relation asRanking(Relation.Sort sort) {
+        if (sort.offset() == 0 && sort.limit().isEmpty()) {
+            return sort.input();
+        }
+        var ranked = new Relation.Rank(sort.input(), RankKind.ROW_NUMBER, List.of(), sort.order());
+        Expression place = Relations.columns(ranked).getLast();
+        var bounds = new ArrayList<Expression>();
+        if (sort.offset() > 0) {
+            bounds.add(Logic.test(Function.GREATER, place, new Constant(sort.offset(), Type.BIGINT)));
+        }
+        sort.limit().ifPresent(limit -> {
+            long last = sort.offset() + Math.min(limit, Long.MAX_VALUE - sort.offset());
+            bounds.add(Logic.test(Function.LESS_OR_EQUAL, place, new Constant(last, Type.BIGINT)));
+        });
+        return Relations.firstColumns(Relations.filter(ranked, bounds), width(sort));
+    }
+
+    /** {@code restate} puts an operator's expressions over the lifted rows, free of outer references. */
+    private record Partitioned(Lifted lifted, Keyed keyed, UnaryOperator<Expression> restate) {}
+
+    private Partitioned partitioned(Relation input, Relation operator) {
+        Lifted lifted = lift(input);
+        Optional<Keyed> keyed = Keyed.of(lifted.conditions(), correlation);
+        if (keyed.isPresent()
+                && Relations.expressions(operator).stream().map(lifted::overRows).noneMatch(correlation::isUsedBy)) {
+            return new Partitioned(lifted, keyed.get(), lifted::overRows);
+        }
+        int count = width(input);
+        Lifted joined = fromDomain(withDomain(lifted), count);
+        return new Partitioned(
+                joined,
+                Keyed.of(joined.conditions(), correlation).orElseThrow(),
+                expression -> correlation.overDomainAt(count, expression));
+    }
+
+    /** The subquery's rows for every outer value: its columns, then the domain's. */
+    private Relation withDomain(Lifted input) {
+        int offset = width(input.rows());
+        Expression condition = correlation.overDomainAt(offset, input.conditionAfter(0));
+        List<Expression> columns = input.columns().stream()
+                .map(column -> correlation.overDomainAt(offset, column))
+                .toList();
+        return new Relation.Project(
+                new Relation.Join(JoinKind.INNER, input.rows(), correlation.domain(), condition),
+                concatenate(columns, correlation.domainAt(offset)));
+    }
+
+    private Lifted fromDomain(Relation rows, int ownColumns) {
+        return new Lifted(
+                rows,
+                Relations.columns(rows).subList(0, ownColumns),
+                correlation.equalTo(correlation.domainAt(ownColumns)));
+    }
+}

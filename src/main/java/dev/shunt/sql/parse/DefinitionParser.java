@@ -1,0 +1,163 @@
+package dev.shunt.sql.parse;
+
+import dev.shunt.sql.syntax.Definition;
+import dev.shunt.sql.syntax.Name;
+import dev.shunt.sql.syntax.Query;
+import dev.shunt.sql.syntax.SourceError;
+import dev.shunt.sql.syntax.Term;
+import dev.shunt.sql.syntax.TypeName;
+import dev.shunt.value.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+
+/** Parses a file of a graph. */
+public final class DefinitionParser {
+    private static final Set<String> CREATE_MODIFIERS =
+            Keywords.words("or replace unique temp temporary unlogged global local recursive foreign");
+    private static final Set<String> OBJECTS =
+            Keywords.words("table view index schema sequence function procedure trigger type domain extension");
+    private static final Set<String> UNSUPPORTED_IN_TABLE =
+            Keywords.words("unique check references generated deferrable initially like include");
+    private static final Set<String> STORAGE_OPTIONS = Keywords.words("inherits partition using with tablespace");
+
+    private final Tokens tokens;
+
+    private DefinitionParser(String text) {
+        this.tokens = new Tokens(text);
+    }
+
+    public static List<Definition> parse(String text) {
+        return new DefinitionParser(text).definitions();
+    }
+
+    private List<Definition> definitions() {
+        var definitions = new ArrayList<Definition>();
+        while (!tokens.atEnd()) {
+            if (!tokens.sees(";")) {
+                definitions.add(definition());
+            }
+            if (!tokens.atEnd()) {
+                tokens.expect(";");
+            }
+        }
+        return List.copyOf(definitions);
+    }
+
+    private Definition definition() {
+        int start = tokens.offset();
+        if (tokens.accept("create", "table")) {
+            return table(newName());
+        }
+        if (tokens.accept("create", "materialized", "view")) {
+            return view(newName(), start);
+        }
+        if (!tokens.seesAny(Keywords.COMMANDS)) {
+            throw tokens.unexpected();
+        }
+        var command = new StringBuilder(tokens.next().text());
+        while (tokens.seesAny(CREATE_MODIFIERS) || tokens.seesAny(OBJECTS)) {
+            command.append(' ').append(tokens.next().text());
+        }
+        if (command.toString().equals("create")) {
+            throw tokens.unexpected();
+        }
+        throw new SourceError(
+                start,
+                SqlState.FEATURE_NOT_SUPPORTED,
+                command.toString().toUpperCase(Locale.ROOT)
+                        + " is not supported: a graph holds only CREATE TABLE and CREATE MATERIALIZED VIEW");
+    }
+
+    private Name newName() {
+        tokens.accept("if", "not", "exists");
+        tokens.acceptSchema();
+        return tokens.name();
+    }
+
+    private Definition view(Name name, int start) {
+        List<Name> columns = tokens.optionalNames();
+        refuseStorageOptions();
+        tokens.expect("as");
+        var queries = new QueryParser(tokens);
+        Query query = queries.query();
+        tokens.refuse("with", "no", "data");
+        tokens.accept("with", "data");
+        return new Definition.View(name, columns, query, queries.inputs(), tokens.textSince(start));
+    }
+
+    private Definition table(Name name) {
+        if (tokens.sees("as")) {
+            throw SourceError.unsupported(tokens.offset(), "CREATE TABLE AS");
+        }
+        var columns = new ArrayList<Definition.Column>();
+        var key = new ArrayList<Name>();
+        refuseStorageOptions();
+        tokens.expect("(");
+        do {
+            boolean named = tokens.after("constraint", tokens::name).isPresent();
+            tokens.refuse("foreign", "key");
+            if (!tokens.peek().isName()) {
+                refuseUnenforced();
+            }
+            if (named || tokens.sees("primary")) {
+                expectFirstKey(key);
+                key.addAll(tokens.parenthesizedList(tokens::name));
+                refuseUnenforced();
+            } else {
+                columns.add(column(key));
+            }
+        } while (tokens.accept(","));
+        tokens.expect(")");
+        refuseStorageOptions();
+        return new Definition.Table(name, List.copyOf(columns), List.copyOf(key));
+    }
+
+    private Definition.Column column(List<Name> key) {
+        Name name = tokens.name();
+        TypeName type = TypeParser.type(tokens);
+        boolean notNull = false;
+        boolean nullable = false;
+        Optional<Term> defaultValue = Optional.empty();
+        while (!tokens.sees(",") && !tokens.sees(")")) {
+            tokens.after("constraint", tokens::name);
+            refuseUnenforced();
+            if (!nullable && tokens.accept("not", "null")) {
+                notNull = true;
+            } else if (!notNull && tokens.accept("null")) {
+                nullable = true;
+            } else if (defaultValue.isEmpty() && tokens.accept("default")) {
+                defaultValue = Optional.of(new QueryParser(tokens).terms().term());
+            } else if (tokens.accept("collate")) {
+                TermParser.requirePlainCollation(tokens.name());
+            } else {
+                expectFirstKey(key);
+                key.add(name);
+            }
+        }
+        return new Definition.Column(name, type, notNull, defaultValue);
+    }
+
+    private void expectFirstKey(List<Name> key) {
+        int offset = tokens.offset();
+        tokens.expect("primary", "key");
+        if (!key.isEmpty()) {
+            throw new SourceError(offset, SqlState.INVALID_DEFINITION, "multiple primary keys are not allowed");
+        }
+    }
+
+    private void refuseUnenforced() {
+        if (tokens.seesAny(UNSUPPORTED_IN_TABLE)) {
+            tokens.refuse(tokens.peek().text());
+        }
+    }
+
+    private void refuseStorageOptions() {
+        if (tokens.seesAny(STORAGE_OPTIONS)) {
+            throw SourceError.unsupported(
+                    tokens.offset(), "the storage option " + tokens.peek().text().toUpperCase(Locale.ROOT));
+        }
+    }
+}

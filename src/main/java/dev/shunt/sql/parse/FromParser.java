@@ -1,0 +1,112 @@
+package dev.shunt.sql.parse;
+
+import dev.shunt.sql.syntax.From;
+import dev.shunt.sql.syntax.From.Side;
+import dev.shunt.sql.syntax.Name;
+import dev.shunt.sql.syntax.Query;
+import dev.shunt.sql.syntax.SourceError;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+final class FromParser {
+    private static final Set<String> JOIN_STARTS = Keywords.words("join inner left right full cross natural");
+
+    private final Tokens tokens;
+    private final TermParser terms;
+    private final QueryParser queries;
+
+    FromParser(Tokens tokens, TermParser terms, QueryParser queries) {
+        this.tokens = tokens;
+        this.terms = terms;
+        this.queries = queries;
+    }
+
+    List<From> list() {
+        return tokens.nested(() -> tokens.list(() -> {
+            tokens.deepen();
+            return joined();
+        }));
+    }
+
+    private From joined() {
+        return tokens.nested(() -> {
+            From source = primary();
+            while (tokens.seesAny(JOIN_STARTS)) {
+                tokens.deepen();
+                source = join(source);
+            }
+            return source;
+        });
+    }
+
+    private From join(From left) {
+        int offset = tokens.offset();
+        if (tokens.accept("cross", "join")) {
+            return new From.Join(offset, Side.NEITHER, left, primary(), new From.Using(List.of()));
+        }
+        boolean natural = tokens.accept("natural");
+        Side preserved = preservedSide();
+        tokens.accept(preserved == Side.NEITHER ? "inner" : "outer");
+        tokens.expect("join");
+        if (natural) {
+            return new From.Join(offset, preserved, left, primary(), new From.Natural());
+        }
+        // Joins that come before this one's condition nest to its right.
+        From right = joined();
+        if (tokens.accept("using")) {
+            return new From.Join(offset, preserved, left, right, new From.Using(tokens.parenthesizedList(tokens::name)));
+        }
+        tokens.expect("on");
+        return new From.Join(offset, preserved, left, right, new From.On(terms.term()));
+    }
+
+    private Side preservedSide() {
+        if (tokens.accept("left")) {
+            return Side.LEFT;
+        }
+        if (tokens.accept("right")) {
+            return Side.RIGHT;
+        }
+        return tokens.accept("full") ? Side.BOTH : Side.NEITHER;
+    }
+
+    private From primary() {
+        boolean lateral = tokens.accept("lateral");
+        int offset = tokens.offset();
+        if (tokens.seesQueryInParentheses()) {
+            Query query = tokens.parenthesized(queries::query);
+            From.Alias alias =
+                    alias().orElseThrow(() -> SourceError.syntax(offset, "subquery in FROM must have an alias"));
+            return new From.Derived(query, lateral, alias);
+        }
+        if (lateral && !tokens.peek(1).is("(")) {
+            throw tokens.unexpected();
+        }
+        if (!tokens.sees("(")) {
+            return table();
+        }
+        From join = tokens.parenthesized(this::joined);
+        return alias().<From>map(alias -> new From.AliasedJoin(join, alias)).orElse(join);
+    }
+
+    From table() {
+        // No table has children, so ONLY changes nothing.
+        tokens.accept("only");
+        boolean qualified = tokens.acceptSchema();
+        Name name = tokens.name();
+        if (tokens.sees("(")) {
+            throw SourceError.unsupported(name.offset(), "the function " + name.text() + "() in FROM");
+        }
+        queries.noteInput(name, qualified);
+        Optional<From.Alias> alias = alias();
+        tokens.refuse("tablesample");
+        return new From.Table(name, qualified, alias);
+    }
+
+    private Optional<From.Alias> alias() {
+        return tokens.accept("as") || tokens.peek().isName()
+                ? Optional.of(new From.Alias(tokens.name(), tokens.optionalNames()))
+                : Optional.empty();
+    }
+}

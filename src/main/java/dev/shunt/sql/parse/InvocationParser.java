@@ -1,0 +1,125 @@
+package dev.shunt.sql.parse;
+
+import dev.shunt.sql.syntax.Name;
+import dev.shunt.sql.syntax.SourceError;
+import dev.shunt.sql.syntax.Term;
+import dev.shunt.sql.syntax.Window;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Parses function calls, and rewrites those with keywords among their arguments to plain ones. */
+final class InvocationParser {
+    private final Tokens tokens;
+    private final TermParser terms;
+    private final QueryParser queries;
+
+    InvocationParser(Tokens tokens, TermParser terms, QueryParser queries) {
+        this.tokens = tokens;
+        this.terms = terms;
+        this.queries = queries;
+    }
+
+    /** Starts at the parenthesis after the name. */
+    Term invocation(Name name) {
+        return switch (name.text()) {
+            case "extract" -> plain(name, tokens.parenthesized(this::extractArguments));
+            case "position" -> plain(name, tokens.parenthesized(this::positionArguments));
+            case "substring" -> plain(name, tokens.parenthesized(this::substringArguments));
+            case "overlay" -> plain(name, tokens.parenthesized(this::overlayArguments));
+            case "trim" -> tokens.parenthesized(() -> trim(name.offset()));
+            default -> ordinary(name);
+        };
+    }
+
+    private static Term plain(Name name, List<Term> arguments) {
+        return Term.Invocation.plain(name.offset(), name.text(), List.copyOf(arguments));
+    }
+
+    private Term ordinary(Name name) {
+        tokens.expect("(");
+        boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
+        List<Term> arguments = arguments();
+        if (tokens.sees("order", "by")) {
+            throw SourceError.unsupported(tokens.offset(), "ORDER BY inside " + name.text() + "()");
+        }
+        tokens.expect(")");
+        tokens.refuse("within", "group");
+        Optional<Term> filter = tokens.after(
+                "filter",
+                () -> tokens.parenthesized(() -> {
+                    tokens.expect("where");
+                    return terms.term();
+                }));
+        Optional<Window> window = tokens.after(
+                "over",
+                () -> tokens.sees("(")
+                        ? queries.window()
+                        : new Window(Optional.of(tokens.name()), List.of(), List.of()));
+        return new Term.Invocation(name.offset(), name.text(), arguments, distinct, filter, window);
+    }
+
+    private List<Term> arguments() {
+        int offset = tokens.offset();
+        if (tokens.accept("*")) {
+            return List.of(new Term.Star(offset, Optional.empty()));
+        }
+        tokens.refuse("variadic");
+        if (tokens.peek(1).is("=>")) {
+            throw SourceError.unsupported(offset, "a named argument");
+        }
+        return tokens.sees(")") ? List.of() : tokens.list(terms::term);
+    }
+
+    private List<Term> extractArguments() {
+        int offset = tokens.offset();
+        String field = tokens.peek().isName()
+                ? tokens.name().text()
+                : tokens.next(Token.Kind.STRING).text();
+        tokens.expect("from");
+        return List.of(new Term.Text(offset, field), terms.term());
+    }
+
+    private List<Term> positionArguments() {
+        Term needle = terms.term(Precedence.OTHER);
+        tokens.expect("in");
+        return List.of(terms.term(Precedence.OTHER), needle);
+    }
+
+    private List<Term> substringArguments() {
+        var arguments = new ArrayList<>(tokens.list(terms::term));
+        if (arguments.size() == 1) {
+            Optional<Term> early = tokens.after("for", terms::term);
+            Optional<Term> start = tokens.after("from", terms::term);
+            Optional<Term> length = early.or(() -> tokens.after("for", terms::term));
+            if (start.isPresent() || length.isPresent()) {
+                arguments.add(start.orElse(new Term.Numeral(tokens.offset(), "1")));
+            }
+            length.ifPresent(arguments::add);
+        }
+        return arguments;
+    }
+
+    private List<Term> overlayArguments() {
+        var arguments = new ArrayList<>(tokens.list(terms::term));
+        if (tokens.accept("placing")) {
+            arguments.add(terms.term());
+            tokens.expect("from");
+            arguments.add(terms.term());
+            tokens.after("for", terms::term).ifPresent(arguments::add);
+        }
+        return arguments;
+    }
+
+    private Term trim(int offset) {
+        String function = tokens.accept("leading") ? "ltrim" : tokens.accept("trailing") ? "rtrim" : "btrim";
+        if (function.equals("btrim")) {
+            tokens.accept("both");
+        }
+        var arguments = new ArrayList<Term>(tokens.sees("from") ? List.of() : tokens.list(terms::term));
+        if (tokens.accept("from")) {
+            arguments.addAll(0, tokens.list(terms::term));
+        }
+        return plain(new Name(offset, function), arguments);
+    }
+}

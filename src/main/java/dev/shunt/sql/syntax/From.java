@@ -1,0 +1,35 @@
+package dev.shunt.sql.syntax;
+
+import java.util.List;
+import java.util.Optional;
+
+/** One item of a FROM clause. */
+public sealed interface From {
+    /** With "public." before it, the name is {@code qualified} and cannot mean a WITH query. */
+    record Table(Name name, boolean qualified, Optional<Alias> alias) implements From {}
+
+    record Derived(Query query, boolean lateral, Alias alias) implements From {}
+
+    record Join(int offset, Side preserved, From left, From right, Match match) implements From {}
+
+    record AliasedJoin(From join, Alias alias) implements From {}
+
+    record Alias(Name name, List<Name> columns) {}
+
+    /** The side whose rows a join keeps even without a match. */
+    enum Side {
+        NEITHER,
+        LEFT,
+        RIGHT,
+        BOTH
+    }
+
+    sealed interface Match {}
+
+    record On(Term condition) implements Match {}
+
+    /** A cross join uses no columns. */
+    record Using(List<Name> columns) implements Match {}
+
+    record Natural() implements Match {}
+}

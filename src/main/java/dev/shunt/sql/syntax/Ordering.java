@@ -1,0 +1,3 @@
+package dev.shunt.sql.syntax;
+
+public record Ordering(Term value, boolean descending, boolean nullsFirst) {}

@@ -1,0 +1,7 @@
+package dev.shunt.sql.syntax;
+
+import java.util.List;
+import java.util.Optional;
+
+/** {@code base} is the named window that this one extends. */
+public record Window(Optional<Name> base, List<Term> partition, List<Ordering> order) {}
