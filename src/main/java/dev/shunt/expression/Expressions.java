@@ -92,7 +92,8 @@ public final class Expressions {
         }
     }
 
-    private static Expression replaceLeaves(Expression expression, UnaryOperator<Expression> replacement) {
+    /** Rewrites each column, constant and parameter. */
+    public static Expression replaceLeaves(Expression expression, UnaryOperator<Expression> replacement) {
         if (!(expression instanceof Call call)) {
             return replacement.apply(expression);
         }

@@ -52,9 +52,11 @@ final class DefinitionBinder {
         var columns = new ArrayList<ColumnDefinition>();
         for (Definition.Column column : table.columns()) {
             Type type = Types.named(column.type());
-            Object value = column.defaultValue().map(term -> evaluate(term, type)).orElse(null);
+            Object value =
+                    column.defaultValue().map(term -> evaluate(term, type)).orElse(null);
             boolean notNull = column.notNull() || key.contains(columns.size());
-            columns.add(new ColumnDefinition(column.name().text(), type, notNull, new Expression.Constant(value, type)));
+            columns.add(
+                    new ColumnDefinition(column.name().text(), type, notNull, new Expression.Constant(value, type)));
         }
         return new TableDefinition(table.name().text(), List.copyOf(columns), key);
     }
@@ -64,7 +66,8 @@ final class DefinitionBinder {
             throw new SourceError(
                     table.name().offset(),
                     SqlState.INVALID_DEFINITION,
-                    "table \"" + table.name().text() + "\" needs a PRIMARY KEY, by which its rows are stored and changed");
+                    "table \"" + table.name().text()
+                            + "\" needs a PRIMARY KEY, by which its rows are stored and changed");
         }
         requireDistinct(table.primaryKey());
         List<String> columns =
@@ -74,7 +77,8 @@ final class DefinitionBinder {
                 throw new SourceError(
                         name.offset(),
                         SqlState.UNDEFINED_COLUMN,
-                        "column \"" + name.text() + "\" named in key does not exist" + Spelling.hint(name.text(), columns));
+                        "column \"" + name.text() + "\" named in key does not exist"
+                                + Spelling.hint(name.text(), columns));
             }
         }
         return table.primaryKey().stream()

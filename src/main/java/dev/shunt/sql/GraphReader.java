@@ -87,9 +87,13 @@ public final class GraphReader {
         ViewContext contextOf(Definition.View view) {
             return new ViewContext(
                     view.sql(),
-                    view.inputs().stream().map(input -> fields.get(input.text())).toList(),
                     view.inputs().stream()
-                            .map(input -> table(input.text()).map(TableDefinition::primaryKey).orElse(List.of()))
+                            .map(input -> fields.get(input.text()))
+                            .toList(),
+                    view.inputs().stream()
+                            .map(input -> table(input.text())
+                                    .map(TableDefinition::primaryKey)
+                                    .orElse(List.of()))
                             .toList());
         }
 

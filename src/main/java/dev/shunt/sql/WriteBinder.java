@@ -122,7 +122,9 @@ final class WriteBinder {
 
     private List<Integer> positions(List<Name> columns, int values, int offset) {
         List<Integer> positions = columns.isEmpty()
-                ? IntStream.range(0, Math.min(values, target.types().size())).boxed().toList()
+                ? IntStream.range(0, Math.min(values, target.types().size()))
+                        .boxed()
+                        .toList()
                 : target.positions(columns);
         if (values > positions.size()) {
             throw SourceError.syntax(offset, "INSERT has more expressions than target columns");
@@ -135,7 +137,8 @@ final class WriteBinder {
 
     private OnConflict onConflict(Statement.OnConflict clause) {
         if (!clause.key().isEmpty()
-                && !Set.copyOf(target.positions(clause.key())).equals(Set.copyOf(target.table().primaryKey()))) {
+                && !Set.copyOf(target.positions(clause.key()))
+                        .equals(Set.copyOf(target.table().primaryKey()))) {
             throw new SourceError(
                     clause.key().getFirst().offset(),
                     SqlState.INVALID_COLUMN_REFERENCE,

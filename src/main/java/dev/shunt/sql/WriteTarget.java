@@ -22,7 +22,8 @@ import java.util.function.Function;
 /** The table that a statement writes, and how values get into its columns. */
 record WriteTarget(Binding binding, TableDefinition table) {
     static WriteTarget named(Name name, Binding binding) {
-        return new WriteTarget(binding, binding.schema().table(name.text()).orElseThrow(() -> notATable(name, binding)));
+        return new WriteTarget(
+                binding, binding.schema().table(name.text()).orElseThrow(() -> notATable(name, binding)));
     }
 
     private static SourceError notATable(Name name, Binding binding) {

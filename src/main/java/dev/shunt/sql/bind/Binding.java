@@ -70,7 +70,7 @@ public final class Binding {
     }
 
     Parameter newOuterReference(Type type) {
-        return new Parameter(-++outerReferences, type);
+        return new Parameter(- ++outerReferences, type);
     }
 
     static boolean isOuterReference(Expression expression) {

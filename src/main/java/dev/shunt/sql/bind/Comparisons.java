@@ -50,7 +50,10 @@ final class Comparisons {
 
     Expression notDistinct(Term.NotDistinct test) {
         return Expressions.and(pairwise(
-                test.offset(), test.left(), test.right(), (left, right) -> Calls.of(Function.NOT_DISTINCT, left, right)));
+                test.offset(),
+                test.left(),
+                test.right(),
+                (left, right) -> Calls.of(Function.NOT_DISTINCT, left, right)));
     }
 
     Expression in(Term.InList test) {
@@ -61,7 +64,7 @@ final class Comparisons {
         }
         var arguments = new ArrayList<>(List.of(terms.bind(test.value())));
         arguments.addAll(terms.bind(test.list()));
-        return binding.typed(test.offset(), () -> Calls.of(Function.IN, arguments.toArray(Expression[]::new)));
+        return binding.typed(test.offset(), () -> Calls.of(Function.IN, arguments));
     }
 
     private Expression compareRows(int offset, String symbol, Term left, Term right) {

@@ -74,9 +74,11 @@ public final class FromBinder {
         }
         Schema schema = environment.binding().schema();
         List<Field> fields = schema.fields(name.text()).orElseThrow(() -> noSuchRelation(name, ""));
-        var scan = new Relation.Scan(name.text(), fields.stream().map(Field::type).toList());
+        var scan =
+                new Relation.Scan(name.text(), fields.stream().map(Field::type).toList());
         List<String> names = fields.stream().map(Field::name).toList();
-        List<Integer> key = schema.table(name.text()).map(TableDefinition::primaryKey).orElse(List.of());
+        List<Integer> key =
+                schema.table(name.text()).map(TableDefinition::primaryKey).orElse(List.of());
         return aliased(new BoundQuery(name.offset(), scan, names), alias, key);
     }
 
@@ -85,6 +87,7 @@ public final class FromBinder {
         List<Entry> entries = Namespace.entries(query.renamed(alias.columns()).names(), columns);
         return new Source(
                 query.relation(),
-                Namespace.of(alias.name(), entries, key.stream().map(columns::get).toList()));
+                Namespace.of(
+                        alias.name(), entries, key.stream().map(columns::get).toList()));
     }
 }

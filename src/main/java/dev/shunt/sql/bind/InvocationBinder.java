@@ -69,7 +69,8 @@ final class InvocationBinder {
             if (varies) {
                 throw SourceError.unsupported(call.offset(), name + "()");
             }
-            long micros = ChronoUnit.MICROS.between(Instant.EPOCH, binding.execution().now());
+            long micros =
+                    ChronoUnit.MICROS.between(Instant.EPOCH, binding.execution().now());
             Expression now = new Constant(new Timestamp(micros), Type.TIMESTAMP);
             return name.equals("current_date") ? Calls.cast(now, Type.DATE) : now;
         }
@@ -102,7 +103,8 @@ final class InvocationBinder {
         if (call.window().isEmpty()) {
             AggregateCall bound = aggregateCall(kind, call, Clause.AGGREGATE);
             List<Expression> operands = Relations.operands(bound).toList();
-            if (operands.stream().allMatch(operand -> Expressions.columns(operand).isEmpty())
+            if (operands.stream()
+                            .allMatch(operand -> Expressions.columns(operand).isEmpty())
                     && operands.stream().flatMap(Relations::leaves).anyMatch(Binding::isOuterReference)) {
                 throw SourceError.unsupported(call.offset(), "an aggregate of only an enclosing query's columns");
             }
@@ -136,7 +138,8 @@ final class InvocationBinder {
                 .orElseThrow(() -> new SourceError(
                         call.offset(),
                         SqlState.UNDEFINED_FUNCTION,
-                        "function %s(%s) does not exist".formatted(call.name(), Types.describe(given.type()))));
+                        "function %s(%s) does not exist"
+                                .formatted(call.name(), given.type().sqlName())));
         return new AggregateCall(kind, argument, call.distinct(), terms.condition(call.filter(), clause), type);
     }
 
@@ -159,7 +162,8 @@ final class InvocationBinder {
                     name.offset(), SqlState.UNDEFINED_OBJECT, "window \"" + name.text() + "\" does not exist");
         }
         Window base = spelledOut(named.get(position).window(), named.subList(0, position));
-        if (!window.partition().isEmpty() || (!window.order().isEmpty() && !base.order().isEmpty())) {
+        if (!window.partition().isEmpty()
+                || (!window.order().isEmpty() && !base.order().isEmpty())) {
             throw new SourceError(
                     name.offset(),
                     SqlState.WINDOWING_ERROR,

@@ -74,7 +74,8 @@ final class JoinBinder {
         if (kind() == JoinKind.INNER) {
             var pipeline = new Pipeline(block);
             pipeline.keep(condition);
-            return new Source(Relations.firstColumns(pipeline.relation(), block.source().width()), names);
+            return new Source(
+                    Relations.firstColumns(pipeline.relation(), block.source().width()), names);
         }
         if (!lateral.isEmpty()) {
             throw SourceError.unsupported(join.offset(), "a subquery in the condition of a LEFT JOIN LATERAL");
@@ -111,10 +112,11 @@ final class JoinBinder {
 
     private static BitSet sourceColumns(Block block, Expression expression) {
         var used = new BitSet();
-        Relations.leaves(expression).forEach(leaf -> block.deferred(leaf)
-                .ifPresentOrElse(
-                        value -> value.inputs().forEach(input -> used.or(sourceColumns(block, input))),
-                        () -> used.or(Expressions.columns(leaf))));
+        Relations.leaves(expression)
+                .forEach(leaf -> block.deferred(leaf)
+                        .ifPresentOrElse(
+                                value -> value.inputs().forEach(input -> used.or(sourceColumns(block, input))),
+                                () -> used.or(Expressions.columns(leaf))));
         return used;
     }
 

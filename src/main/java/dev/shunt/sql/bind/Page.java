@@ -32,7 +32,8 @@ record Page(long skip, OptionalLong limit, boolean keepsOrder) {
         if (query.order().isEmpty() && skip.orElse(0L) > 0) {
             binding.refuseInDefinition(query.skip().orElseThrow().offset(), "OFFSET without ORDER BY");
         }
-        return new Page(skip.orElse(0L), limit.map(OptionalLong::of).orElse(OptionalLong.empty()), !binding.isDefinition());
+        return new Page(
+                skip.orElse(0L), limit.map(OptionalLong::of).orElse(OptionalLong.empty()), !binding.isDefinition());
     }
 
     Relation apply(Relation input, List<SortKey> order) {

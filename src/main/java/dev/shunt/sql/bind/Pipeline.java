@@ -110,17 +110,15 @@ public final class Pipeline {
     }
 
     private Expression compute(Deferred value) {
-        Expression result =
-                switch (value) {
-                    case Deferred.Aggregate _ -> throw new IllegalStateException("an aggregate before its grouping");
-                    case Deferred.Rank rank ->
-                        rows.addRank(rank.kind(), resolve(rank.partition()), resolveOrder(rank.order()));
-                    case Deferred.Total total ->
-                        rows.addTotal(Relations.rewrite(total.call(), this::resolve), resolve(total.partition()));
-                    case Deferred.Scalar scalar -> subquery(scalar).scalar();
-                    case Deferred.Exists exists -> subquery(exists).exists();
-                    case Deferred.Any any -> subquery(any).any(any.test());
-                };
+        Expression result = switch (value) {
+            case Deferred.Aggregate _ -> throw new IllegalStateException("an aggregate before its grouping");
+            case Deferred.Rank rank -> rows.addRank(rank.kind(), resolve(rank.partition()), resolveOrder(rank.order()));
+            case Deferred.Total total ->
+                rows.addTotal(Relations.rewrite(total.call(), this::resolve), resolve(total.partition()));
+            case Deferred.Scalar scalar -> subquery(scalar).scalar();
+            case Deferred.Exists exists -> subquery(exists).exists();
+            case Deferred.Any any -> subquery(any).any(any.test());
+        };
         computed.put(block.columnOf(value), result);
         return result;
     }

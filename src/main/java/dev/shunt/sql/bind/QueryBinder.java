@@ -65,7 +65,8 @@ public final class QueryBinder {
         List<Type> types = IntStream.range(0, leftTypes.size())
                 .mapToObj(index -> Types.common(offset, List.of(leftTypes.get(index), rightTypes.get(index))))
                 .toList();
-        BoundQuery.Conversion toCommon = (index, column) -> environment.binding().converted(offset, column, types.get(index));
+        BoundQuery.Conversion toCommon =
+                (index, column) -> environment.binding().converted(offset, column, types.get(index));
         var combined = new Relation.SetOperation(
                 combination.operator(),
                 combination.all(),
@@ -84,7 +85,8 @@ public final class QueryBinder {
 
     private static Expression output(Outputs outputs, Term term) {
         return outputs.find(term)
-                .orElseThrow(() -> term instanceof Term.Reference reference && reference.table().isEmpty()
+                .orElseThrow(() -> term instanceof Term.Reference reference
+                                && reference.table().isEmpty()
                         ? new SourceError(
                                 term.offset(),
                                 SqlState.UNDEFINED_COLUMN,

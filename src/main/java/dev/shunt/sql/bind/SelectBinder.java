@@ -36,7 +36,8 @@ final class SelectBinder {
         List<SortKey> order = orderBy.stream()
                 .map(key -> new SortKey(sortKey(key.value()), key.descending(), key.nullsFirst()))
                 .toList();
-        List<Expression> distinctOn = select.distinctOn().stream().map(this::sortKey).toList();
+        List<Expression> distinctOn =
+                select.distinctOn().stream().map(this::sortKey).toList();
         List<Expression> keys = select.groupBy().stream()
                 .flatMap(term -> Comparisons.parts(term).stream())
                 .map(this::groupKey)
@@ -117,6 +118,7 @@ final class SelectBinder {
     /** A bare name in GROUP BY means an input column if it can. */
     private Expression groupKey(Term term) {
         boolean isInput = term instanceof Term.Reference reference
+                && reference.table().isEmpty()
                 && Namespace.find(block.source().names().columns(), reference.column(), term.offset())
                         .isPresent();
         Optional<Expression> output = isInput ? Optional.empty() : outputs.find(term);

@@ -137,7 +137,7 @@ public final class TermBinder {
             arguments.add(bind(conditional.results().get(index)));
         }
         arguments.add(bind(conditional.otherwise()));
-        return binding.typed(conditional.offset(), () -> Calls.of(Function.CASE, arguments.toArray(Expression[]::new)));
+        return binding.typed(conditional.offset(), () -> Calls.of(Function.CASE, arguments));
     }
 
     private List<Expression> truths(List<Term> terms, String user) {
@@ -153,7 +153,8 @@ public final class TermBinder {
             throw new SourceError(
                     term.offset(),
                     SqlState.DATATYPE_MISMATCH,
-                    "argument of %s must be type boolean, not type %s".formatted(user, Types.describe(value.type())));
+                    "argument of %s must be type boolean, not type %s"
+                            .formatted(user, value.type().sqlName()));
         }
         return binding.converted(term.offset(), value, Type.BOOLEAN);
     }

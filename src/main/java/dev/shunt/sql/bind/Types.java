@@ -14,17 +14,7 @@ public final class Types {
                 .orElseThrow(() -> SourceError.unsupported(name.offset(), "type \"" + name.name() + "\""));
     }
 
-    /** The type of a column that takes values of all these. A precision or length is kept only if they share it. */
     static Type common(int offset, List<Type> types) {
-        Type first = types.getFirst();
-        if (!first.equals(Type.UNKNOWN) && types.stream().allMatch(first::equals)) {
-            return first;
-        }
-        return Type.of(SourceError.at(offset, () -> Calls.commonType(types)).kind());
-    }
-
-    /** As PostgreSQL's messages call it. */
-    static String describe(Type type) {
-        return Type.of(type.kind()).toString();
+        return SourceError.at(offset, () -> Calls.commonType(types));
     }
 }

@@ -204,7 +204,9 @@ final class Lifter {
         Lifted lifted = lift(input);
         Optional<Keyed> keyed = Keyed.of(lifted.conditions(), correlation);
         if (keyed.isPresent()
-                && Relations.expressions(operator).stream().map(lifted::overRows).noneMatch(correlation::isUsedBy)) {
+                && Relations.expressions(operator).stream()
+                        .map(lifted::overRows)
+                        .noneMatch(correlation::isUsedBy)) {
             return new Partitioned(lifted, keyed.get(), lifted::overRows);
         }
         int count = width(input);

@@ -157,7 +157,8 @@ public final class DefinitionParser {
     private void refuseStorageOptions() {
         if (tokens.seesAny(STORAGE_OPTIONS)) {
             throw SourceError.unsupported(
-                    tokens.offset(), "the storage option " + tokens.peek().text().toUpperCase(Locale.ROOT));
+                    tokens.offset(),
+                    "the storage option " + tokens.peek().text().toUpperCase(Locale.ROOT));
         }
     }
 }

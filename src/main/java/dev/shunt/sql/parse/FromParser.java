@@ -55,7 +55,8 @@ final class FromParser {
         // Joins that come before this one's condition nest to its right.
         From right = joined();
         if (tokens.accept("using")) {
-            return new From.Join(offset, preserved, left, right, new From.Using(tokens.parenthesizedList(tokens::name)));
+            return new From.Join(
+                    offset, preserved, left, right, new From.Using(tokens.parenthesizedList(tokens::name)));
         }
         tokens.expect("on");
         return new From.Join(offset, preserved, left, right, new From.On(terms.term()));

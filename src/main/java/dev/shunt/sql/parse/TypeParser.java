@@ -95,7 +95,8 @@ final class TypeParser {
             String field = tokens.next().text();
             String amount = field.equals("second") ? "[+-]?[0-9]+(\\.[0-9]+)?" : "[+-]?[0-9]+";
             if (!text.strip().matches(amount) || tokens.sees("to") || tokens.sees("(")) {
-                throw SourceError.unsupported(type.offset(), "an INTERVAL with fields, other than a number and one field,");
+                throw SourceError.unsupported(
+                        type.offset(), "an INTERVAL with fields, other than a number and one field,");
             }
             text += " " + field;
         }
