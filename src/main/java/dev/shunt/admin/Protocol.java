@@ -38,7 +38,13 @@ public interface Protocol {
     record ApplyRequest(PlanRequest plan, String token, String author, Optional<Long> expectedVersion) {}
 
     /** Holds a problem, or the migration that was started or attached to, or neither if there is nothing to do. */
-    record ApplyReply(Optional<Problem> problem, Optional<MigrationReport> migration) {}
+    record ApplyReply(Optional<Problem> problem, Optional<MigrationReport> migration) {
+ public static final ApplyReply NOTHING_TO_DO = new ApplyReply(Optional.empty(), Optional.empty());
+
+ public static ApplyReply of(MigrationReport migration) { return new ApplyReply(Optional.empty(), Optional.of(migration)); }
+
+ public static ApplyReply refused(Problem problem) { return new ApplyReply(Optional.of(problem), Optional.empty()); }
+}
 
     record Problem(Kind kind, String message) {
         public enum Kind {
@@ -60,7 +66,9 @@ public interface Protocol {
             double estimatedSeconds,
             long startedAtMillis,
             long elapsedMillis,
-            int refusedSteps) {}
+            int refusedSteps) {
+ public MigrationReport withRefusedSteps(int count) { return new MigrationReport(id, author, phase, detail, tables, work, estimatedSeconds, startedAtMillis, elapsedMillis, count); }
+}
 
     /** DONE means that the new version is readable, and fresh, from every node. */
     enum Phase {

@@ -1,5 +1,6 @@
 package dev.shunt.admin;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 
 /**
@@ -10,7 +11,7 @@ import java.util.List;
  * @param readsFrom the tables and views whose stored rows are scanned for it
  */
 public record TableChange(
-        String name, Action action, ChangeClass changeClass, String reason, String obstacle, List<String> readsFrom) {
+        String name, Action action, @JsonProperty("class") ChangeClass changeClass, String reason, String obstacle, List<String> readsFrom) {
     public enum Action {
         CREATE,
         ALTER,

@@ -1,4 +1,6 @@
 package dev.shunt.dataflow;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 import java.util.List;
 
@@ -9,4 +11,6 @@ import java.util.List;
  */
 public record Dataflow(List<Store> stores) {
     public static final Dataflow EMPTY = new Dataflow(List.of());
+
+public Map<StoreId, Store> storesById() { return stores.stream().collect(Collectors.toMap(Store::id, store -> store)); }
 }

@@ -14,4 +14,6 @@ public record RowChange(StoreId table, byte[] key, byte[] row) {
     public boolean deletes() {
         return row.length == 0;
     }
+
+public int shard(int shardCount) { return Partitioner.shardOf(key, key.length, shardCount); }
 }

@@ -1,0 +1,42 @@
+package dev.shunt.coordinator;
+
+import dev.shunt.admin.Json;
+import dev.shunt.admin.Protocol;
+import dev.shunt.planner.GraphVersion;
+import dev.shunt.protocol.ToCoordinator;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.util.concurrent.CompletableFuture;
+
+/** Answers the command line. Each command first has the log confirm this coordinator, so no answer is stale. */
+final class Administration {
+    private final Term term;
+    private final Migrations migrations;
+    private final StatusReporter status;
+
+    Administration(Term term, Migrations migrations, StatusReporter status) {
+        this.term = term;
+        this.migrations = migrations;
+        this.status = status;
+    }
+
+    CompletableFuture<String> run(ToCoordinator.Command command) {
+        return term.confirm().thenComposeAsync(_ -> dispatch(command.name(), command.json()).thenApply(Json::write), term.loop());
+    }
+
+    private CompletableFuture<?> dispatch(String name, String json) {
+        if (term.hasEnded()) {
+            throw Term.notCoordinator();
+        }
+        return switch (name) {
+            case Protocol.PLAN -> migrations.plan(Json.read(json, Protocol.PlanRequest.class));
+            case Protocol.APPLY -> migrations.apply(Json.read(json, Protocol.ApplyRequest.class));
+            case Protocol.WATCH -> migrations.watch(Json.read(json, Protocol.Watch.class).migration());
+            case Protocol.CANCEL -> migrations.cancel(Json.read(json, Protocol.Watch.class).migration());
+            case Protocol.STATUS -> CompletableFuture.completedFuture(status.report());
+            case Protocol.HISTORY -> CompletableFuture.completedFuture(new Protocol.History(migrations.history()));
+            case Protocol.PRIOR -> CompletableFuture.completedFuture(new Protocol.Sources(term.state().journal().prior().map(GraphVersion::sources)));
+            default -> throw new SqlException(SqlState.UNDEFINED_FUNCTION, "there is no procedure shunt." + name);
+        };
+    }
+}

@@ -1,0 +1,90 @@
+package dev.shunt.coordinator;
+
+import dev.shunt.ledger.Ledger;
+import dev.shunt.log.ReplicatedLog;
+import dev.shunt.loop.EventLoop;
+import dev.shunt.planner.Planner;
+import dev.shunt.protocol.ToCoordinator;
+import dev.shunt.protocol.WritePart;
+import dev.shunt.protocol.WriteResult;
+import dev.shunt.topology.ClusterShape;
+import dev.shunt.transport.Transport;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** The coordinator of one term. After anything has happened, each of its parts gets to take its next step. */
+final class Coordinator {
+    record Surroundings(EventLoop loop, Transport transport, ReplicatedLog log, Ledger ledger, ClusterShape shape, Limits limits, Planner planner, Executor background) {}
+
+    static final Duration TICK = Duration.ofMillis(50);
+
+    private final Term term;
+    private final Roster roster;
+    private final Prober prober;
+    private final ReplicaKeeper replicas;
+    private final Pace pace;
+    private final Generations generations;
+    private final WriteIntake writes;
+    private final ReadPoints reads;
+    private final Layouts layouts;
+    private final Migrations migrations;
+    private final Administration administration;
+
+    Coordinator(long number, Surroundings surroundings) {
+        term = new Term(number, surroundings, this::review);
+        roster = new Roster(term);
+        prober = new Prober(term, roster);
+        replicas = new ReplicaKeeper(term, roster);
+        pace = new Pace(surroundings.limits());
+        layouts = new Layouts(term, surroundings.background());
+        generations = new Generations(term, roster, pace);
+        writes = new WriteIntake(term, roster, pace);
+        reads = new ReadPoints(term, generations);
+        migrations = new Migrations(term, surroundings.planner(), surroundings.background());
+        administration = new Administration(term, migrations, new StatusReporter(term, roster, generations));
+    }
+
+    void start() {
+        prober.start();
+        tick();
+    }
+
+    void stop() {
+        term.end();
+        writes.refuseAll();
+        reads.refuseAll();
+        migrations.refuseAll();
+    }
+
+    CompletableFuture<WriteResult> write(WritePart part) {
+        return writes.submit(part);
+    }
+
+    CompletableFuture<ToCoordinator.Frontier> frontier(ToCoordinator.FindFrontier request) {
+        return reads.find(request);
+    }
+
+    CompletableFuture<byte[]> layout(long version) {
+        return layouts.encoded(version);
+    }
+
+    CompletableFuture<String> administer(ToCoordinator.Command command) {
+        return administration.run(command);
+    }
+
+    private void tick() {
+        if (!term.hasEnded()) {
+            term.wake();
+            term.loop().schedule(TICK, this::tick);
+        }
+    }
+
+    private void review() {
+        replicas.review();
+        migrations.review();
+        generations.review(reads.isWaitingForWrites());
+        writes.review();
+        reads.review();
+    }
+}

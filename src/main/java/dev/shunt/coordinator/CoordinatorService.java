@@ -1,0 +1,68 @@
+package dev.shunt.coordinator;
+
+import dev.shunt.ledger.Ledger;
+import dev.shunt.log.ReplicatedLog;
+import dev.shunt.loop.EventLoop;
+import dev.shunt.planner.Planner;
+import dev.shunt.protocol.ToCoordinator.Answer;
+import dev.shunt.protocol.ToCoordinator;
+import dev.shunt.protocol.WriteResult;
+import dev.shunt.topology.ClusterShape;
+import dev.shunt.transport.Transport;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a {@link Coordinator} while this node leads the log, and hands it the gateways' requests. */
+public final class CoordinatorService implements Ledger.Leadership {
+    private static final Logger LOG = LoggerFactory.getLogger(CoordinatorService.class);
+
+    private final EventLoop loop;
+    private final Ledger ledger = new Ledger(this);
+    private Coordinator.Surroundings surroundings;
+    private Optional<Coordinator> coordinator = Optional.empty();
+
+    public CoordinatorService(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    /** The log needs this before it can be passed to {@link #attach}. */
+    public Ledger ledger() {
+        return ledger;
+    }
+
+    /** Call it before the log starts. Planning takes long, so it runs on {@code background}. */
+    public void attach(ReplicatedLog log, Transport transport, ClusterShape shape, Limits limits, Executor background) {
+        surroundings = new Coordinator.Surroundings(loop, transport, log, ledger, shape, limits, new Planner(), background);
+        transport.serve(ToCoordinator.WRITE, (_, part) -> loop.submit(() -> coordinator
+                .map(current -> current.write(part))
+                .orElseGet(() -> CompletableFuture.completedFuture(new WriteResult.NotTaken(WriteResult.Reason.NOT_COORDINATOR)))));
+        transport.serve(ToCoordinator.FRONTIER, (_, request) -> loop.submit(() -> current().frontier(request)));
+        transport.serve(ToCoordinator.LAYOUT, (_, request) -> loop.submit(() -> current().layout(request.version())));
+        transport.serve(ToCoordinator.ADMINISTER, (_, command) -> loop.submit(() -> current().administer(command)).thenApply(Answer::new));
+    }
+
+    @Override
+    public void elected(long term) {
+        loop.execute(() -> {
+            LOG.info("coordinating in term {}", term);
+            coordinator.ifPresent(Coordinator::stop);
+            coordinator = Optional.of(new Coordinator(term, surroundings));
+            coordinator.get().start();
+        });
+    }
+
+    @Override
+    public void deposed() {
+        loop.execute(() -> {
+            coordinator.ifPresent(Coordinator::stop);
+            coordinator = Optional.empty();
+        });
+    }
+
+    private Coordinator current() {
+        return coordinator.orElseThrow(Term::notCoordinator);
+    }
+}

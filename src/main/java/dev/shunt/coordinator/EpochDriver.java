@@ -1,0 +1,183 @@
+package dev.shunt.coordinator;
+
+import dev.shunt.database.CommitPoint;
+import dev.shunt.dataflow.RowFailure;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.EpochOutcome;
+import dev.shunt.ledger.Checkpoint;
+import dev.shunt.ledger.FillProgress;
+import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.Ledger;
+import dev.shunt.ledger.Migration;
+import dev.shunt.ledger.Step;
+import dev.shunt.ledger.Stretch;
+import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.Publication;
+import dev.shunt.protocol.ToWorker.EpochReport;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.topology.NodeId;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Cuts the log into epochs for one generation, has the crew compute each, and publishes those that reads may see. */
+final class EpochDriver {
+    private static final Logger LOG = LoggerFactory.getLogger(EpochDriver.class);
+
+    /** Longer epochs consolidate more, so unless somebody is waiting they start no more often than this. */
+    private static final Duration INTERVAL = Duration.ofMillis(250);
+
+    private static final long MAX_EPOCH_BYTES = 32 << 20;
+    private static final double PRESSURE_THAT_STOPS_FILLS = 0.7;
+
+    private final Term term;
+    private final Crew crew;
+    private final Pace pace;
+    private final Checkpointer checkpoints;
+    private EpochId epoch;
+    private CommitPoint point;
+    private Optional<Stage> stage = Optional.empty();
+    private Duration startedAt;
+    private boolean busy = true;
+    private boolean filled;
+    private boolean caughtUp;
+
+    /** Which dataflow is in force: that of a version, or the transition of a migration from it. */
+    private record Stage(long version, Optional<Long> migration) {
+        static Stage of(Journal journal) {
+            return new Stage(journal.live().number(), journal.filling().map(running -> running.migration().id()));
+        }
+    }
+
+    EpochDriver(Term term, Roster roster, Crew crew, Pace pace, Checkpoint from) {
+        this.term = term;
+        this.crew = crew;
+        this.pace = pace;
+        checkpoints = new Checkpointer(term, roster, crew);
+        epoch = new EpochId(crew.generation().number(), 0);
+        point = from.point();
+        startedAt = term.loop().now();
+    }
+
+    Crew crew() {
+        return crew;
+    }
+
+    void ready() {
+        busy = false;
+    }
+
+    /** Whether a new generation would have next to nothing to replay. */
+    boolean isAtCheckpoint() {
+        return caughtUp && checkpoints.isFresh();
+    }
+
+    void review(boolean urgent) {
+        if (busy) {
+            return;
+        }
+        if (epoch.number() > 0 && checkpoints.isDue()) {
+            busy = true;
+            checkpoints.cut(epoch, point, this::ready);
+            return;
+        }
+        boolean redefined = !stage.equals(Optional.of(Stage.of(term.state().journal())));
+        boolean filling = wantsToFill();
+        boolean written = !point.covers(term.ledger().committed());
+        boolean due = urgent || !caughtUp || term.loop().since(startedAt).compareTo(INTERVAL) >= 0
+                || term.ledger().unpublishedRows() >= pace.epochRows();
+        if ((redefined || filling || (written && due)) && checkpoints.pressure() < 1) {
+            term.ledger().workAfter(point, caughtUp ? pace.epochRows() : term.limits().epochRows(), MAX_EPOCH_BYTES)
+                    .ifPresentOrElse(this::run, () -> crew.fail("the log has been trimmed past it"));
+        }
+    }
+
+    /** Migration work waits during recovery, and while memory is short. */
+    private boolean wantsToFill() {
+        return term.state().journal().filling().isPresent() && !filled && caughtUp && checkpoints.pressure() < PRESSURE_THAT_STOPS_FILLS;
+    }
+
+    private void run(Ledger.Work work) {
+        busy = true;
+        startedAt = term.loop().now();
+        epoch = epoch.next();
+        Optional<byte[]> dataflow = enter(work.journal());
+        long fillRows = wantsToFill() ? pace.fillRowsPerShard() : 0;
+        Map<NodeId, ChangeBlock> changes = route(work.writes());
+        crew.order(ToWorker.RUN,
+                (node, fence) -> new ToWorker.RunEpoch(fence, epoch, dataflow, changes.get(node), fillRows),
+                reports -> finish(work, fillRows > 0, reports));
+    }
+
+    /** The journal's dataflow, if the workers do not have it yet. */
+    private Optional<byte[]> enter(Journal journal) {
+        Optional<Stage> next = Optional.of(Stage.of(journal));
+        if (next.equals(stage)) {
+            return Optional.empty();
+        }
+        stage = next;
+        filled = false;
+        if (journal.filling().isPresent()) {
+            pace.restart();
+        }
+        return Optional.of(Codec.encodeCompressed(journal.dataflow()));
+    }
+
+    private Map<NodeId, ChangeBlock> route(Stretch writes) {
+        List<NodeId> leaders = crew.generation().leaders();
+        var builders = new HashMap<NodeId, ChangeBlock.Builder>();
+        List<ChangeBlock.Builder> byShard = leaders.stream()
+                .map(node -> builders.computeIfAbsent(node, _ -> new ChangeBlock.Builder())).toList();
+        for (ChangeBlock block : writes.blocks()) {
+            block.forEach(change -> byShard.get(change.shard(leaders.size())).add(change));
+        }
+        return builders.entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().build()));
+    }
+
+    private void finish(Ledger.Work work, boolean scanned, List<EpochReport> reports) {
+        Duration took = term.loop().since(startedAt);
+        Stretch writes = work.writes();
+        LOG.debug("{}: {} writes, {} rows changed, fill {}, {} ms", epoch, writes.rows(),
+                reports.stream().mapToLong(report -> report.outcome().rowsChanged()).sum(), scanned ? pace.fillRowsPerShard() : 0, took.toMillis());
+        if (caughtUp) {
+            pace.observe(took, writes.rows(), scanned);
+        }
+        point = writes.end();
+        busy = false;
+        checkpoints.worked(took, reports.stream().mapToDouble(EpochReport::unsavedPressure).max().orElse(0));
+
+        List<EpochOutcome> outcomes = reports.stream().map(EpochReport::outcome).toList();
+        List<RowFailure> failures = oneForEachCheck(outcomes);
+        boolean publishable = writes.endsTransaction() && point.covers(term.state().published().point());
+        work.journal().filling().ifPresent(running -> trackFills(running.migration(), outcomes, publishable, failures));
+        if (publishable) {
+            caughtUp = true;
+            var publication = new Publication(epoch, point, work.journal().live().number(), failures);
+            crew.record(new Step.Publish(publication, term.loop().wallMillis()), () -> {});
+        }
+    }
+
+    /** Checks are judged only once all is filled and at the end of a transaction, as rows fail in passing before. */
+    private void trackFills(Migration migration, List<EpochOutcome> outcomes, boolean publishable, List<RowFailure> failures) {
+        boolean justFilled = !filled && publishable && outcomes.stream().allMatch(EpochOutcome::filled);
+        filled |= justFilled;
+        Optional<String> obstacle = justFilled ? migration.obstacle(failures) : Optional.empty();
+        obstacle.ifPresent(reason -> crew.attempt(new Step.RollBack(migration.id(), reason, term.loop().wallMillis())));
+        for (EpochOutcome outcome : outcomes) {
+            checkpoints.progressed(new FillProgress(migration.id(), justFilled && obstacle.isEmpty(), outcome.rowsScannedByFill(), outcome.rowsWrittenByStore()));
+        }
+    }
+
+    private static List<RowFailure> oneForEachCheck(List<EpochOutcome> outcomes) {
+        var failures = new LinkedHashMap<StoreId, RowFailure>();
+        outcomes.forEach(outcome -> outcome.failures().forEach(failure -> failures.putIfAbsent(failure.check(), failure)));
+        return List.copyOf(failures.values());
+    }
+}

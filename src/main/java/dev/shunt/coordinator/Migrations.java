@@ -1,0 +1,139 @@
+package dev.shunt.coordinator;
+
+import dev.shunt.admin.Protocol.ApplyReply;
+import dev.shunt.admin.Protocol.ApplyRequest;
+import dev.shunt.admin.Protocol.MigrationReport;
+import dev.shunt.admin.Protocol.PlanReply;
+import dev.shunt.admin.Protocol.PlanRequest;
+import dev.shunt.admin.Protocol.Problem;
+import dev.shunt.ledger.Entry;
+import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.Migration;
+import dev.shunt.ledger.Step;
+import dev.shunt.log.ReplicatedLog;
+import dev.shunt.planner.Plan;
+import dev.shunt.planner.Planner;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Plans and admits migrations, and swaps each in once the journal says that it is ready. */
+final class Migrations {
+    private static final Duration LONGEST_WATCH = Duration.ofMillis(500);
+
+    private record Watcher(long migration, Duration since, CompletableFuture<MigrationReport> report) {}
+
+    private final Term term;
+    private final Planner planner;
+    private final Executor background;
+    private final List<Watcher> watchers = new ArrayList<>();
+    private boolean swapping;
+
+    Migrations(Term term, Planner planner, Executor background) {
+        this.term = term;
+        this.planner = planner;
+        this.background = background;
+    }
+
+    CompletableFuture<PlanReply> plan(PlanRequest request) {
+        Journal journal = term.state().journal();
+        return CompletableFuture.supplyAsync(() -> Admission.judge(planner, journal, request).reply(journal.live()), background);
+    }
+
+    CompletableFuture<ApplyReply> apply(ApplyRequest request) {
+        Journal journal = term.state().journal();
+        Optional<ApplyReply> answer = answerWithoutPlanning(request, journal);
+        if (answer.isPresent()) {
+            return CompletableFuture.completedFuture(answer.get());
+        }
+        long now = term.loop().wallMillis();
+        return CompletableFuture.supplyAsync(() -> Admission.judge(planner, journal, request.plan()), background)
+                .thenCompose(admission -> switch (admission) {
+                    case Admission.Refused(Problem problem) -> CompletableFuture.completedFuture(ApplyReply.refused(problem));
+                    case Admission.Admitted(Plan plan, _) when plan.tables().isEmpty() -> CompletableFuture.completedFuture(ApplyReply.NOTHING_TO_DO);
+                    case Admission.Admitted(Plan plan, double seconds) ->
+                        begin(request, journal, new Migration(journal.lastMigration() + 1, request.token(), request.author(), plan, seconds, now));
+                });
+    }
+
+    CompletableFuture<MigrationReport> watch(long migration) {
+        report(migration);
+        var watcher = new Watcher(migration, term.loop().now(), new CompletableFuture<>());
+        watchers.add(watcher);
+        term.wake();
+        return watcher.report;
+    }
+
+    CompletableFuture<MigrationReport> cancel(long migration) {
+        return term.append(new Step.RollBack(migration, "it was cancelled", term.loop().wallMillis()))
+                .thenComposeAsync(_ -> watch(migration), term.loop());
+    }
+
+    void review() {
+        Optional<Journal.Running> running = term.state().journal().running();
+        if (!swapping && running.filter(Journal.Running::readyToSwap).isPresent()) {
+            swapping = true;
+            term.afterwards(term.append(new Step.Swap(running.get().migration().id())), () -> swapping = false);
+        }
+        long runningId = running.map(current -> current.migration().id()).orElse(0L);
+        watchers.removeIf(watcher -> (watcher.migration != runningId || term.loop().since(watcher.since).compareTo(LONGEST_WATCH) > 0)
+                && watcher.report.complete(report(watcher.migration)));
+    }
+
+    void refuseAll() {
+        watchers.forEach(watcher -> watcher.report.completeExceptionally(Term.notCoordinator()));
+    }
+
+    List<MigrationReport> history() {
+        return term.state().journal().reports(term.loop().wallMillis());
+    }
+
+    /** Whether or not the step took effect, asking again gives the answer: ours is running, or another's won. */
+    private CompletableFuture<ApplyReply> begin(ApplyRequest request, Journal journal, Migration migration) {
+        byte[] entry = new Entry(term.number(), new Step.BeginMigration(migration, journal.firstFreeNumber())).encode();
+        if (entry.length > ReplicatedLog.MAX_ENTRY_BYTES) {
+            return CompletableFuture.completedFuture(refusal("The plan takes %,d bytes, and the journal holds at most %,d. Nothing was changed.", entry.length, ReplicatedLog.MAX_ENTRY_BYTES));
+        }
+        return term.append(entry).thenComposeAsync(_ -> {
+            if (term.hasEnded()) {
+                throw Term.notCoordinator();
+            }
+            term.wake();
+            return apply(request);
+        }, term.loop());
+    }
+
+    private Optional<ApplyReply> answerWithoutPlanning(ApplyRequest request, Journal journal) {
+        Optional<MigrationReport> ended = journal.history().stream()
+                .filter(earlier -> earlier.token().equals(request.token())).map(Journal.Ended::report).findFirst();
+        if (ended.isPresent()) {
+            return ended.map(ApplyReply::of);
+        }
+        if (journal.running().isPresent()) {
+            Migration running = journal.running().get().migration();
+            boolean same = running.token().equals(request.token())
+                    || Set.copyOf(running.plan().next().sources()).equals(Set.copyOf(request.plan().sources()));
+            return Optional.of(same
+                    ? ApplyReply.of(report(running.id()))
+                    : refusal("Migration %d by %s is running. Nothing was changed. Wait for it, or stop it with shunt cancel.", running.id(), running.author()));
+        }
+        return request.expectedVersion().filter(expected -> expected != journal.live().number())
+                .map(expected -> refusal("The plan was made for version %d, and version %d is live now. Nothing was changed. Plan again.", expected, journal.live().number()));
+    }
+
+    private MigrationReport report(long migration) {
+        return history().stream().filter(report -> report.id() == migration).findFirst()
+                .orElseThrow(() -> new SqlException(SqlState.INVALID_PARAMETER_VALUE, "there is no migration " + migration));
+    }
+
+    private static ApplyReply refusal(String format, Object... arguments) {
+        return ApplyReply.refused(new Problem(Problem.Kind.REFUSED, String.format(Locale.ROOT, format, arguments)));
+    }
+}

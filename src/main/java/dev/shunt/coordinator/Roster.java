@@ -1,0 +1,126 @@
+package dev.shunt.coordinator;
+
+import dev.shunt.protocol.Retention;
+import dev.shunt.protocol.ToWorker.Report;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.storage.CheckpointId;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.ShardId;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What the coordinator knows of the nodes: which answer, and which hold the recorded checkpoint of each shard. */
+final class Roster {
+    private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
+
+    /** How long a new coordinator waits for nodes that have not answered, before it plans without them. */
+    private static final Duration GRACE = Duration.ofSeconds(1);
+
+    private final Term term;
+    private final Duration startedAt;
+    private final SortedMap<NodeId, Report> up = new TreeMap<>();
+    private final Map<NodeId, Duration> lastHeard = new HashMap<>();
+    private final Map<NodeId, Holdings> holdings = new HashMap<>();
+
+    private record Holdings(CheckpointId checkpoint, Set<ShardId> shards) {}
+
+    Roster(Term term) {
+        this.term = term;
+        startedAt = term.loop().now();
+    }
+
+    void heard(NodeId node, Report report) {
+        Report before = up.put(node, report);
+        if (before == null && lastHeard.containsKey(node)) {
+            LOG.info("{} is back", node);
+        }
+        lastHeard.put(node, term.loop().now());
+        boolean sameProcess = before != null && before.incarnation() == report.incarnation();
+        if (!sameProcess || report.checkpoint().equals(term.state().checkpoint().id())) {
+            holdings.put(node, new Holdings(report.checkpoint(), report.held()));
+        }
+    }
+
+    void lost(NodeId node, Throwable why) {
+        if (up.remove(node) != null) {
+            LOG.warn("{} does not answer: {}", node, why.getMessage());
+        }
+    }
+
+    /** Knows the holders of a new checkpoint at once, and not only after the next round of reports. */
+    void saved(CheckpointId checkpoint, Map<ShardId, SortedSet<NodeId>> holders) {
+        for (NodeId node : term.shape().nodes()) {
+            holdings.put(node, new Holdings(checkpoint, holders.keySet().stream()
+                    .filter(shard -> holders.get(shard).contains(node)).collect(Collectors.toSet())));
+        }
+    }
+
+    boolean isSettled() {
+        return up.size() == term.shape().peers().size() || term.loop().since(startedAt).compareTo(GRACE) > 0;
+    }
+
+    /** Whether every node that is up has said what it holds of the recorded checkpoint. */
+    boolean isCurrent() {
+        CheckpointId recorded = term.state().checkpoint().id();
+        return up.keySet().stream().allMatch(node -> holdings.get(node).checkpoint.equals(recorded));
+    }
+
+    SortedMap<NodeId, Report> reports() {
+        return Collections.unmodifiableSortedMap(up);
+    }
+
+    Duration absence(NodeId node) {
+        return up.containsKey(node) ? Duration.ZERO : term.loop().since(lastHeard.getOrDefault(node, startedAt));
+    }
+
+    ToWorker.Fence fence(NodeId node) {
+        return new ToWorker.Fence(term.number(), up.get(node).incarnation());
+    }
+
+    boolean holds(NodeId node, ShardId shard) {
+        Holdings known = holdings.get(node);
+        return up.containsKey(node) && known.checkpoint.equals(term.state().checkpoint().id()) && known.shards.contains(shard);
+    }
+
+    List<NodeId> holders(ShardId shard, Collection<NodeId> among) {
+        return among.stream().filter(node -> holds(node, shard)).toList();
+    }
+
+    /** Nodes that are up and can all reach each other. Where links are cut, the worst connected are left out. */
+    SortedSet<NodeId> usable() {
+        var usable = new TreeSet<>(up.keySet());
+        while (usable.stream().anyMatch(node -> !Collections.disjoint(up.get(node).silentPeers(), usable))) {
+            usable.remove(Collections.max(usable, Comparator.<NodeId>comparingLong(node -> cutLinks(node, usable))
+                    .thenComparing(node -> !node.equals(term.transport().self()))));
+        }
+        return usable;
+    }
+
+    double unsavedPressure() {
+        return up.values().stream().mapToDouble(report -> report.pressure().unsaved()).max().orElse(0);
+    }
+
+    Retention retention() {
+        return up.values().stream().map(Report::retention)
+                .reduce(new Retention(term.state().published().epoch(), new TreeSet<>()), Retention::and);
+    }
+
+    private long cutLinks(NodeId node, Set<NodeId> among) {
+        return among.stream()
+                .filter(other -> up.get(node).silentPeers().contains(other) || up.get(other).silentPeers().contains(node))
+                .count();
+    }
+}

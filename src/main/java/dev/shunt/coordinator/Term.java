@@ -1,0 +1,114 @@
+package dev.shunt.coordinator;
+
+import dev.shunt.ledger.ClusterState;
+import dev.shunt.ledger.Entry;
+import dev.shunt.ledger.Ledger;
+import dev.shunt.ledger.Step;
+import dev.shunt.ledger.Verdict;
+import dev.shunt.log.ReplicatedLog;
+import dev.shunt.loop.EventLoop;
+import dev.shunt.topology.ClusterShape;
+import dev.shunt.transport.Transport;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** One coordinator's time in office, and the means that all its parts share. */
+final class Term {
+    private final long number;
+    private final Coordinator.Surroundings surroundings;
+    private final Runnable review;
+    private boolean ended;
+    private boolean reviewDue;
+
+    Term(long number, Coordinator.Surroundings surroundings, Runnable review) {
+        this.number = number;
+        this.surroundings = surroundings;
+        this.review = review;
+    }
+
+    long number() {
+        return number;
+    }
+
+    EventLoop loop() {
+        return surroundings.loop();
+    }
+
+    Transport transport() {
+        return surroundings.transport();
+    }
+
+    ReplicatedLog log() {
+        return surroundings.log();
+    }
+
+    Ledger ledger() {
+        return surroundings.ledger();
+    }
+
+    ClusterState state() {
+        return ledger().state();
+    }
+
+    ClusterShape shape() {
+        return surroundings.shape();
+    }
+
+    Limits limits() {
+        return surroundings.limits();
+    }
+
+    /** Fails if the outcome is unknown. */
+    CompletableFuture<Verdict> append(Step step) {
+        return append(new Entry(number, step).encode());
+    }
+
+    CompletableFuture<Verdict> append(byte[] entry) {
+        return log().append(entry).thenApply(reply -> Codec.decode(reply, Verdict.class));
+    }
+
+    /** Completes once a majority has confirmed, after this call, that no later coordinator exists. */
+    CompletableFuture<Void> confirm() {
+        return append(new Step.Confirm()).thenAccept(verdict -> {
+            if (!verdict.applied()) {
+                throw notCoordinator();
+            }
+        });
+    }
+
+    /** Handles the outcome on the loop, and then has the coordinator look at what to do next. */
+    <T> void await(CompletableFuture<T> future, Consumer<T> onResult, Consumer<Throwable> onFailure) {
+        loop().await(future, onResult.andThen(_ -> wake()), onFailure.andThen(_ -> wake()));
+    }
+
+    /** For a step whose effect shows in the ledger, so that it is simply decided again if it had none. */
+    void afterwards(CompletableFuture<?> future, Runnable action) {
+        await(future, _ -> action.run(), _ -> loop().schedule(Coordinator.TICK, action));
+    }
+
+    void wake() {
+        if (!reviewDue) {
+            reviewDue = true;
+            loop().execute(() -> {
+                reviewDue = false;
+                if (!ended) {
+                    review.run();
+                }
+            });
+        }
+    }
+
+    void end() {
+        ended = true;
+    }
+
+    boolean hasEnded() {
+        return ended;
+    }
+
+    static SqlException notCoordinator() {
+        return new SqlException(SqlState.CLUSTER_UNAVAILABLE, "this node is not the coordinator");
+    }
+}

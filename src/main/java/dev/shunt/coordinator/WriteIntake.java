@@ -1,0 +1,136 @@
+package dev.shunt.coordinator;
+
+import dev.shunt.ledger.Step;
+import dev.shunt.protocol.WritePart;
+import dev.shunt.protocol.WriteResult.Reason;
+import dev.shunt.protocol.WriteResult;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Group commit: packs waiting writes into log entries, and holds them back while the shards are behind. */
+final class WriteIntake {
+    private static final int ENTRY_BYTES = 1 << 20;
+    /** Two keep the disk busy. More would only make the batches smaller. */
+    private static final int ENTRIES_IN_FLIGHT = 2;
+
+    private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
+    private static final Duration ABANDON_AFTER = Duration.ofSeconds(20);
+    /** Room for the log, a checkpoint and a compaction, all of which must go on for space ever to be freed. */
+    private static final long LEAST_FREE_DISK_BYTES = 256 << 20;
+
+    private record Waiting(WritePart part, Duration since, CompletableFuture<WriteResult> result) {}
+
+    private final Term term;
+    private final Roster roster;
+    private final Pace pace;
+    private final Deque<Waiting> queue = new ArrayDeque<>();
+    private final Map<WritePart.Id, Duration> lastPieceAt = new HashMap<>();
+    private int entriesInFlight;
+    private long bytesInFlight;
+
+    WriteIntake(Term term, Roster roster, Pace pace) {
+        this.term = term;
+        this.roster = roster;
+        this.pace = pace;
+    }
+
+    CompletableFuture<WriteResult> submit(WritePart part) {
+        var waiting = new Waiting(part, term.loop().now(), new CompletableFuture<>());
+        if (part.index() > 0) {
+            // Its room was reserved with the first piece, and those who wait may be waiting for it to end.
+            lastPieceAt.put(part.transaction(), waiting.since);
+            queue.addFirst(waiting);
+        } else {
+            queue.addLast(waiting);
+        }
+        send();
+        return waiting.result;
+    }
+
+    void review() {
+        send();
+        queue.removeIf(waiting -> waiting.part.index() == 0
+                && term.loop().since(waiting.since).compareTo(LONGEST_WAIT) > 0
+                && waiting.result.complete(new WriteResult.NotTaken(isDiskFull() ? Reason.DISK_FULL : Reason.BEHIND)));
+        abandonStalled();
+    }
+
+    void refuseAll() {
+        queue.forEach(waiting -> waiting.result.complete(new WriteResult.NotTaken(Reason.NOT_COORDINATOR)));
+        queue.clear();
+    }
+
+    private void send() {
+        while (entriesInFlight < ENTRIES_IN_FLIGHT && !queue.isEmpty()) {
+            List<Waiting> batch = nextBatch();
+            if (batch.isEmpty()) {
+                return;
+            }
+            append(batch);
+        }
+    }
+
+    private List<Waiting> nextBatch() {
+        boolean open = term.ledger().unpublishedRows() < pace.unpublishedRows() && !isDiskFull();
+        long held = term.ledger().heldBytes() + bytesInFlight;
+        var batch = new ArrayList<Waiting>();
+        for (long size = 0; size < ENTRY_BYTES && !queue.isEmpty(); size += batch.getLast().part.size()) {
+            WritePart part = queue.getFirst().part;
+            if (part.index() == 0 && (!open || held + part.totalBytes() > term.limits().backlogBytes())) {
+                break;
+            }
+            held += reservation(part);
+            batch.add(queue.removeFirst());
+        }
+        return batch;
+    }
+
+    private void append(List<Waiting> batch) {
+        List<WritePart> parts = batch.stream().map(Waiting::part).toList();
+        long bytes = parts.stream().mapToLong(WriteIntake::reservation).sum();
+        entriesInFlight++;
+        bytesInFlight += bytes;
+        Runnable landed = () -> {
+            entriesInFlight--;
+            bytesInFlight -= bytes;
+        };
+        term.await(term.append(new Step.AcceptWrites(parts)),
+                verdict -> {
+                    landed.run();
+                    for (int i = 0; i < batch.size(); i++) {
+                        batch.get(i).result.complete(verdict.applied() ? verdict.writes().get(i) : new WriteResult.NotTaken(Reason.NOT_COORDINATOR));
+                    }
+                },
+                failure -> {
+                    landed.run();
+                    batch.forEach(waiting -> waiting.result.completeExceptionally(new SqlException(SqlState.OUTCOME_UNKNOWN, String.valueOf(failure))));
+                });
+    }
+
+    private void abandonStalled() {
+        List<WritePart.Id> unfinished = term.ledger().unfinishedWrites();
+        lastPieceAt.keySet().retainAll(unfinished);
+        for (WritePart.Id transaction : unfinished) {
+            if (term.loop().since(lastPieceAt.computeIfAbsent(transaction, _ -> term.loop().now())).compareTo(ABANDON_AFTER) > 0) {
+                lastPieceAt.remove(transaction);
+                var _ = term.append(new Step.AbandonWrite(transaction));
+            }
+        }
+    }
+
+    private boolean isDiskFull() {
+        return roster.reports().values().stream().anyMatch(report -> report.pressure().freeDiskBytes() < LEAST_FREE_DISK_BYTES);
+    }
+
+    private static long reservation(WritePart part) {
+        return part.index() == 0 ? part.totalBytes() : 0;
+    }
+}

@@ -1,0 +1,95 @@
+package dev.shunt.gateway;
+
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Snapshot;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.Partitioner;
+import dev.shunt.dataflow.RowFailure;
+import dev.shunt.dataflow.Source;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.protocol.Publication;
+import dev.shunt.protocol.ToCoordinator;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.ShardId;
+import dev.shunt.transport.Transport;
+import dev.shunt.value.RowCursor;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** A pinned frontier. */
+final class ClusterSnapshot implements Snapshot {
+    private final Transport transport;
+    private final Publication publication;
+    private final List<NodeId> leaders;
+    private final LayoutCache.Version version;
+    private final Pins pins;
+    private final AtomicBoolean closed = new AtomicBoolean();
+
+    ClusterSnapshot(Transport transport, ToCoordinator.Frontier frontier, LayoutCache.Version version, Pins pins) {
+        this.transport = transport;
+        this.version = version;
+        this.pins = pins;
+        publication = frontier.publication();
+        leaders = frontier.leaders();
+        pins.pin(publication.epoch());
+    }
+
+    @Override
+    public CommitPoint point() {
+        return publication.point();
+    }
+
+    @Override
+    public Catalog catalog() {
+        return version.catalog();
+    }
+
+    @Override
+    public Store store(StoreId id) {
+        return version.stores().get(id);
+    }
+
+    @Override
+    public List<RowFailure> failures() {
+        return publication.failures();
+    }
+
+    @Override
+    public RowCursor scan(Flow flow, List<Object> keyPrefix) {
+        byte[] prefix = RowCodec.encode(keyPrefix.toArray());
+        var requests = new TreeMap<NodeId, ToWorker.OpenScan>();
+        shardsOf(flow.source(), keyPrefix).mapToObj(ShardId::new)
+                .collect(Collectors.groupingBy(shard -> leaders.get(shard.number())))
+                .forEach((node, shards) -> requests.put(node, new ToWorker.OpenScan(publication.epoch(), shards, flow, prefix)));
+        return new RemoteScan(transport, requests);
+    }
+
+    @Override
+    public void close() {
+        if (closed.compareAndSet(false, true)) {
+            pins.release(publication.epoch());
+        }
+    }
+
+    private IntStream shardsOf(Source source, List<Object> keyPrefix) {
+        return switch (source) {
+            case Source.Unit _ -> IntStream.of(0);
+            case Source.Stored stored -> shardsOf(store(stored.store()), keyPrefix);
+            case Source.Joined joined -> shardsOf(store(joined.left().store()), keyPrefix);
+        };
+    }
+
+    private IntStream shardsOf(Store store, List<Object> keyPrefix) {
+        if (keyPrefix.size() < store.partitionWidth()) {
+            return IntStream.range(0, leaders.size());
+        }
+        byte[] key = KeyCodec.encode(keyPrefix.subList(0, store.partitionWidth()));
+        return IntStream.of(Partitioner.shardOf(key, key.length, leaders.size()));
+    }
+}

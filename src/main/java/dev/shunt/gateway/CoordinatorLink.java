@@ -1,0 +1,81 @@
+package dev.shunt.gateway;
+
+import dev.shunt.loop.Futures;
+import dev.shunt.topology.NodeId;
+import dev.shunt.transport.Endpoint;
+import dev.shunt.transport.Transport;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+
+/** Reaches whichever node probed this one last, which is the newest coordinator that it knows of. */
+final class CoordinatorLink {
+    /** Long enough for any failover, and short enough that a client hears from us before its own timeout. */
+    static final Duration PATIENCE = Duration.ofSeconds(12);
+
+    private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+
+    private final Transport transport;
+    private volatile Optional<NodeId> coordinator = Optional.empty();
+
+    CoordinatorLink(Transport transport) {
+        this.transport = transport;
+    }
+
+    void learn(NodeId node) {
+        coordinator = Optional.of(node);
+    }
+
+    /** One try. Empty means that nothing was sent, because no coordinator is in touch. */
+    <Q, R> Optional<CompletableFuture<R>> attempt(Endpoint<Q, R> endpoint, Q request) {
+        Optional<NodeId> target = coordinator;
+        return target.map(node -> transport.call(node, endpoint, request).whenComplete((_, failure) -> {
+            // Its next probe restores it, if it still leads. Until then writes are surely not sent, and can say so.
+            if (failure != null && !(Futures.cause(failure) instanceof SqlException) && coordinator.equals(target)) {
+                coordinator = Optional.empty();
+            }
+        }));
+    }
+
+    /** For requests that may be repeated: tries through a failover. */
+    <Q, R> R ask(Endpoint<Q, R> endpoint, Q request) {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        String trouble = "no coordinator is in touch with " + transport.self() + "; a majority of the log's nodes may be down or cut off";
+        do {
+            try {
+                Optional<CompletableFuture<R>> call = attempt(endpoint, request);
+                if (call.isPresent()) {
+                    return call.get().get();
+                }
+            } catch (ExecutionException failure) {
+                if (Futures.cause(failure) instanceof SqlException refusal && refusal.state() != SqlState.CLUSTER_UNAVAILABLE) {
+                    throw refusal;
+                }
+                trouble = String.valueOf(Futures.cause(failure).getMessage());
+            } catch (InterruptedException _) {
+                throw cancelled();
+            }
+            if (!pause()) {
+                throw cancelled();
+            }
+        } while (System.nanoTime() - deadline < 0);
+        throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "the cluster is unavailable: " + trouble);
+    }
+
+    /** False if the client cancelled meanwhile. */
+    static boolean pause() {
+        try {
+            Thread.sleep(RETRY_DELAY);
+            return true;
+        } catch (InterruptedException _) {
+            return false;
+        }
+    }
+
+    static SqlException cancelled() {
+        return new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+    }
+}

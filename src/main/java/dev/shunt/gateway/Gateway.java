@@ -1,0 +1,94 @@
+package dev.shunt.gateway;
+
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Database;
+import dev.shunt.database.Snapshot;
+import dev.shunt.database.Write;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.Retention;
+import dev.shunt.protocol.ToCoordinator.FindFrontier;
+import dev.shunt.protocol.ToCoordinator.Frontier;
+import dev.shunt.protocol.ToCoordinator;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.topology.NodeId;
+import dev.shunt.transport.Transport;
+import dev.shunt.worker.Worker;
+
+/** Serves this node's client connections, each of which calls it on a thread of its own. */
+public final class Gateway implements Database, Worker.Readers {
+    /** A write this large takes seconds to compute, so its client waits for that and not those who read after it. */
+    private static final int ROWS_ACKNOWLEDGED_ONCE_VISIBLE = 200_000;
+
+    private final Transport transport;
+    private final CoordinatorLink coordinator;
+    private final Pins pins = new Pins();
+    private final LayoutCache layouts;
+    private final WriteSender writes;
+    private final long maxWriteBytes;
+
+    public Gateway(long incarnation, Transport transport, long maxWriteBytes) {
+        this.transport = transport;
+        this.maxWriteBytes = maxWriteBytes;
+        coordinator = new CoordinatorLink(transport);
+        layouts = new LayoutCache(coordinator);
+        writes = new WriteSender(incarnation, coordinator);
+    }
+
+    @Override
+    public void learn(NodeId node, ToWorker.Probe probe) {
+        pins.observe(probe.published());
+        coordinator.learn(node);
+        layouts.prefetch(probe.publishedVersion());
+    }
+
+    @Override
+    public Retention retention() {
+        return pins.retention();
+    }
+
+    @Override
+    public Catalog recentCatalog() {
+        return layouts.newest().catalog();
+    }
+
+    @Override
+    public Snapshot snapshot(CommitPoint atLeast) {
+        return pin(new FindFrontier(atLeast, false));
+    }
+
+    @Override
+    public Snapshot flushedSnapshot() {
+        return pin(new FindFrontier(CommitPoint.START, true));
+    }
+
+    @Override
+    public Outcome commit(Write write) {
+        Outcome outcome = writes.send(write);
+        if (outcome instanceof Outcome.Committed(CommitPoint point) && write.changes().size() >= ROWS_ACKNOWLEDGED_ONCE_VISIBLE) {
+            coordinator.attempt(ToCoordinator.FRONTIER, new FindFrontier(point, false)).ifPresent(call -> call.handle((_, _) -> true).join());
+        }
+        return outcome;
+    }
+
+    @Override
+    public long maxWriteBytes() {
+        return maxWriteBytes;
+    }
+
+    @Override
+    public String administer(String command, String request) {
+        return coordinator.ask(ToCoordinator.ADMINISTER, new ToCoordinator.Command(command, request)).json();
+    }
+
+    private Snapshot pin(FindFrontier request) {
+        EpochId floor = pins.beginAsking();
+        try {
+            Frontier frontier = coordinator.ask(ToCoordinator.FRONTIER, request);
+            LayoutCache.Version version = layouts.get(frontier.publication().version());
+            return new ClusterSnapshot(transport, frontier, version, pins);
+        } finally {
+            pins.endAsking(floor);
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package dev.shunt.gateway;
+
+import dev.shunt.database.Database.Outcome;
+import dev.shunt.database.Write;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.ToCoordinator;
+import dev.shunt.protocol.WritePart;
+import dev.shunt.protocol.WriteResult.Reason;
+import dev.shunt.protocol.WriteResult;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Sends a transaction until its outcome is known. It keeps one id throughout, so it applies at most once. */
+final class WriteSender {
+    private static final int PIECE_BYTES = 512 << 10;
+    private static final int MOST_KEYS_READ = 800_000;
+    /** A cluster that is merely behind gets longer than one that is out of reach: this is how it slows a bulk load. */
+    private static final Duration PATIENCE_WHILE_BEHIND = Duration.ofMinutes(2);
+
+    private final long gateway;
+    private final CoordinatorLink coordinator;
+    private final Map<Catalog.Writable, Long> fingerprints = new ConcurrentHashMap<>();
+    private final TreeSet<Long> open = new TreeSet<>();
+    private long lastSequence;
+
+    WriteSender(long gateway, CoordinatorLink coordinator) {
+        this.gateway = gateway;
+        this.coordinator = coordinator;
+    }
+
+    Outcome send(Write write) {
+        WritePart.Conditions conditions = conditions(write);
+        List<ChangeBlock> blocks = cut(write.changes());
+        long sequence = begin();
+        try {
+            return new Delivery(new WritePart.Id(gateway, sequence), blocks, conditions).run();
+        } finally {
+            end(sequence);
+        }
+    }
+
+    private WritePart.Conditions conditions(Write write) {
+        if (write.reads().size() > MOST_KEYS_READ) {
+            throw new SqlException(SqlState.LIMIT_EXCEEDED, "a transaction may depend on at most " + MOST_KEYS_READ + " rows; split it");
+        }
+        return new WritePart.Conditions(
+                write.tables().stream().mapToLong(table -> fingerprints.computeIfAbsent(table, WritePart::fingerprint)).toArray(),
+                write.reads().stream().mapToLong(read -> WritePart.keyHash(read.table(), read.key())).toArray(),
+                write.reads().stream().mapToLong(read -> read.readAt().position()).toArray());
+    }
+
+    private static List<ChangeBlock> cut(List<RowChange> changes) {
+        var blocks = new ArrayList<ChangeBlock>();
+        var block = new ChangeBlock.Builder();
+        for (RowChange change : changes) {
+            if (change.key().length + change.row().length > PIECE_BYTES * 4) {
+                throw new SqlException(SqlState.LIMIT_EXCEEDED, "a row may take at most " + PIECE_BYTES * 4 + " bytes");
+            }
+            if (block.size() >= PIECE_BYTES) {
+                blocks.add(block.build());
+                block = new ChangeBlock.Builder();
+            }
+            block.add(change);
+        }
+        blocks.add(block.build());
+        return blocks;
+    }
+
+    private synchronized long begin() {
+        open.add(++lastSequence);
+        return lastSequence;
+    }
+
+    private synchronized void end(long sequence) {
+        open.remove(sequence);
+    }
+
+    private synchronized long oldestOpen() {
+        return open.first();
+    }
+
+    private final class Delivery {
+        private final WritePart.Id id;
+        private final List<ChangeBlock> blocks;
+        private final WritePart.Conditions conditions;
+        private final long totalBytes;
+        private boolean mayHaveCommitted;
+
+        Delivery(WritePart.Id id, List<ChangeBlock> blocks, WritePart.Conditions conditions) {
+            this.id = id;
+            this.blocks = blocks;
+            this.conditions = conditions;
+            totalBytes = blocks.stream().mapToLong(block -> block.bytes().length).sum();
+        }
+
+        Outcome run() {
+            long start = System.nanoTime();
+            long lastInTouch = start;
+            while (true) {
+                WriteResult result = sendPieces();
+                if (result instanceof WriteResult.Decided(Outcome outcome)) {
+                    return outcome;
+                }
+                Reason reason = ((WriteResult.NotTaken) result).reason();
+                long now = System.nanoTime();
+                lastInTouch = reason == Reason.BEHIND ? now : lastInTouch;
+                if (reason == Reason.DISK_FULL
+                        || now - lastInTouch > CoordinatorLink.PATIENCE.toNanos()
+                        || now - start > PATIENCE_WHILE_BEHIND.toNanos()
+                        || !CoordinatorLink.pause()) {
+                    throw giveUp(reason);
+                }
+            }
+        }
+
+        private WriteResult sendPieces() {
+            WriteResult result = new WriteResult.Staged();
+            for (int index = 0; result instanceof WriteResult.Staged; index++) {
+                boolean last = index == blocks.size() - 1;
+                var part = new WritePart(id, oldestOpen(), index, totalBytes, blocks.get(index), last ? Optional.of(conditions) : Optional.empty());
+                var unreached = new WriteResult.NotTaken(Reason.NOT_COORDINATOR);
+                try {
+                    result = coordinator.attempt(ToCoordinator.WRITE, part).map(CompletableFuture::join).orElse(unreached);
+                } catch (CompletionException _) {
+                    mayHaveCommitted |= last;
+                    result = unreached;
+                }
+            }
+            return result;
+        }
+
+        private SqlException giveUp(Reason reason) {
+            String why = switch (reason) {
+                case NOT_COORDINATOR, PIECE_MISSING -> "no coordinator could be reached; a majority of the log's nodes may be down or cut off";
+                case BEHIND -> "the cluster is too far behind to take it; see shunt status";
+                case DISK_FULL -> "a node's disk is full";
+            };
+            if (mayHaveCommitted) {
+                return new SqlException(SqlState.OUTCOME_UNKNOWN, "the write may or may not have been committed: " + why);
+            }
+            return new SqlException(reason == Reason.DISK_FULL ? SqlState.DISK_FULL : SqlState.SERIALIZATION_FAILURE, "the write was not committed: " + why);
+        }
+    }
+}

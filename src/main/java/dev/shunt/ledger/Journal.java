@@ -1,0 +1,123 @@
+package dev.shunt.ledger;
+
+import dev.shunt.admin.Protocol.MigrationReport;
+import dev.shunt.admin.Protocol.Phase;
+import dev.shunt.admin.Protocol.TableWork;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.planner.GraphVersion;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The versions of the graph, and where the one running migration stands.
+ *
+ * <pre>
+ * begin -> FILLING -- checkpoint with all fills finished, swap --> SWAPPING -- publish --> DONE
+ *             `-- roll back --> ROLLED_BACK
+ * </pre>
+ */
+public record Journal(GraphVersion live, Optional<GraphVersion> prior, Optional<Running> running, List<Ended> history, long lastMigration, int firstFreeNumber) {
+    static final Journal EMPTY = new Journal(GraphVersion.EMPTY, Optional.empty(), Optional.empty(), List.of(), 0, 1);
+
+    private static final int HISTORY_KEPT = 200;
+
+    public record Running(Migration migration, boolean swapped, FillProgress progress, int refusedSteps) {
+        /** Scan pacing is not in the log, so only a checkpoint can show that the fills are done for good. */
+        public boolean readyToSwap() {
+            return !swapped && (progress.finished() || !migration.needsFilling());
+        }
+
+        public MigrationReport report(long nowMillis) {
+            return report(swapped ? Phase.SWAPPING : Phase.FILLING, "", nowMillis);
+        }
+
+        private MigrationReport report(Phase phase, String detail, long nowMillis) {
+            var work = new ArrayList<TableWork>();
+            migration.plan().work().forEach((name, share) -> work.add(new TableWork(name,
+                    share.fills().stream().mapToLong(fill -> progress.rowsScannedByFill().getOrDefault(fill, 0L)).sum(),
+                    share.stores().stream().mapToLong(store -> progress.rowsWrittenByStore().getOrDefault(store.number(), 0L)).sum())));
+            return new MigrationReport(migration.id(), migration.author(), phase, detail, migration.plan().tables(), work,
+                    migration.estimatedSeconds(), migration.startedAtMillis(), nowMillis - migration.startedAtMillis(), refusedSteps);
+        }
+    }
+
+    public record Ended(String token, MigrationReport report) {}
+
+    /** The migration whose hidden state the shards are building, if any. */
+    public Optional<Running> filling() {
+        return running.filter(current -> !current.swapped() && current.migration().needsFilling());
+    }
+
+    /** What the shards must keep now. */
+    public Dataflow dataflow() {
+        return filling().map(current -> current.migration().plan().transition()).orElse(live.dataflow());
+    }
+
+    /** Every migration that is remembered, oldest first. */
+    public List<MigrationReport> reports(long nowMillis) {
+        var reports = new ArrayList<>(history.stream().map(Ended::report).toList());
+        running.ifPresent(current -> reports.add(current.report(nowMillis)));
+        return reports;
+    }
+
+    Optional<Journal> begin(Step.BeginMigration step) {
+        Migration migration = step.migration();
+        if (running.isPresent() || migration.id() != lastMigration + 1 || step.firstFreeNumber() != firstFreeNumber) {
+            return Optional.empty();
+        }
+        var started = new Running(migration, false, FillProgress.none(migration.id()), 0);
+        return Optional.of(new Journal(live, prior, Optional.of(started), history, migration.id(), migration.plan().nextFreeNumber()));
+    }
+
+    Journal progressed(FillProgress progress) {
+        return beforeSwap(progress.migration())
+                .map(current -> with(new Running(current.migration, false, current.progress.then(progress), current.refusedSteps)))
+                .orElse(this);
+    }
+
+    Optional<Journal> swap(long migration) {
+        return beforeSwap(migration).filter(Running::readyToSwap).map(current -> new Journal(
+                current.migration.plan().next(), Optional.of(live),
+                Optional.of(new Running(current.migration, true, current.progress, current.refusedSteps)), history, lastMigration, firstFreeNumber));
+    }
+
+    Optional<Journal> rollBack(Step.RollBack step) {
+        return beforeSwap(step.migration()).map(current -> end(current, Phase.ROLLED_BACK, step.reason(), step.atMillis()));
+    }
+
+    Journal published(long version, long atMillis) {
+        return running.filter(current -> current.swapped && version == live.number())
+                .map(current -> end(current, Phase.DONE, "", atMillis))
+                .orElse(this);
+    }
+
+    /** A coordinator may wake long after its migration has ended, so refusals count toward the newest one. */
+    Journal refused(int count) {
+        if (running.isPresent()) {
+            Running current = running.get();
+            return with(new Running(current.migration, current.swapped, current.progress, current.refusedSteps + count));
+        }
+        if (history.isEmpty()) {
+            return this;
+        }
+        var amended = new ArrayList<>(history);
+        Ended last = amended.removeLast();
+        amended.add(new Ended(last.token, last.report.withRefusedSteps(last.report.refusedSteps() + count)));
+        return new Journal(live, prior, running, amended, lastMigration, firstFreeNumber);
+    }
+
+    private Optional<Running> beforeSwap(long migration) {
+        return running.filter(current -> current.migration.id() == migration && !current.swapped);
+    }
+
+    private Journal with(Running next) {
+        return new Journal(live, prior, Optional.of(next), history, lastMigration, firstFreeNumber);
+    }
+
+    private Journal end(Running current, Phase phase, String detail, long atMillis) {
+        var longer = new ArrayList<>(history.subList(Math.max(0, history.size() + 1 - HISTORY_KEPT), history.size()));
+        longer.add(new Ended(current.migration.token(), current.report(phase, detail, atMillis)));
+        return new Journal(live, prior, Optional.empty(), longer, lastMigration, firstFreeNumber);
+    }
+}

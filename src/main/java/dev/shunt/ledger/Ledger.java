@@ -1,0 +1,131 @@
+package dev.shunt.ledger;
+
+import dev.shunt.database.CommitPoint;
+import dev.shunt.log.LogApplier;
+import dev.shunt.protocol.WritePart;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Applies the log's entries. The log's thread writes it while the coordinator reads it. */
+public final class Ledger implements LogApplier {
+    public interface Leadership {
+        void elected(long term);
+
+        void deposed();
+    }
+
+    /** The input of an epoch. The two are taken together, or a write to a new table could meet an older dataflow. */
+    public record Work(Stretch writes, Journal journal) {}
+
+    record Saved(ClusterState state, Transactions.Saved transactions) {}
+
+    private final Leadership leadership;
+    private volatile ClusterState state = ClusterState.EMPTY;
+    private Transactions transactions = new Transactions(Transactions.EMPTY);
+    private Set<Long> liveTables = Set.of();
+
+    public Ledger(Leadership leadership) {
+        this.leadership = leadership;
+    }
+
+    public ClusterState state() {
+        return state;
+    }
+
+    public synchronized CommitPoint committed() {
+        return transactions.backlog().end();
+    }
+
+    /** Empty if a checkpoint has passed {@code from}, which only a later generation can have made. */
+    public synchronized Optional<Work> workAfter(CommitPoint from, long maxRows, long maxBytes) {
+        return transactions.backlog().after(from, maxRows, maxBytes).map(writes -> new Work(writes, state.journal()));
+    }
+
+    public synchronized long unpublishedRows() {
+        return transactions.backlog().rowsAfter(state.published().point());
+    }
+
+    /** The memory that writes take on every seat, or will once all their pieces have come. */
+    public synchronized long heldBytes() {
+        return transactions.backlog().bytes() + transactions.reservedBytes();
+    }
+
+    public synchronized List<WritePart.Id> unfinishedWrites() {
+        return transactions.unfinished();
+    }
+
+    @Override
+    public byte[] apply(long term, byte[] bytes) {
+        return Codec.encode(apply(term, Entry.decode(bytes)));
+    }
+
+    /** The fence: a node that lost its lead and won it back must not act on what it decided before. */
+    synchronized Verdict apply(long term, Entry entry) {
+        if (entry.term() != term) {
+            state = state.journalled(state.journal().refused(1));
+            return Verdict.VOID;
+        }
+        Journal journal = state.journal();
+        return switch (entry.step()) {
+            case Step.Confirm _ -> Verdict.APPLIED;
+            case Step.AcceptWrites(List<WritePart> parts) ->
+                new Verdict(true, parts.stream().map(part -> transactions.accept(part, liveTables)).toList());
+            case Step.AbandonWrite(WritePart.Id transaction) -> {
+                transactions.abandon(transaction);
+                yield Verdict.APPLIED;
+            }
+            case Step.Place(Placement placement) -> moveTo(Optional.of(state.placed(placement)));
+            case Step.StartGeneration step -> moveTo(state.start(step));
+            case Step.RecordCheckpoint step -> moveTo(state.record(step));
+            case Step.Publish step -> moveTo(state.publish(step));
+            case Step.BeginMigration step -> moveTo(journal.begin(step).map(state::journalled));
+            case Step.Swap(long migration) -> moveTo(journal.swap(migration).map(state::journalled));
+            case Step.RollBack step -> moveTo(journal.rollBack(step).map(state::journalled));
+            case Step.CountRefusals(int count) -> moveTo(Optional.of(state.journalled(journal.refused(count))));
+        };
+    }
+
+    private Verdict moveTo(Optional<ClusterState> next) {
+        if (next.isEmpty()) {
+            return Verdict.VOID;
+        }
+        if (next.get().journal().live().number() != state.journal().live().number()) {
+            liveTables = fingerprints(next.get());
+        }
+        state = next.get();
+        transactions.backlog().trimTo(state.checkpoint().point());
+        return Verdict.APPLIED;
+    }
+
+    private static Set<Long> fingerprints(ClusterState state) {
+        return state.journal().live().catalog().tables().values().stream().map(WritePart::fingerprint).collect(Collectors.toSet());
+    }
+
+    @Override
+    public synchronized Snapshot snapshot() {
+        var saved = new Saved(state, transactions.save());
+        return output -> Codec.write(saved, output);
+    }
+
+    @Override
+    public synchronized void restore(InputStream snapshot) throws IOException {
+        Saved saved = Codec.read(snapshot, Saved.class);
+        state = saved.state;
+        transactions = new Transactions(saved.transactions);
+        liveTables = fingerprints(state);
+    }
+
+    @Override
+    public void elected(long term) {
+        leadership.elected(term);
+    }
+
+    @Override
+    public void deposed() {
+        leadership.deposed();
+    }
+}

@@ -1,0 +1,37 @@
+package dev.shunt.ledger;
+
+import dev.shunt.protocol.Publication;
+import dev.shunt.protocol.WritePart;
+import dev.shunt.storage.CheckpointId;
+import java.util.List;
+import java.util.Optional;
+
+/** A record in the log. Each names the state that it was decided on, and is void if that has moved on. */
+public sealed interface Step {
+    /** Changes nothing. That it commits shows that its author was still the coordinator. */
+    record Confirm() implements Step {}
+
+    record AcceptWrites(List<WritePart> parts) implements Step {}
+
+    /** Drops the pieces of a transaction whose gateway has stopped sending. */
+    record AbandonWrite(WritePart.Id transaction) implements Step {}
+
+    record Place(Placement placement) implements Step {}
+
+    record StartGeneration(Generation generation, CheckpointId from) implements Step {}
+
+    record RecordCheckpoint(Checkpoint checkpoint, Optional<FillProgress> progress) implements Step {}
+
+    record Publish(Publication publication, long atMillis) implements Step {}
+
+    record BeginMigration(Migration migration, int firstFreeNumber) implements Step {}
+
+    /** The point of no return: the new catalog and dataflow replace the old. */
+    record Swap(long migration) implements Step {}
+
+    /** The compensation for all before the swap: with the live dataflow back in force, shards free the hidden state. */
+    record RollBack(long migration, String reason, long atMillis) implements Step {}
+
+    /** Notes orders of a deposed coordinator that workers refused. */
+    record CountRefusals(int count) implements Step {}
+}

@@ -1,0 +1,94 @@
+package dev.shunt.ledger;
+
+import dev.shunt.database.Database.Outcome;
+import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.WritePart;
+import dev.shunt.protocol.WriteResult;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Decides each transaction once, and puts those that commit into the backlog, whole. */
+final class Transactions {
+    record Staged(WritePart.Id transaction, long totalBytes, List<ChangeBlock> blocks) {}
+
+    record Saved(Backlog.Saved backlog, List<RecentKeys.Written> recentKeys, List<Outcomes.Gateway> outcomes, List<Staged> staged) {}
+
+    static final Saved EMPTY = new Saved(Backlog.EMPTY, List.of(), List.of(), List.of());
+
+    private final Backlog backlog;
+    private final RecentKeys recentKeys;
+    private final Outcomes outcomes;
+    private final Map<WritePart.Id, Staged> staged = new LinkedHashMap<>();
+
+    Transactions(Saved saved) {
+        backlog = new Backlog(saved.backlog);
+        recentKeys = new RecentKeys(saved.recentKeys);
+        outcomes = new Outcomes(saved.outcomes);
+        saved.staged.forEach(partial -> staged.put(partial.transaction, partial));
+    }
+
+    Saved save() {
+        return new Saved(backlog.save(), recentKeys.save(), outcomes.save(), List.copyOf(staged.values()));
+    }
+
+    Backlog backlog() {
+        return backlog;
+    }
+
+    List<WritePart.Id> unfinished() {
+        return List.copyOf(staged.keySet());
+    }
+
+    long reservedBytes() {
+        return staged.values().stream().mapToLong(Staged::totalBytes).sum();
+    }
+
+    void abandon(WritePart.Id transaction) {
+        staged.remove(transaction);
+    }
+
+    WriteResult accept(WritePart part, Set<Long> liveTables) {
+        WritePart.Id id = part.transaction();
+        if (!outcomes.open(part)) {
+            return new WriteResult.NotTaken(WriteResult.Reason.PIECE_MISSING);
+        }
+        Optional<Outcome> known = outcomes.find(id);
+        if (known.isPresent()) {
+            return new WriteResult.Decided(known.get());
+        }
+        var blocks = new ArrayList<>(staged.containsKey(id) ? staged.get(id).blocks : List.of());
+        if (part.index() > blocks.size()) {
+            return new WriteResult.NotTaken(WriteResult.Reason.PIECE_MISSING);
+        }
+        if (part.index() == blocks.size()) {
+            blocks.add(part.changes());
+        }
+        if (part.commitIf().isEmpty()) {
+            staged.put(id, new Staged(id, part.totalBytes(), blocks));
+            return new WriteResult.Staged();
+        }
+        staged.remove(id);
+        Outcome outcome = decide(blocks, part.commitIf().get(), liveTables);
+        outcomes.remember(id, outcome);
+        return new WriteResult.Decided(outcome);
+    }
+
+    private Outcome decide(List<ChangeBlock> blocks, WritePart.Conditions conditions, Set<Long> liveTables) {
+        if (!Arrays.stream(conditions.tables()).allMatch(liveTables::contains)) {
+            return new Outcome.StaleCatalog();
+        }
+        if (recentKeys.conflictsWith(conditions)) {
+            return new Outcome.Conflict();
+        }
+        for (int i = 0; i < blocks.size(); i++) {
+            backlog.add(blocks.get(i), i == blocks.size() - 1);
+            recentKeys.add(backlog.end(), blocks.get(i));
+        }
+        return new Outcome.Committed(backlog.end());
+    }
+}

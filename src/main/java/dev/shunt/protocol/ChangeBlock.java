@@ -1,0 +1,47 @@
+package dev.shunt.protocol;
+
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.StoreId;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/** Row changes packed into one array, as they travel through the log and on to the shards. */
+public record ChangeBlock(byte[] bytes, int rows) {
+    public void forEach(Consumer<RowChange> action) {
+        var input = ByteBuffer.wrap(bytes);
+        while (input.hasRemaining()) {
+            action.accept(new RowChange(new StoreId(input.getInt()), readArray(input), readArray(input)));
+        }
+    }
+
+    private static byte[] readArray(ByteBuffer input) {
+        var array = new byte[input.getInt()];
+        input.get(array);
+        return array;
+    }
+
+    public static final class Builder {
+        private ByteBuffer output = ByteBuffer.allocate(256);
+        private int rows;
+
+        public void add(RowChange change) {
+            int needed = 3 * Integer.BYTES + change.key().length + change.row().length;
+            if (output.remaining() < needed) {
+                output = ByteBuffer.allocate(2 * output.capacity() + needed).put(output.flip());
+            }
+            output.putInt(change.table().number());
+            output.putInt(change.key().length).put(change.key());
+            output.putInt(change.row().length).put(change.row());
+            rows++;
+        }
+
+        public int size() {
+            return output.position();
+        }
+
+        public ChangeBlock build() {
+            return new ChangeBlock(Arrays.copyOf(output.array(), output.position()), rows);
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package dev.shunt.protocol;
+
+import dev.shunt.database.CommitPoint;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.topology.NodeId;
+import dev.shunt.transport.Endpoint;
+import java.util.List;
+
+/** Requests from gateways. A node that is not the coordinator answers with CLUSTER_UNAVAILABLE, or NotTaken. */
+public interface ToCoordinator {
+    Endpoint<WritePart, WriteResult> WRITE = new Endpoint<>("write", WritePart.class, WriteResult.class);
+    Endpoint<FindFrontier, Frontier> FRONTIER = new Endpoint<>("frontier", FindFrontier.class, Frontier.class);
+    /** Gives a compressed {@link Layout}. */
+    Endpoint<FetchLayout, byte[]> LAYOUT = new Endpoint<>("layout", FetchLayout.class, byte[].class);
+    Endpoint<Command, Answer> ADMINISTER = new Endpoint<>("administer", Command.class, Answer.class);
+
+    /** With {@code flush}, the frontier must also cover everything in the log. */
+    record FindFrontier(CommitPoint atLeast, boolean flush) {}
+
+    /** {@code leaders} says, by shard, which node has the published state. */
+    record Frontier(Publication publication, List<NodeId> leaders) {}
+
+    record FetchLayout(long version) {}
+
+    record Layout(long version, Catalog catalog, Dataflow dataflow) {}
+
+    record Command(String name, String json) {}
+
+    record Answer(String json) {}
+}

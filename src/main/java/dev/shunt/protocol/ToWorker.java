@@ -1,0 +1,76 @@
+package dev.shunt.protocol;
+
+import dev.shunt.dataflow.Flow;
+import dev.shunt.engine.EpochOutcome;
+import dev.shunt.replica.ShardReplicas;
+import dev.shunt.storage.CheckpointId;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.ShardId;
+import dev.shunt.transport.Endpoint;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedSet;
+
+/** Orders from the coordinator, and what workers and gateways ask of a shard's leader. */
+public interface ToWorker {
+    Endpoint<Probe, Report> PROBE = new Endpoint<>("probe", Probe.class, Report.class);
+    Endpoint<StartGeneration, Void> START = new Endpoint<>("start", StartGeneration.class, Void.class);
+    Endpoint<RunEpoch, EpochReport> RUN = new Endpoint<>("run", RunEpoch.class, EpochReport.class);
+    /** Answers as soon as the next epoch may start. */
+    Endpoint<CutCheckpoint, Void> CUT = new Endpoint<>("cut", CutCheckpoint.class, Void.class);
+    Endpoint<AwaitCheckpoint, Saved> SAVED = new Endpoint<>("saved", AwaitCheckpoint.class, Saved.class);
+    Endpoint<Discard, Void> DISCARD = new Endpoint<>("discard", Discard.class, Void.class);
+    Endpoint<Exchange, Void> EXCHANGE = new Endpoint<>("exchange", Exchange.class, Void.class);
+    Endpoint<OpenScan, Page> OPEN_SCAN = new Endpoint<>("open-scan", OpenScan.class, Page.class);
+    Endpoint<ScanId, Page> NEXT_PAGE = new Endpoint<>("next-page", ScanId.class, Page.class);
+    Endpoint<ScanId, Void> CLOSE_SCAN = new Endpoint<>("close-scan", ScanId.class, Void.class);
+
+    /**
+     * An order counts only from the newest term that the worker has seen, and only for the process that it was meant
+     * for: a restarted worker has forgotten the terms, but it has a new incarnation.
+     */
+    record Fence(long term, long incarnation) {}
+
+    /**
+     * The coordinator's heartbeat, with what the log has decided.
+     *
+     * @param assigned the shards that this node should have a replica of
+     * @param repairs for those of them that it lacks, a node to copy from
+     */
+    record Probe(long term, long generation, CheckpointId checkpoint, EpochId published, long publishedVersion, Retention retention,
+            SortedSet<ShardId> assigned, Map<ShardId, NodeId> repairs) {}
+
+    /**
+     * @param held the shards that this node can restore to {@code checkpoint}
+     * @param brokenGeneration the newest generation that this node cannot go on with, or 0
+     * @param staleOrders how many orders of deposed coordinators this process has refused
+     */
+    record Report(long incarnation, CheckpointId checkpoint, SortedSet<ShardId> held, SortedSet<ShardId> present, SortedSet<NodeId> silentPeers,
+            long brokenGeneration, Retention retention, ShardReplicas.Pressure pressure, int staleOrders) {}
+
+    record StartGeneration(Fence fence, long generation, List<NodeId> leaders, CheckpointId checkpoint) {}
+
+    /** {@code dataflow} is compressed, and present only when it differs from the last epoch's. */
+    record RunEpoch(Fence fence, EpochId epoch, Optional<byte[]> dataflow, ChangeBlock changes, long fillRowsPerShard) {}
+
+    record EpochReport(EpochOutcome outcome, double unsavedPressure) {}
+
+    record CutCheckpoint(Fence fence, EpochId after, CheckpointId parent, CheckpointId checkpoint, Map<ShardId, SortedSet<NodeId>> followers) {}
+
+    record AwaitCheckpoint(Fence fence, CheckpointId checkpoint) {}
+
+    record Saved(Map<ShardId, SortedSet<NodeId>> holders) {}
+
+    record Discard(Fence fence, ShardId shard) {}
+
+    record Exchange(long generation, byte[] message) {}
+
+    /** {@code keyPrefix} is a row from {@code RowCodec}. */
+    record OpenScan(EpochId epoch, List<ShardId> shards, Flow flow, byte[] keyPrefix) {}
+
+    record ScanId(EpochId epoch, long number) {}
+
+    /** {@code more} is absent on the last page, which closes the scan. */
+    record Page(byte[] rows, int count, Optional<ScanId> more) {}
+}

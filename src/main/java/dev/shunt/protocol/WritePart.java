@@ -1,0 +1,37 @@
+package dev.shunt.protocol;
+
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Partitioner;
+import dev.shunt.dataflow.StoreId;
+import java.util.Optional;
+
+/**
+ * One piece of a transaction, small enough for a log entry. Pieces are sent in order, and the last one commits.
+ *
+ * @param oldestOpen no transaction of this gateway with a lower sequence number is still being tried
+ * @param totalBytes the size of all the pieces, which is reserved when the first is admitted
+ */
+public record WritePart(Id transaction, long oldestOpen, int index, long totalBytes, ChangeBlock changes, Optional<Conditions> commitIf) {
+    /** {@code gateway} is drawn at random each time a node starts. */
+    public record Id(long gateway, long sequence) {}
+
+    /**
+     * @param tables a {@link #fingerprint} of each table definition that the rows were checked against
+     * @param keysRead a {@link #keyHash} of each key that must not have been written after its point in {@code readAt}
+     */
+    public record Conditions(long[] tables, long[] keysRead, long[] readAt) {}
+
+    /** A collision can only refuse a write that could have been let in. */
+    public static long keyHash(StoreId table, byte[] key) {
+        return Partitioner.hash(key, key.length) + table.number() * 0x9E3779B97F4A7C15L;
+    }
+
+    public static long fingerprint(Catalog.Writable table) {
+        byte[] definition = Codec.encode(table);
+        return Partitioner.hash(definition, definition.length);
+    }
+
+    public int size() {
+        return changes.bytes().length + commitIf.map(conditions -> 2 * Long.BYTES * conditions.keysRead().length).orElse(0);
+    }
+}

@@ -1,0 +1,2 @@
+/** What coordinator, workers and gateways say to each other. */
+package dev.shunt.protocol;

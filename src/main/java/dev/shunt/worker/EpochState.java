@@ -1,0 +1,60 @@
+package dev.shunt.worker;
+
+import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.FlowReader;
+import dev.shunt.storage.StateSnapshot;
+import dev.shunt.topology.ShardId;
+import dev.shunt.value.RowCursor;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The shards that this node led, as one epoch left them, and the scans that are open on them. */
+final class EpochState {
+    private final Map<ShardId, StateSnapshot> snapshots;
+    private final Map<StoreId, Store> stores;
+    private final Map<Long, RowCursor> pausedScans = new HashMap<>();
+    private long lastScan;
+    private boolean closed;
+
+    EpochState(Map<ShardId, StateSnapshot> snapshots, Map<StoreId, Store> stores) {
+        this.snapshots = snapshots;
+        this.stores = stores;
+    }
+
+    RowCursor open(ShardId shard, Flow flow, List<Object> keyPrefix) {
+        return FlowReader.open(snapshots.get(shard), shard, stores::get, flow, keyPrefix);
+    }
+
+    /** Keeps a scan between pages, under a new number, so that a doubled request cannot skip rows. */
+    synchronized long pause(RowCursor scan) {
+        if (closed) {
+            throw lost();
+        }
+        pausedScans.put(++lastScan, scan);
+        return lastScan;
+    }
+
+    synchronized RowCursor resume(long number) {
+        RowCursor scan = pausedScans.remove(number);
+        if (scan == null) {
+            throw lost();
+        }
+        return scan;
+    }
+
+    synchronized void close() {
+        closed = true;
+        pausedScans.values().forEach(RowCursor::close);
+        pausedScans.clear();
+        snapshots.values().forEach(StateSnapshot::close);
+    }
+
+    static SqlException lost() {
+        return new SqlException(SqlState.SERIALIZATION_FAILURE, "its state has been released, after a failover or for lack of memory");
+    }
+}

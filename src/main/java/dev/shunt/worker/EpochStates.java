@@ -1,0 +1,36 @@
+package dev.shunt.worker;
+
+import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.Retention;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/** The epochs that this node can still be asked to read. Scans use it from any thread. */
+final class EpochStates {
+    private final NavigableMap<EpochId, EpochState> states = new ConcurrentSkipListMap<>();
+
+    void add(EpochId epoch, EpochState state) {
+        states.put(epoch, state);
+    }
+
+    EpochState get(EpochId epoch) {
+        EpochState state = states.get(epoch);
+        if (state == null) {
+            throw EpochState.lost();
+        }
+        return state;
+    }
+
+    void retain(Retention retention) {
+        states.keySet().stream().filter(epoch -> !retention.keeps(epoch)).toList().forEach(this::release);
+    }
+
+    /** A long read is the one to fail when memory runs short. */
+    void releaseOldestBefore(EpochId published) {
+        states.headMap(published, false).keySet().stream().findFirst().ifPresent(this::release);
+    }
+
+    private void release(EpochId epoch) {
+        states.remove(epoch).close();
+    }
+}

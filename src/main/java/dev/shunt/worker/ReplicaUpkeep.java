@@ -1,0 +1,86 @@
+package dev.shunt.worker;
+
+import dev.shunt.loop.EventLoop;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.replica.ShardReplicas;
+import dev.shunt.storage.CheckpointId;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.ShardId;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Brings this node's replicas up to each recorded checkpoint, and copies those that cannot get there. */
+final class ReplicaUpkeep {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaUpkeep.class);
+
+    private static final int REPAIRS_AT_ONCE = 4;
+
+    private final EventLoop loop;
+    private final ShardReplicas replicas;
+    private final Set<ShardId> repairing = new HashSet<>();
+    private CheckpointId recorded = CheckpointId.ORIGIN;
+    private Set<ShardId> assigned = Set.of();
+
+    ReplicaUpkeep(EventLoop loop, ShardReplicas replicas) {
+        this.loop = loop;
+        this.replicas = replicas;
+    }
+
+    CheckpointId recorded() {
+        return recorded;
+    }
+
+    void learn(CheckpointId checkpoint) {
+        if (checkpoint.number() > recorded.number()) {
+            recorded = checkpoint;
+            install();
+        }
+    }
+
+    void follow(ToWorker.Probe probe) {
+        learn(probe.checkpoint());
+        assigned = probe.assigned();
+        probe.repairs().forEach((shard, source) -> {
+            if (repairing.size() < REPAIRS_AT_ONCE && !replicas.holds(shard, recorded) && repairing.add(shard)) {
+                repair(shard, source);
+            }
+        });
+    }
+
+    SortedSet<ShardId> held(Set<ShardId> wanted) {
+        var held = new TreeSet<>(wanted);
+        held.addAll(replicas.present());
+        held.removeIf(shard -> !replicas.holds(shard, recorded));
+        return held;
+    }
+
+    /** Whatever the order says, a replica that is wanted here or is still up to date is kept. */
+    CompletableFuture<Void> discard(ShardId shard) {
+        if (assigned.contains(shard) || repairing.contains(shard) || replicas.holds(shard, recorded)) {
+            throw Worker.refusal(shard + " is still in use");
+        }
+        return replicas.discard(shard);
+    }
+
+    private void repair(ShardId shard, NodeId source) {
+        LOG.info("copying {} from {}", shard, source);
+        loop.await(replicas.repair(shard, source),
+                _ -> {
+                    repairing.remove(shard);
+                    install();
+                },
+                failure -> {
+                    repairing.remove(shard);
+                    LOG.warn("could not copy {} from {}: {}", shard, source, failure.toString());
+                });
+    }
+
+    private void install() {
+        loop.await(replicas.install(recorded), _ -> {}, failure -> LOG.warn("could not install a checkpoint: {}", failure.toString()));
+    }
+}
