@@ -1,0 +1,42 @@
+package dev.shunt.cli;
+
+import dev.shunt.admin.Json;
+import dev.shunt.client.ClusterUrl;
+import dev.shunt.client.Unreachable;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine;
+
+@Command(name = "shunt", description = "Keeps a graph of SQL views fresh, and changes their definitions while it runs.",
+        mixinStandardHelpOptions = true, version = "shunt 0.1.0", scope = ScopeType.INHERIT, exitCodeOnInvalidInput = Exit.BAD_INPUT,
+        subcommands = {UpCommand.class, DownCommand.class, NodeCommand.class, PlanCommand.class, ApplyCommand.class,
+            StatusCommand.class, HistoryCommand.class, CancelCommand.class, RevertCommand.class})
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new Main())
+                .registerConverter(ClusterUrl.class, ClusterUrl::parse)
+                .setExecutionExceptionHandler(Main::report)
+                .execute(arguments));
+    }
+
+    /** The launcher script, which starts nodes with the right JVM and options. */
+    static Path launcher() {
+        return Path.of(System.getProperty("shunt.home"), "shunt");
+    }
+
+    private static int report(Exception failure, CommandLine command, ParseResult parsed) {
+        String message = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+        boolean unreachable = failure instanceof Unreachable;
+        System.err.println(message);
+        if (parsed.hasSubcommand() && parsed.subcommand().hasMatchedOption("--json")) {
+            System.out.println(Json.write(Map.of("problem", Map.of("kind", unreachable ? "unreachable" : "bad_input", "message", message))));
+        }
+        return unreachable ? Exit.UNREACHABLE : Exit.BAD_INPUT;
+    }
+}

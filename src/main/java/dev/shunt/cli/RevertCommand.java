@@ -1,0 +1,24 @@
+package dev.shunt.cli;
+
+import dev.shunt.admin.Protocol;
+import dev.shunt.client.AdminClient;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "revert", description = "Go back to the version before the live one, as an ordinary change.")
+final class RevertCommand implements Callable<Integer> {
+    @Mixin
+    private Applier applier;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Override
+    public Integer call() {
+        try (AdminClient client = cluster.connect()) {
+            return client.priorSources().files().map(sources -> applier.apply(sources, client, cluster))
+                    .orElseGet(() -> cluster.fail(new Protocol.Problem(Protocol.Problem.Kind.REFUSED, "There is no earlier version. Nothing was changed.")));
+        }
+    }
+}

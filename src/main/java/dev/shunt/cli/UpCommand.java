@@ -1,0 +1,44 @@
+package dev.shunt.cli;
+
+import dev.shunt.client.LocalLayout;
+import dev.shunt.client.LocalNodes;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "up", description = "Start a cluster on this machine, or those of its nodes that are down.")
+final class UpCommand implements Callable<Integer> {
+    private static final int DEFAULT_NODES = 3;
+
+    @Option(names = "--dir", required = true, description = "Where the cluster keeps its data.")
+    private Path folder;
+
+    @Option(names = "--nodes", description = "How many nodes. The default is " + DEFAULT_NODES + ".")
+    private Optional<Integer> nodes = Optional.empty();
+
+    @Option(names = "--port", description = "Node i speaks SQL on this port plus i. The default is " + ClusterOptions.DEFAULT_PORT + ".")
+    private Optional<Integer> port = Optional.empty();
+
+    @Option(names = "--shards", description = "How many shards, for good. The default is about one for each core.")
+    private Optional<Integer> shards = Optional.empty();
+
+    @Option(names = "--memory", description = "Each node's memory, heap and native together, such as 2g.")
+    private Optional<String> memory = Optional.empty();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        var local = new LocalNodes(Main.launcher(), folder);
+        LocalLayout layout = local.layout().orElseGet(() -> LocalLayout.fresh(nodes.orElse(DEFAULT_NODES), port.orElse(ClusterOptions.DEFAULT_PORT), shards));
+        if (nodes.orElse(layout.nodes()) != layout.nodes() || shards.orElse(layout.shards()) != layout.shards() || port.orElse(layout.port()) != layout.port()) {
+            throw new IllegalArgumentException("%s holds a cluster of %d nodes and %d shards on port %d. Nothing was started."
+                    .formatted(folder, layout.nodes(), layout.shards(), layout.port()));
+        }
+        List<Integer> started = local.up(layout, memory);
+        System.out.printf("Started %d of %d nodes.%n%s%n", started.size(), layout.nodes(), layout.url());
+        return Exit.DONE;
+    }
+}

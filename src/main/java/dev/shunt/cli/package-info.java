@@ -1,0 +1,2 @@
+/** The {@code shunt} command. */
+package dev.shunt.cli;

@@ -1,0 +1,120 @@
+package dev.shunt.client;
+
+import dev.shunt.admin.Json;
+import dev.shunt.admin.Protocol.ApplyReply;
+import dev.shunt.admin.Protocol.MigrationReport;
+import dev.shunt.admin.Protocol.PlanReply;
+import dev.shunt.admin.Protocol;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** Makes the requests of {@link Protocol}, moving on from nodes that are dead, frozen or cut off. */
+public final class AdminClient implements AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+    private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration QUICK = Duration.ofSeconds(4);
+    private static final Duration PLANNING = Duration.ofMinutes(2);
+    private static final Duration PAUSE_BETWEEN_ROUNDS = Duration.ofMillis(250);
+
+    private final ClusterUrl url;
+    private int node;
+    private Connection connection;
+
+    public AdminClient(ClusterUrl url) {
+        this.url = url;
+    }
+
+    public PlanReply plan(Protocol.PlanRequest request) {
+        return call(Protocol.PLAN, request, PlanReply.class, PLANNING);
+    }
+
+    public ApplyReply apply(Protocol.ApplyRequest request) {
+        return call(Protocol.APPLY, request, ApplyReply.class, PLANNING);
+    }
+
+    /** Returns once the migration is live or rolled back. */
+    public MigrationReport follow(MigrationReport migration, Consumer<MigrationReport> progress) {
+        MigrationReport report = migration;
+        while (report.phase() == Protocol.Phase.FILLING || report.phase() == Protocol.Phase.SWAPPING) {
+            progress.accept(report);
+            report = call(Protocol.WATCH, new Protocol.Watch(report.id()), MigrationReport.class, QUICK);
+        }
+        return report;
+    }
+
+    public MigrationReport cancel(long migration) {
+        return call(Protocol.CANCEL, new Protocol.Watch(migration), MigrationReport.class, QUICK);
+    }
+
+    public Protocol.Status status() {
+        return call(Protocol.STATUS, Map.of(), Protocol.Status.class, QUICK);
+    }
+
+    public Protocol.History history() {
+        return call(Protocol.HISTORY, Map.of(), Protocol.History.class, QUICK);
+    }
+
+    public Protocol.Sources priorSources() {
+        return call(Protocol.PRIOR, Map.of(), Protocol.Sources.class, QUICK);
+    }
+
+    @Override
+    public void close() {
+        try {
+            if (connection != null) {
+                connection.abort(Runnable::run);
+            }
+        } catch (SQLException _) {
+            // It is being discarded anyway.
+        }
+        connection = null;
+    }
+
+    private <T> T call(String command, Object request, Class<T> reply, Duration timeout) {
+        String sql = "CALL shunt." + command + "('" + Json.write(request).replace("'", "''") + "')";
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        for (int tries = 1; ; tries++) {
+            try {
+                return Json.read(query(sql, timeout), reply);
+            } catch (SQLException failure) {
+                if (!isPassing(failure)) {
+                    throw new IllegalStateException(failure.getMessage(), failure);
+                }
+                close();
+                node = (node + 1) % url.addresses().size();
+                if (tries >= url.addresses().size() && System.nanoTime() - deadline > 0) {
+                    throw new Unreachable("Cannot reach the cluster at " + url + ": " + failure.getMessage());
+                }
+                if (tries % url.addresses().size() == 0) {
+                    java.util.concurrent.locks.LockSupport.parkNanos(PAUSE_BETWEEN_ROUNDS.toNanos());
+                }
+            }
+        }
+    }
+
+    private String query(String sql, Duration timeout) throws SQLException {
+        if (connection == null) {
+            connection = url.connect(node, LOGIN_TIMEOUT);
+        }
+        connection.setNetworkTimeout(Runnable::run, (int) timeout.toMillis());
+        try (Statement statement = connection.createStatement()) {
+            statement.setEscapeProcessing(false);
+            try (ResultSet row = statement.executeQuery(sql)) {
+                row.next();
+                return row.getString(1);
+            }
+        }
+    }
+
+    /** Trouble with the connection, the node's resources or the cluster, and not with the request or the login. */
+    private static boolean isPassing(SQLException failure) {
+        String state = Objects.requireNonNullElse(failure.getSQLState(), "08");
+        return (state.startsWith("08") && !state.equals("08004")) || state.startsWith("53") || state.startsWith("57");
+    }
+}

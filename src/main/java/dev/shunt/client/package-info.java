@@ -1,0 +1,2 @@
+/** Drives a cluster from outside: over its SQL ports, or as processes on this machine. */
+package dev.shunt.client;

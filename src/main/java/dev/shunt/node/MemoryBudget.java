@@ -1,0 +1,47 @@
+package dev.shunt.node;
+
+import dev.shunt.coordinator.Limits;
+import dev.shunt.topology.ClusterShape;
+
+/**
+ * Divides a node's one memory budget. The launcher gives the heap 60% of it, RocksDB gets 15%, and the rest is for
+ * network buffers and the JVM itself. Each share of the heap is enforced by the part that uses it.
+ */
+record MemoryBudget(long heapBytes) {
+    /** What an epoch holds for each written row, by the time it has passed through a deep graph. */
+    private static final long HEAP_PER_WRITTEN_ROW = 4 << 10;
+
+    private static final long HEAP_PER_SCANNED_ROW = 2 << 10;
+
+    static MemoryBudget ofThisProcess() {
+        return new MemoryBudget(Runtime.getRuntime().maxMemory());
+    }
+
+    long shardHeapBytes() {
+        return heapBytes * 2 / 5;
+    }
+
+    long shardNativeBytes() {
+        return heapBytes / 4;
+    }
+
+    long logBytes() {
+        return heapBytes / 16;
+    }
+
+    /** Half the backlog, so that a largest write always finds room once a checkpoint has passed. */
+    long maxWriteBytes() {
+        return backlogBytes() / 2;
+    }
+
+    Limits limits(ClusterShape shape) {
+        long clusterHeapBytes = heapBytes * shape.peers().size();
+        return new Limits(backlogBytes(),
+                Math.min(500_000, clusterHeapBytes / HEAP_PER_WRITTEN_ROW / 2),
+                Math.min(1_000_000, clusterHeapBytes / shape.shardCount() / HEAP_PER_SCANNED_ROW));
+    }
+
+    private long backlogBytes() {
+        return Math.min(heapBytes / 8, 512 << 20);
+    }
+}

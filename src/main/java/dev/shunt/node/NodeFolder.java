@@ -1,0 +1,75 @@
+package dev.shunt.node;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Optional;
+
+/** Everything that one node keeps on disk. A running node holds its lock. */
+public record NodeFolder(Path path) {
+    private static final int FORMAT = 1;
+
+    public Path output() {
+        return path.resolve("node.log");
+    }
+
+    /** The lock, unlike a process id, cannot be left over from a crash or a copy of the disk. */
+    public boolean isInUse() throws IOException {
+        if (!Files.exists(lockFile())) {
+            return false;
+        }
+        try (var channel = FileChannel.open(lockFile(), StandardOpenOption.WRITE)) {
+            return channel.tryLock() == null;
+        }
+    }
+
+    public Optional<ProcessHandle> process() throws IOException {
+        return isInUse() ? ProcessHandle.of(Long.parseLong(Files.readString(pidFile()).strip())) : Optional.empty();
+    }
+
+    Path log() {
+        return path.resolve("log");
+    }
+
+    Path shards() {
+        return path.resolve("shards");
+    }
+
+    /** Takes the folder for this process, and refuses one that belongs to another node, cluster or format. */
+    FileLock claim(NodeSettings settings) throws IOException {
+        Files.createDirectories(path);
+        FileLock lock = FileChannel.open(lockFile(), StandardOpenOption.CREATE, StandardOpenOption.WRITE).tryLock();
+        if (lock == null) {
+            throw new IOException("another node is running in " + path);
+        }
+        String identity = "format %d, %s of cluster %s with %d shards".formatted(FORMAT, settings.self(), settings.clusterName(), settings.shape().shardCount());
+        Path identityFile = path.resolve("identity");
+        if (!Files.exists(identityFile)) {
+            replace(identityFile, identity);
+        }
+        String found = Files.readString(identityFile).strip();
+        if (!found.equals(identity)) {
+            throw new IOException("%s holds %s, and not %s".formatted(path, found, identity));
+        }
+        replace(pidFile(), Long.toString(ProcessHandle.current().pid()));
+        return lock;
+    }
+
+    private static void replace(Path file, String line) throws IOException {
+        Path next = file.resolveSibling(file.getFileName() + ".next");
+        Files.writeString(next, line + "\n", StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.SYNC);
+        Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private Path lockFile() {
+        return path.resolve("lock");
+    }
+
+    private Path pidFile() {
+        return path.resolve("pid");
+    }
+}

@@ -1,0 +1,2 @@
+/** Puts one node together from its parts. */
+package dev.shunt.node;
