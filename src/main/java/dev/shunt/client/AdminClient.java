@@ -1,4 +1,5 @@
 package dev.shunt.client;
+import java.util.concurrent.locks.LockSupport;
 
 import dev.shunt.admin.Json;
 import dev.shunt.admin.Protocol.ApplyReply;
@@ -92,7 +93,7 @@ public final class AdminClient implements AutoCloseable {
                     throw new Unreachable("Cannot reach the cluster at " + url + ": " + failure.getMessage());
                 }
                 if (tries % url.addresses().size() == 0) {
-                    java.util.concurrent.locks.LockSupport.parkNanos(PAUSE_BETWEEN_ROUNDS.toNanos());
+                    LockSupport.parkNanos(PAUSE_BETWEEN_ROUNDS.toNanos());
                 }
             }
         }

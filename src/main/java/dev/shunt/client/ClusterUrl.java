@@ -1,4 +1,8 @@
 package dev.shunt.client;
+import java.sql.Connection;
+import org.postgresql.Driver;
+import java.sql.SQLException;
+import java.util.Properties;
 
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
@@ -25,14 +29,14 @@ public record ClusterUrl(String user, Optional<String> password, List<String> ad
                 List.of(parts.group(3).split(",")));
     }
 
-    public java.sql.Connection connect(int node, Duration timeout) throws java.sql.SQLException {
-        var properties = new java.util.Properties();
+    public Connection connect(int node, Duration timeout) throws SQLException {
+        var properties = new Properties();
         properties.setProperty("user", user);
         password.ifPresent(secret -> properties.setProperty("password", secret));
         properties.setProperty("loginTimeout", Long.toString(timeout.toSeconds()));
         properties.setProperty("sslmode", "disable");
         properties.setProperty("assumeMinServerVersion", "15");
-        return new org.postgresql.Driver().connect("jdbc:postgresql://" + addresses.get(node) + "/shunt", properties);
+        return new Driver().connect("jdbc:postgresql://" + addresses.get(node) + "/shunt", properties);
     }
 
     @Override

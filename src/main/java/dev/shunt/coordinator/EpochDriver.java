@@ -1,4 +1,5 @@
 package dev.shunt.coordinator;
+import dev.shunt.transport.Codec;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.dataflow.RowFailure;

@@ -1,4 +1,5 @@
 package dev.shunt.coordinator;
+import dev.shunt.transport.Codec;
 
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.Entry;

@@ -1,4 +1,6 @@
 package dev.shunt.gateway;
+import dev.shunt.value.RowCodec;
+import dev.shunt.value.KeyCodec;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Snapshot;

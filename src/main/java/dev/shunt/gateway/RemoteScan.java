@@ -1,4 +1,6 @@
 package dev.shunt.gateway;
+import dev.shunt.value.RowCodec;
+import dev.shunt.value.ByteReader;
 
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ToWorker.Page;

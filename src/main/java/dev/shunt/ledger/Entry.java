@@ -1,4 +1,5 @@
 package dev.shunt.ledger;
+import dev.shunt.transport.Codec;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;

@@ -1,4 +1,5 @@
 package dev.shunt.ledger;
+import dev.shunt.transport.Codec;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.log.LogApplier;
@@ -64,7 +65,7 @@ public final class Ledger implements LogApplier {
     }
 
     /** The fence: a node that lost its lead and won it back must not act on what it decided before. */
-    synchronized Verdict apply(long term, Entry entry) {
+    private synchronized Verdict apply(long term, Entry entry) {
         if (entry.term() != term) {
             state = state.journalled(state.journal().refused(1));
             return Verdict.VOID;

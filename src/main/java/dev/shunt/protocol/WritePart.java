@@ -1,4 +1,5 @@
 package dev.shunt.protocol;
+import dev.shunt.transport.Codec;
 
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Partitioner;

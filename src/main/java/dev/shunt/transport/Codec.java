@@ -15,6 +15,10 @@ import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -70,6 +74,16 @@ public final class Codec {
         } catch (IOException e) {
             throw cannotDecode(type, e);
         }
+    }
+
+    /** Leaves the stream open. */
+    public static void write(Object value, OutputStream output) throws IOException {
+        MAPPER.writer().without(StreamWriteFeature.AUTO_CLOSE_TARGET).writeValue(output, value);
+    }
+
+    /** Leaves the stream open. */
+    public static <T> T read(InputStream input, Class<T> type) throws IOException {
+        return MAPPER.reader().without(StreamReadFeature.AUTO_CLOSE_SOURCE).readValue(input, type);
     }
 
     private static UncheckedIOException cannotEncode(Object value, IOException cause) {

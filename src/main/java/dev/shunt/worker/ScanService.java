@@ -1,4 +1,6 @@
 package dev.shunt.worker;
+import dev.shunt.value.RowCodec;
+import dev.shunt.value.ByteWriter;
 
 import dev.shunt.dataflow.Flow;
 import dev.shunt.protocol.EpochId;

@@ -1,4 +1,5 @@
 package dev.shunt.worker;
+import dev.shunt.transport.Codec;
 
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.RowChange;

@@ -1,0 +1,172 @@
+package dev.shunt.ledger;
+
+import dev.shunt.admin.PlanOptions;
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.coordinator.CoordinatorService;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Database.Outcome;
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.loop.ThreadLoop;
+import dev.shunt.planner.Plan;
+import dev.shunt.planner.Planner;
+import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.Publication;
+import dev.shunt.protocol.WritePart;
+import dev.shunt.protocol.WriteResult;
+import dev.shunt.storage.CheckpointId;
+import dev.shunt.topology.NodeId;
+import dev.shunt.transport.Codec;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class LedgerTest {
+    private static final long TERM = 3;
+    private static final StoreId TABLE = new StoreId(1);
+    private static final WritePart.Conditions BLIND = new WritePart.Conditions(new long[0], new long[0], new long[0]);
+    private static final String ORDERS = "CREATE TABLE orders (id BIGINT PRIMARY KEY, amount INT);";
+    private static final String TOTALS = "CREATE MATERIALIZED VIEW totals AS SELECT amount, count(*) FROM orders GROUP BY amount;";
+
+    private Ledger ledger = newLedger();
+
+    @Test
+    void aStepDecidedInAnotherTermIsVoidAndCounted() {
+        begin(ORDERS);
+        assertThat(apply(TERM + 1, new Step.Swap(1)).applied()).isFalse();
+        assertThat(ledger.state().journal().live().number()).isZero();
+        assertThat(ledger.state().journal().running().orElseThrow().refusedSteps()).isOne();
+    }
+
+    @Test
+    void aTransactionSentTwiceAppliesOnceAlsoAfterASnapshot() throws IOException {
+        WriteResult first = write(part(1, 0, "a", Optional.of(BLIND)));
+        restart();
+        assertThat(write(part(1, 0, "a", Optional.of(BLIND)))).isEqualTo(first);
+        assertThat(ledger.committed()).isEqualTo(new CommitPoint(1));
+    }
+
+    @Test
+    void aLateCopyOfAForgottenTransactionIsNotApplied() {
+        write(part(1, 0, "a", Optional.of(BLIND)));
+        write(part(2, 0, "a", Optional.of(BLIND)));
+        assertThat(write(part(1, 0, "a", Optional.of(BLIND)))).isInstanceOf(WriteResult.NotTaken.class);
+        assertThat(ledger.committed()).isEqualTo(new CommitPoint(2));
+    }
+
+    @Test
+    void piecesEnterTheBacklogTogetherOrNotAtAll() {
+        write(part(1, 0, "a", Optional.empty()));
+        assertThat(write(part(1, 2, "c", Optional.of(BLIND)))).isInstanceOf(WriteResult.NotTaken.class);
+        assertThat(ledger.committed()).isEqualTo(CommitPoint.START);
+
+        write(part(1, 0, "a", Optional.empty()));
+        write(part(1, 1, "b", Optional.empty()));
+        write(part(1, 2, "c", Optional.of(BLIND)));
+        assertThat(ledger.workAfter(CommitPoint.START, 2, Long.MAX_VALUE).orElseThrow().writes().endsTransaction()).isFalse();
+        Stretch whole = ledger.workAfter(CommitPoint.START, 9, Long.MAX_VALUE).orElseThrow().writes();
+        assertThat(whole.rows()).isEqualTo(3);
+        assertThat(whole.endsTransaction()).isTrue();
+    }
+
+    @Test
+    void aWriteConflictsOnlyWithLaterWritesOfTheKeysThatItRead() {
+        write(part(1, 0, "a", Optional.of(BLIND)));
+        write(part(2, 0, "b", Optional.of(BLIND)));
+        assertThat(write(part(3, 0, "x", read("b", 1)))).isEqualTo(new WriteResult.Decided(new Outcome.Conflict()));
+        assertThat(write(part(4, 0, "x", read("a", 1)))).isEqualTo(new WriteResult.Decided(new Outcome.Committed(new CommitPoint(3))));
+    }
+
+    @Test
+    void rowsCheckedAgainstAnotherDefinitionAreRefused() {
+        var conditions = new WritePart.Conditions(new long[] {42}, new long[0], new long[0]);
+        assertThat(write(part(1, 0, "a", Optional.of(conditions)))).isEqualTo(new WriteResult.Decided(new Outcome.StaleCatalog()));
+    }
+
+    @Test
+    void aSwapWaitsForACheckpointThatHoldsTheFinishedFills() {
+        startGeneration();
+        begin(ORDERS + TOTALS);
+        assertThat(apply(TERM, new Step.Swap(1)).applied()).isFalse();
+
+        checkpoint(ledger.state().nextCheckpoint(), false);
+        assertThat(apply(TERM, new Step.Swap(1)).applied()).isFalse();
+
+        checkpoint(ledger.state().nextCheckpoint(), true);
+        assertThat(apply(TERM, new Step.Swap(1)).applied()).isTrue();
+        assertThat(apply(TERM, new Step.RollBack(1, "too late", 0)).applied()).isFalse();
+    }
+
+    @Test
+    void aCheckpointOfAnEarlierGenerationIsVoid() {
+        startGeneration();
+        CheckpointId overtaken = ledger.state().nextCheckpoint();
+        startGeneration();
+        assertThat(checkpoint(overtaken, false).applied()).isFalse();
+    }
+
+    @Test
+    void theFrontierNeverGoesBack() {
+        startGeneration();
+        assertThat(publish(new EpochId(1, 4), 7).applied()).isTrue();
+        startGeneration();
+        assertThat(publish(new EpochId(1, 5), 8).applied()).isFalse();
+        assertThat(publish(new EpochId(2, 1), 6).applied()).isFalse();
+        assertThat(publish(new EpochId(2, 2), 7).applied()).isTrue();
+    }
+
+    private Verdict publish(EpochId epoch, long point) {
+        return apply(TERM, new Step.Publish(new Publication(epoch, new CommitPoint(point), 0, List.of()), 0));
+    }
+
+    private Verdict checkpoint(CheckpointId id, boolean filled) {
+        return apply(TERM, new Step.RecordCheckpoint(new Checkpoint(id, CommitPoint.START), Optional.of(new FillProgress(1, filled, Map.of(), Map.of()))));
+    }
+
+    private void startGeneration() {
+        ClusterState state = ledger.state();
+        apply(TERM, new Step.StartGeneration(new Generation(state.generation().number() + 1, List.of(new NodeId(0))), state.checkpoint().id()));
+    }
+
+    private void begin(String sql) {
+        Journal journal = ledger.state().journal();
+        Plan plan = new Planner().plan(journal.live(), List.of(new SourceFile("graph.sql", sql)), new PlanOptions(false, false, false, Optional.empty()), journal.firstFreeNumber());
+        apply(TERM, new Step.BeginMigration(new Migration(1, "token", "ann", plan, 0, 0), journal.firstFreeNumber()));
+    }
+
+    private static Optional<WritePart.Conditions> read(String key, long point) {
+        return Optional.of(new WritePart.Conditions(new long[0], new long[] {WritePart.keyHash(TABLE, key.getBytes(StandardCharsets.UTF_8))}, new long[] {point}));
+    }
+
+    private static WritePart part(long sequence, int index, String key, Optional<WritePart.Conditions> commitIf) {
+        var block = new ChangeBlock.Builder();
+        block.add(RowChange.delete(TABLE, key.getBytes(StandardCharsets.UTF_8)));
+        return new WritePart(new WritePart.Id(9, sequence), sequence, index, 100, block.build(), commitIf);
+    }
+
+    private WriteResult write(WritePart part) {
+        return apply(TERM, new Step.AcceptWrites(List.of(part))).writes().getFirst();
+    }
+
+    private Verdict apply(long appendedInTerm, Step step) {
+        return Codec.decode(ledger.apply(appendedInTerm, new Entry(TERM, step).encode()), Verdict.class);
+    }
+
+    private void restart() throws IOException {
+        var bytes = new ByteArrayOutputStream();
+        ledger.snapshot().writeTo(bytes);
+        ledger = newLedger();
+        ledger.restore(new ByteArrayInputStream(bytes.toByteArray()));
+    }
+
+    private static Ledger newLedger() {
+        return new CoordinatorService(new ThreadLoop("unused")).ledger();
+    }
+}
