@@ -13,7 +13,7 @@ import picocli.CommandLine;
 
 @Command(name = "shunt", description = "Keeps a graph of SQL views fresh, and changes their definitions while it runs.",
         mixinStandardHelpOptions = true, version = "shunt 0.1.0", scope = ScopeType.INHERIT, exitCodeOnInvalidInput = Exit.BAD_INPUT,
-        subcommands = {UpCommand.class, DownCommand.class, NodeCommand.class, PlanCommand.class, ApplyCommand.class,
+        subcommands = {DemoCommand.class, UpCommand.class, DownCommand.class, NodeCommand.class, PlanCommand.class, ApplyCommand.class,
             StatusCommand.class, HistoryCommand.class, CancelCommand.class, RevertCommand.class})
 public final class Main {
     private Main() {}

@@ -18,13 +18,16 @@ import java.util.stream.Collectors;
 final class Reports {
     private Reports() {}
 
-    static String plan(PlanReply plan) {
+    static String plan(PlanReply plan) { return plan(plan, Integer.MAX_VALUE); }
+
+static String plan(PlanReply plan, int tablesShown) {
         if (plan.tables().isEmpty()) {
             return "No changes.";
         }
         var text = new StringJoiner("\n");
-        int width = plan.tables().stream().mapToInt(table -> table.name().length()).max().orElseThrow();
-        for (TableChange table : plan.tables()) {
+        List<TableChange> shown = plan.tables().stream().limit(tablesShown).toList();
+int width = shown.stream().mapToInt(table -> table.name().length()).max().orElseThrow();
+        for (TableChange table : shown) {
             String head = String.format(Locale.ROOT, "%s %-" + width + "s  %-8s  ", sign(table.action()), table.name(), lower(table.changeClass()));
             String indent = " ".repeat(head.length());
             text.add(head + table.reason());
@@ -35,7 +38,8 @@ final class Reports {
                 text.add(indent + "reads: " + String.join(", ", table.readsFrom()));
             }
         }
-        return text.add("").add(String.format(Locale.ROOT, "%s, %d untouched; about %.1f s.", classes(plan.tables()), plan.untouched(), plan.estimatedSeconds())).toString();
+        if (shown.size() < plan.tables().size()) { text.add("  and " + (plan.tables().size() - shown.size()) + " more"); }
+return text.add(String.format(Locale.ROOT, "%s, %d untouched; about %.1f s.", classes(plan.tables()), plan.untouched(), plan.estimatedSeconds())).toString();
     }
 
     static String migration(MigrationReport report) {
