@@ -1,4 +1,5 @@
 package dev.shunt.node;
+import dev.shunt.log.RatisLog;
 
 import dev.shunt.coordinator.CoordinatorService;
 import dev.shunt.gateway.Gateway;
