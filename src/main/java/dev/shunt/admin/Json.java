@@ -18,7 +18,8 @@ public final class Json {
             .addModule(new Jdk8Module())
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enumNamingStrategy(EnumNamingStrategies.SNAKE_CASE)
-            .defaultPropertyInclusion(JsonInclude.Value.construct(JsonInclude.Include.NON_ABSENT, JsonInclude.Include.NON_ABSENT))
+            .defaultPropertyInclusion(
+                    JsonInclude.Value.construct(JsonInclude.Include.NON_ABSENT, JsonInclude.Include.NON_ABSENT))
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .build();
 
@@ -36,7 +37,9 @@ public final class Json {
         try {
             return MAPPER.readValue(json, type);
         } catch (JsonProcessingException e) {
-            throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "not a valid " + type.getSimpleName() + ": " + e.getOriginalMessage());
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "not a valid " + type.getSimpleName() + ": " + e.getOriginalMessage());
         }
     }
 }

@@ -39,12 +39,16 @@ public interface Protocol {
 
     /** Holds a problem, or the migration that was started or attached to, or neither if there is nothing to do. */
     record ApplyReply(Optional<Problem> problem, Optional<MigrationReport> migration) {
- public static final ApplyReply NOTHING_TO_DO = new ApplyReply(Optional.empty(), Optional.empty());
+        public static final ApplyReply NOTHING_TO_DO = new ApplyReply(Optional.empty(), Optional.empty());
 
- public static ApplyReply of(MigrationReport migration) { return new ApplyReply(Optional.empty(), Optional.of(migration)); }
+        public static ApplyReply of(MigrationReport migration) {
+            return new ApplyReply(Optional.empty(), Optional.of(migration));
+        }
 
- public static ApplyReply refused(Problem problem) { return new ApplyReply(Optional.of(problem), Optional.empty()); }
-}
+        public static ApplyReply refused(Problem problem) {
+            return new ApplyReply(Optional.of(problem), Optional.empty());
+        }
+    }
 
     record Problem(Kind kind, String message) {
         public enum Kind {
@@ -67,8 +71,11 @@ public interface Protocol {
             long startedAtMillis,
             long elapsedMillis,
             int refusedSteps) {
- public MigrationReport withRefusedSteps(int count) { return new MigrationReport(id, author, phase, detail, tables, work, estimatedSeconds, startedAtMillis, elapsedMillis, count); }
-}
+        public MigrationReport withRefusedSteps(int count) {
+            return new MigrationReport(
+                    id, author, phase, detail, tables, work, estimatedSeconds, startedAtMillis, elapsedMillis, count);
+        }
+    }
 
     /** DONE means that the new version is readable, and fresh, from every node. */
     enum Phase {

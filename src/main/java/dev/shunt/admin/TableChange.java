@@ -11,7 +11,12 @@ import java.util.List;
  * @param readsFrom the tables and views whose stored rows are scanned for it
  */
 public record TableChange(
-        String name, Action action, @JsonProperty("class") ChangeClass changeClass, String reason, String obstacle, List<String> readsFrom) {
+        String name,
+        Action action,
+        @JsonProperty("class") ChangeClass changeClass,
+        String reason,
+        String obstacle,
+        List<String> readsFrom) {
     public enum Action {
         CREATE,
         ALTER,

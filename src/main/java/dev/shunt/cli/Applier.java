@@ -1,7 +1,7 @@
 package dev.shunt.cli;
 
-import dev.shunt.admin.Protocol.MigrationReport;
 import dev.shunt.admin.Protocol;
+import dev.shunt.admin.Protocol.MigrationReport;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.client.AdminClient;
 import java.util.List;
@@ -33,11 +33,13 @@ final class Applier {
                 return cluster.fail(plan.problem().get());
             }
             if (!plan.tables().isEmpty() && !confirmed(plan, cluster)) {
-                return cluster.fail(new Protocol.Problem(Protocol.Problem.Kind.REFUSED, "Not confirmed. Nothing was changed. In a script, pass --yes."));
+                return cluster.fail(new Protocol.Problem(
+                        Protocol.Problem.Kind.REFUSED, "Not confirmed. Nothing was changed. In a script, pass --yes."));
             }
             plannedVersion = Optional.of(plan.liveVersion());
         }
-        Protocol.ApplyReply reply = client.apply(new Protocol.ApplyRequest(request, UUID.randomUUID().toString(), System.getProperty("user.name"), plannedVersion));
+        Protocol.ApplyReply reply = client.apply(new Protocol.ApplyRequest(
+                request, UUID.randomUUID().toString(), System.getProperty("user.name"), plannedVersion));
         if (reply.problem().isPresent()) {
             return cluster.fail(reply.problem().get());
         }

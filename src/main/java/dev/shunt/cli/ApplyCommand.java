@@ -9,7 +9,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "apply", description = "Make a folder of SQL the live graph, and wait until it is readable and fresh. Killing this command does not stop the migration; running it again attaches to it.")
+@Command(
+        name = "apply",
+        description =
+                "Make a folder of SQL the live graph, and wait until it is readable and fresh. Killing this command does not stop the migration; running it again attaches to it.")
 final class ApplyCommand implements Callable<Integer> {
     @Parameters(paramLabel = "GRAPH", description = "A folder of .sql files.")
     private Path graph;

@@ -1,7 +1,7 @@
 package dev.shunt.cli;
 
-import dev.shunt.admin.Protocol.MigrationReport;
 import dev.shunt.admin.Protocol;
+import dev.shunt.admin.Protocol.MigrationReport;
 import dev.shunt.client.AdminClient;
 import java.util.Map;
 import java.util.Optional;
@@ -24,7 +24,8 @@ final class CancelCommand implements Callable<Integer> {
             }
             MigrationReport outcome = client.cancel(running.get().id());
             if (outcome.phase() != Protocol.Phase.ROLLED_BACK) {
-                return cluster.fail(new Protocol.Problem(Protocol.Problem.Kind.REFUSED,
+                return cluster.fail(new Protocol.Problem(
+                        Protocol.Problem.Kind.REFUSED,
                         "Migration " + outcome.id() + " has already been swapped in. To go back, run shunt revert."));
             }
             cluster.result(outcome, () -> Reports.migration(outcome));

@@ -12,7 +12,10 @@ import picocli.CommandLine.Option;
 final class ClusterOptions {
     static final int DEFAULT_PORT = 5433;
 
-    @Option(names = "--url", paramLabel = "URL", defaultValue = "${env:SHUNT_URL:-postgresql://shunt@127.0.0.1:" + DEFAULT_PORT + "/shunt}",
+    @Option(
+            names = "--url",
+            paramLabel = "URL",
+            defaultValue = "${env:SHUNT_URL:-postgresql://shunt@127.0.0.1:" + DEFAULT_PORT + "/shunt}",
             description = "postgresql://USER@HOST:PORT,HOST:PORT/shunt. The default is SHUNT_URL, or a local cluster.")
     private ClusterUrl url;
 

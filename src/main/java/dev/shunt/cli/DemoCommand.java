@@ -21,13 +21,19 @@ final class DemoCommand implements Callable<Integer>, Demo.Narrator {
     private static final int NODES = 3;
     private static final int TABLES_SHOWN = 6;
 
-    @Option(names = "--rows", defaultValue = "100000", description = "Base rows to load. The default is ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--rows",
+            defaultValue = "100000",
+            description = "Base rows to load. The default is ${DEFAULT-VALUE}.")
     private long rows;
 
     @Option(names = "--rate", defaultValue = "500", description = "Changes a second. The default is ${DEFAULT-VALUE}.")
     private int rate;
 
-    @Option(names = "--port", defaultValue = "15433", description = "The first node's SQL port. The default is ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--port",
+            defaultValue = "15433",
+            description = "The first node's SQL port. The default is ${DEFAULT-VALUE}.")
     private int port;
 
     @Override

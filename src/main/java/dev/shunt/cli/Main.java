@@ -6,15 +6,30 @@ import dev.shunt.client.Unreachable;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
-import picocli.CommandLine;
 
-@Command(name = "shunt", description = "Keeps a graph of SQL views fresh, and changes their definitions while it runs.",
-        mixinStandardHelpOptions = true, version = "shunt 0.1.0", scope = ScopeType.INHERIT, exitCodeOnInvalidInput = Exit.BAD_INPUT,
-        subcommands = {DemoCommand.class, UpCommand.class, DownCommand.class, NodeCommand.class, PlanCommand.class, ApplyCommand.class,
-            StatusCommand.class, HistoryCommand.class, CancelCommand.class, RevertCommand.class})
+@Command(
+        name = "shunt",
+        description = "Keeps a graph of SQL views fresh, and changes their definitions while it runs.",
+        mixinStandardHelpOptions = true,
+        version = "shunt 0.1.0",
+        scope = ScopeType.INHERIT,
+        exitCodeOnInvalidInput = Exit.BAD_INPUT,
+        subcommands = {
+            DemoCommand.class,
+            UpCommand.class,
+            DownCommand.class,
+            NodeCommand.class,
+            PlanCommand.class,
+            ApplyCommand.class,
+            StatusCommand.class,
+            HistoryCommand.class,
+            CancelCommand.class,
+            RevertCommand.class
+        })
 public final class Main {
     private Main() {}
 
@@ -35,7 +50,8 @@ public final class Main {
         boolean unreachable = failure instanceof Unreachable;
         System.err.println(message);
         if (parsed.hasSubcommand() && parsed.subcommand().hasMatchedOption("--json")) {
-            System.out.println(Json.write(Map.of("problem", Map.of("kind", unreachable ? "unreachable" : "bad_input", "message", message))));
+            System.out.println(Json.write(
+                    Map.of("problem", Map.of("kind", unreachable ? "unreachable" : "bad_input", "message", message))));
         }
         return unreachable ? Exit.UNREACHABLE : Exit.BAD_INPUT;
     }

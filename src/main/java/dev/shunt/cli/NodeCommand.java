@@ -16,7 +16,10 @@ import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "node", description = "Run one node in the foreground. All nodes of a cluster take the same --cluster, --peers, --hosts and --shards.")
+@Command(
+        name = "node",
+        description =
+                "Run one node in the foreground. All nodes of a cluster take the same --cluster, --peers, --hosts and --shards.")
 final class NodeCommand implements Callable<Integer> {
     private static final int DEFAULT_SHARDS_PER_NODE = 4;
 
@@ -26,22 +29,39 @@ final class NodeCommand implements Callable<Integer> {
     @Option(names = "--id", required = true, description = "This node's position in --peers, from 0.")
     private int id;
 
-    @Option(names = "--peers", required = true, split = ",", paramLabel = "ADDRESS:PORT", description = "Every node's SQL port. Nodes talk to each other 300 ports above it.")
+    @Option(
+            names = "--peers",
+            required = true,
+            split = ",",
+            paramLabel = "ADDRESS:PORT",
+            description = "Every node's SQL port. Nodes talk to each other 300 ports above it.")
     private List<String> peers;
 
-    @Option(names = "--hosts", split = ",", paramLabel = "NAME", description = "The machine of each peer, so that copies are kept apart. The default is its address.")
+    @Option(
+            names = "--hosts",
+            split = ",",
+            paramLabel = "NAME",
+            description = "The machine of each peer, so that copies are kept apart. The default is its address.")
     private List<String> hosts = List.of();
 
     @Option(names = "--cluster", defaultValue = "shunt", description = "The cluster's name.")
     private String cluster;
 
-    @Option(names = "--shards", description = "How many shards, for good; about one for each core in the cluster. The default is " + DEFAULT_SHARDS_PER_NODE + " for each peer.")
+    @Option(
+            names = "--shards",
+            description = "How many shards, for good; about one for each core in the cluster. The default is "
+                    + DEFAULT_SHARDS_PER_NODE + " for each peer.")
     private Optional<Integer> shards = Optional.empty();
 
-    @Option(names = "--first-start", description = "The cluster is new. Never pass this again: it would let a node that lost its disk vote.")
+    @Option(
+            names = "--first-start",
+            description = "The cluster is new. Never pass this again: it would let a node that lost its disk vote.")
     private boolean firstStart;
 
-    @Option(names = "--listen", defaultValue = "127.0.0.1", description = "The address to listen on. Beyond loopback, a password is needed.")
+    @Option(
+            names = "--listen",
+            defaultValue = "127.0.0.1",
+            description = "The address to listen on. Beyond loopback, a password is needed.")
     private String listen;
 
     @Option(names = "--password-file", description = "Holds the password of user shunt.")
@@ -49,7 +69,10 @@ final class NodeCommand implements Callable<Integer> {
 
     // The launcher turns these two into options of the JVM, and the node sizes itself from what it finds.
     @SuppressWarnings("unused")
-    @Option(names = "--memory", description = "Heap and native memory together, such as 8g. The default is three quarters of the machine's.")
+    @Option(
+            names = "--memory",
+            description =
+                    "Heap and native memory together, such as 8g. The default is three quarters of the machine's.")
     private String memory;
 
     @SuppressWarnings("unused")
@@ -59,9 +82,12 @@ final class NodeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (id < 0 || id >= peers.size() || (!hosts.isEmpty() && hosts.size() != peers.size())) {
-            throw new IllegalArgumentException("--id must be a position in --peers, and --hosts must name one host for each peer");
+            throw new IllegalArgumentException(
+                    "--id must be a position in --peers, and --hosts must name one host for each peer");
         }
-        var shape = new ClusterShape(IntStream.range(0, peers.size()).mapToObj(this::peer).toList(), shards.orElse(DEFAULT_SHARDS_PER_NODE * peers.size()));
+        var shape = new ClusterShape(
+                IntStream.range(0, peers.size()).mapToObj(this::peer).toList(),
+                shards.orElse(DEFAULT_SHARDS_PER_NODE * peers.size()));
         Node.run(new NodeSettings(folder, new NodeId(id), shape, cluster, listen, password(), firstStart));
         return Exit.DONE;
     }
@@ -72,11 +98,16 @@ final class NodeCommand implements Callable<Integer> {
             throw new IllegalArgumentException("a peer is ADDRESS:PORT, and not " + peer);
         }
         String address = peer.substring(0, peer.lastIndexOf(':'));
-        return new Peer(new NodeId(number), hosts.isEmpty() ? address : hosts.get(number), address, Integer.parseInt(peer.substring(address.length() + 1)));
+        return new Peer(
+                new NodeId(number),
+                hosts.isEmpty() ? address : hosts.get(number),
+                address,
+                Integer.parseInt(peer.substring(address.length() + 1)));
     }
 
     private Optional<String> password() throws IOException {
-        String password = passwordFile.isPresent() ? Files.readString(passwordFile.get()).strip() : "";
+        String password =
+                passwordFile.isPresent() ? Files.readString(passwordFile.get()).strip() : "";
         if (password.isEmpty() && !InetAddress.getByName(listen).isLoopbackAddress()) {
             throw new IllegalArgumentException("listening on " + listen + " needs a password; pass --password-file");
         }

@@ -11,7 +11,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "plan", description = "Show what it would take to make a folder of SQL the live graph. Changes nothing.")
+@Command(
+        name = "plan",
+        description = "Show what it would take to make a folder of SQL the live graph. Changes nothing.")
 final class PlanCommand implements Callable<Integer> {
     @Parameters(paramLabel = "GRAPH", description = "A folder of .sql files.")
     private Path graph;

@@ -15,7 +15,10 @@ final class PlanFlags {
     private static final Pattern DURATION = Pattern.compile("(\\d+(?:\\.\\d+)?)(ms|s|m|h)");
     private static final Map<String, Long> MILLIS_BY_UNIT = Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L);
 
-    @Option(names = "--window", paramLabel = "DURATION", description = "Refuse a change that would take longer, such as 90s or 10m.")
+    @Option(
+            names = "--window",
+            paramLabel = "DURATION",
+            description = "Refuse a change that would take longer, such as 90s or 10m.")
     private Optional<String> window = Optional.empty();
 
     @Option(names = "--allow-rebuild", description = "Affected views may go stale meanwhile.")
@@ -28,13 +31,15 @@ final class PlanFlags {
     private boolean fullRefresh;
 
     Protocol.PlanRequest request(List<SourceFile> sources) {
-        return new Protocol.PlanRequest(sources, new PlanOptions(fullRefresh, allowRebuild, allowDataLoss, window.map(PlanFlags::millis)));
+        return new Protocol.PlanRequest(
+                sources, new PlanOptions(fullRefresh, allowRebuild, allowDataLoss, window.map(PlanFlags::millis)));
     }
 
     private static long millis(String duration) {
         Matcher parts = DURATION.matcher(duration);
         if (!parts.matches()) {
-            throw new IllegalArgumentException("--window takes a number and ms, s, m or h, such as 90s, and not " + duration);
+            throw new IllegalArgumentException(
+                    "--window takes a number and ms, s, m or h, such as 90s, and not " + duration);
         }
         return (long) (Double.parseDouble(parts.group(1)) * MILLIS_BY_UNIT.get(parts.group(2)));
     }

@@ -1,10 +1,10 @@
 package dev.shunt.cli;
 
 import dev.shunt.admin.ChangeClass;
+import dev.shunt.admin.Protocol;
 import dev.shunt.admin.Protocol.MigrationReport;
 import dev.shunt.admin.Protocol.PlanReply;
 import dev.shunt.admin.Protocol.Status;
-import dev.shunt.admin.Protocol;
 import dev.shunt.admin.TableChange;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -18,17 +18,25 @@ import java.util.stream.Collectors;
 final class Reports {
     private Reports() {}
 
-    static String plan(PlanReply plan) { return plan(plan, Integer.MAX_VALUE); }
+    static String plan(PlanReply plan) {
+        return plan(plan, Integer.MAX_VALUE);
+    }
 
-static String plan(PlanReply plan, int tablesShown) {
+    static String plan(PlanReply plan, int tablesShown) {
         if (plan.tables().isEmpty()) {
             return "No changes.";
         }
         var text = new StringJoiner("\n");
         List<TableChange> shown = plan.tables().stream().limit(tablesShown).toList();
-int width = shown.stream().mapToInt(table -> table.name().length()).max().orElseThrow();
+        int width =
+                shown.stream().mapToInt(table -> table.name().length()).max().orElseThrow();
         for (TableChange table : shown) {
-            String head = String.format(Locale.ROOT, "%s %-" + width + "s  %-8s  ", sign(table.action()), table.name(), lower(table.changeClass()));
+            String head = String.format(
+                    Locale.ROOT,
+                    "%s %-" + width + "s  %-8s  ",
+                    sign(table.action()),
+                    table.name(),
+                    lower(table.changeClass()));
             String indent = " ".repeat(head.length());
             text.add(head + table.reason());
             if (!table.obstacle().isEmpty()) {
@@ -38,8 +46,16 @@ int width = shown.stream().mapToInt(table -> table.name().length()).max().orElse
                 text.add(indent + "reads: " + String.join(", ", table.readsFrom()));
             }
         }
-        if (shown.size() < plan.tables().size()) { text.add("  and " + (plan.tables().size() - shown.size()) + " more"); }
-return text.add(String.format(Locale.ROOT, "%s, %d untouched; about %.1f s.", classes(plan.tables()), plan.untouched(), plan.estimatedSeconds())).toString();
+        if (shown.size() < plan.tables().size()) {
+            text.add("  and " + (plan.tables().size() - shown.size()) + " more");
+        }
+        return text.add(String.format(
+                        Locale.ROOT,
+                        "%s, %d untouched; about %.1f s.",
+                        classes(plan.tables()),
+                        plan.untouched(),
+                        plan.estimatedSeconds()))
+                .toString();
     }
 
     static String migration(MigrationReport report) {
@@ -49,35 +65,66 @@ return text.add(String.format(Locale.ROOT, "%s, %d untouched; about %.1f s.", cl
             case DONE -> "was live in";
             case ROLLED_BACK -> "was rolled back after";
         };
-        return String.format(Locale.ROOT, "Migration %d %s %.1f s: %s; %,d rows read, %,d written%s.%s",
-                report.id(), state, report.elapsedMillis() / 1000.0, classes(report.tables()),
+        return String.format(
+                Locale.ROOT,
+                "Migration %d %s %.1f s: %s; %,d rows read, %,d written%s.%s",
+                report.id(),
+                state,
+                report.elapsedMillis() / 1000.0,
+                classes(report.tables()),
                 report.work().stream().mapToLong(Protocol.TableWork::rowsRead).sum(),
-                report.work().stream().mapToLong(Protocol.TableWork::rowsWritten).sum(),
-                report.refusedSteps() == 0 ? "" : "; " + report.refusedSteps() + " steps of a deposed coordinator refused",
+                report.work().stream()
+                        .mapToLong(Protocol.TableWork::rowsWritten)
+                        .sum(),
+                report.refusedSteps() == 0
+                        ? ""
+                        : "; " + report.refusedSteps() + " steps of a deposed coordinator refused",
                 report.detail().isEmpty() ? "" : " Reason: " + report.detail());
     }
 
     static String history(Protocol.History history) {
-        return history.migrations().isEmpty() ? "No migrations yet." : history.migrations().stream()
-                .map(report -> Instant.ofEpochMilli(report.startedAtMillis()).truncatedTo(ChronoUnit.SECONDS) + "  " + report.author() + "  " + migration(report))
-                .collect(Collectors.joining("\n"));
+        return history.migrations().isEmpty()
+                ? "No migrations yet."
+                : history.migrations().stream()
+                        .map(report ->
+                                Instant.ofEpochMilli(report.startedAtMillis()).truncatedTo(ChronoUnit.SECONDS) + "  "
+                                        + report.author() + "  " + migration(report))
+                        .collect(Collectors.joining("\n"));
     }
 
     static String status(Status status) {
         var text = new StringJoiner("\n");
-        text.add("%s. Node %d coordinates, in term %d.".formatted(status.healthy() ? "Healthy" : "Not healthy", status.coordinator(), status.term()));
+        text.add("%s. Node %d coordinates, in term %d."
+                .formatted(status.healthy() ? "Healthy" : "Not healthy", status.coordinator(), status.term()));
         text.add("Version %d has %d tables and %d views. Committed up to %d, readable up to %d."
-                .formatted(status.liveVersion(), status.tables(), status.views(), status.committedPoint(), status.publishedPoint()));
+                .formatted(
+                        status.liveVersion(),
+                        status.tables(),
+                        status.views(),
+                        status.committedPoint(),
+                        status.publishedPoint()));
         status.migration().map(Reports::migration).ifPresent(text::add);
         text.add("").add("node  state  seat  leads  replicas  behind  host");
-        status.nodes().forEach(node -> text.add("%4d  %-5s  %-4s  %5d  %8d  %6d  %s".formatted(
-                node.node(), node.up() ? "up" : "down", node.seat() ? "yes" : "", node.shardsLed(), node.replicas(), node.replicasBehind(), node.host())));
+        status.nodes()
+                .forEach(node -> text.add("%4d  %-5s  %-4s  %5d  %8d  %6d  %s"
+                        .formatted(
+                                node.node(),
+                                node.up() ? "up" : "down",
+                                node.seat() ? "yes" : "",
+                                node.shardsLed(),
+                                node.replicas(),
+                                node.replicasBehind(),
+                                node.host())));
         return text.toString();
     }
 
     private static String classes(List<TableChange> tables) {
-        return tables.stream().collect(Collectors.groupingBy(TableChange::changeClass, TreeMap::new, Collectors.counting()))
-                .entrySet().stream().map(entry -> entry.getValue() + " " + lower(entry.getKey())).collect(Collectors.joining(", "));
+        return tables.stream()
+                .collect(Collectors.groupingBy(TableChange::changeClass, TreeMap::new, Collectors.counting()))
+                .entrySet()
+                .stream()
+                .map(entry -> entry.getValue() + " " + lower(entry.getKey()))
+                .collect(Collectors.joining(", "));
     }
 
     private static String sign(TableChange.Action action) {

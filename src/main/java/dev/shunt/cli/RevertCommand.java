@@ -17,8 +17,11 @@ final class RevertCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         try (AdminClient client = cluster.connect()) {
-            return client.priorSources().files().map(sources -> applier.apply(sources, client, cluster))
-                    .orElseGet(() -> cluster.fail(new Protocol.Problem(Protocol.Problem.Kind.REFUSED, "There is no earlier version. Nothing was changed.")));
+            return client.priorSources()
+                    .files()
+                    .map(sources -> applier.apply(sources, client, cluster))
+                    .orElseGet(() -> cluster.fail(new Protocol.Problem(
+                            Protocol.Problem.Kind.REFUSED, "There is no earlier version. Nothing was changed.")));
         }
     }
 }

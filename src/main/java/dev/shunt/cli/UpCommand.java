@@ -20,7 +20,9 @@ final class UpCommand implements Callable<Integer> {
     @Option(names = "--nodes", description = "How many nodes. The default is " + DEFAULT_NODES + ".")
     private Optional<Integer> nodes = Optional.empty();
 
-    @Option(names = "--port", description = "Node i speaks SQL on this port plus i. The default is " + ClusterOptions.DEFAULT_PORT + ".")
+    @Option(
+            names = "--port",
+            description = "Node i speaks SQL on this port plus i. The default is " + ClusterOptions.DEFAULT_PORT + ".")
     private Optional<Integer> port = Optional.empty();
 
     @Option(names = "--shards", description = "How many shards, for good. The default is about one for each core.")
@@ -32,10 +34,15 @@ final class UpCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         var local = new LocalNodes(Main.launcher(), folder);
-        LocalLayout layout = local.layout().orElseGet(() -> LocalLayout.fresh(nodes.orElse(DEFAULT_NODES), port.orElse(ClusterOptions.DEFAULT_PORT), shards));
-        if (nodes.orElse(layout.nodes()) != layout.nodes() || shards.orElse(layout.shards()) != layout.shards() || port.orElse(layout.port()) != layout.port()) {
-            throw new IllegalArgumentException("%s holds a cluster of %d nodes and %d shards on port %d. Nothing was started."
-                    .formatted(folder, layout.nodes(), layout.shards(), layout.port()));
+        LocalLayout layout = local.layout()
+                .orElseGet(() -> LocalLayout.fresh(
+                        nodes.orElse(DEFAULT_NODES), port.orElse(ClusterOptions.DEFAULT_PORT), shards));
+        if (nodes.orElse(layout.nodes()) != layout.nodes()
+                || shards.orElse(layout.shards()) != layout.shards()
+                || port.orElse(layout.port()) != layout.port()) {
+            throw new IllegalArgumentException(
+                    "%s holds a cluster of %d nodes and %d shards on port %d. Nothing was started."
+                            .formatted(folder, layout.nodes(), layout.shards(), layout.port()));
         }
         List<Integer> started = local.up(layout, memory);
         System.out.printf("Started %d of %d nodes.%n%s%n", started.size(), layout.nodes(), layout.url());

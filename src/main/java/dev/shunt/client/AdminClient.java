@@ -1,11 +1,10 @@
 package dev.shunt.client;
-import java.util.concurrent.locks.LockSupport;
 
 import dev.shunt.admin.Json;
+import dev.shunt.admin.Protocol;
 import dev.shunt.admin.Protocol.ApplyReply;
 import dev.shunt.admin.Protocol.MigrationReport;
 import dev.shunt.admin.Protocol.PlanReply;
-import dev.shunt.admin.Protocol;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -13,6 +12,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /** Makes the requests of {@link Protocol}, moving on from nodes that are dead, frozen or cut off. */

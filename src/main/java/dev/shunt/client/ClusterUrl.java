@@ -1,20 +1,21 @@
 package dev.shunt.client;
-import java.sql.Connection;
-import org.postgresql.Driver;
-import java.sql.SQLException;
-import java.util.Properties;
 
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.postgresql.Driver;
 
 /** {@code postgresql://USER[:PASSWORD]@HOST:PORT,HOST:PORT/shunt}. Without a password, PGPASSWORD is used. */
 public record ClusterUrl(String user, Optional<String> password, List<String> addresses) {
-    private static final Pattern FORM = Pattern.compile("postgres(?:ql)?://(?:([^:@/]+)(?::([^@]*))?@)?([^/?@]+)(?:/(?:shunt)?)?");
+    private static final Pattern FORM =
+            Pattern.compile("postgres(?:ql)?://(?:([^:@/]+)(?::([^@]*))?@)?([^/?@]+)(?:/(?:shunt)?)?");
 
     public static ClusterUrl parse(String url) {
         Matcher parts = FORM.matcher(url);

@@ -19,7 +19,9 @@ public final class GraphFolder {
         }
         var sources = new ArrayList<SourceFile>();
         try (var files = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
-            for (Path file : files.filter(path -> path.toString().endsWith(".sql") && Files.isRegularFile(path)).sorted().toList()) {
+            for (Path file : files.filter(path -> path.toString().endsWith(".sql") && Files.isRegularFile(path))
+                    .sorted()
+                    .toList()) {
                 try {
                     sources.add(new SourceFile(folder.relativize(file).toString(), Files.readString(file)));
                 } catch (CharacterCodingException e) {

@@ -19,14 +19,20 @@ public record LocalLayout(String name, int nodes, int port, int shards, boolean 
 
     public static LocalLayout fresh(int nodes, int port, Optional<Integer> shards) {
         if (nodes < 1 || nodes > MOST_NODES || shards.orElse(nodes) < 1) {
-            throw new IllegalArgumentException("a local cluster has 1 to " + MOST_NODES + " nodes, and at least one shard");
+            throw new IllegalArgumentException(
+                    "a local cluster has 1 to " + MOST_NODES + " nodes, and at least one shard");
         }
         int shardsPerNode = Math.clamp(machineCores() / nodes, 1, MOST_SHARDS_PER_NODE);
         return new LocalLayout("local-" + UUID.randomUUID(), nodes, port, shards.orElse(nodes * shardsPerNode), false);
     }
 
     public ClusterUrl url() {
-        return new ClusterUrl("shunt", Optional.empty(), IntStream.range(0, nodes).mapToObj(node -> "127.0.0.1:" + (port + node)).toList());
+        return new ClusterUrl(
+                "shunt",
+                Optional.empty(),
+                IntStream.range(0, nodes)
+                        .mapToObj(node -> "127.0.0.1:" + (port + node))
+                        .toList());
     }
 
     LocalLayout afterFirstStart() {
@@ -44,7 +50,8 @@ public record LocalLayout(String name, int nodes, int port, int shards, boolean 
     }
 
     String defaultMemory() {
-        long machineMegabytes = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+        long machineMegabytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
         return Math.clamp(machineMegabytes * 3 / 5 / nodes, 512, nodes == 1 ? 24 << 10 : 8 << 10) + "m";
     }
 

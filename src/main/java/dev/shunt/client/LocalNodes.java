@@ -32,7 +32,9 @@ public final class LocalNodes {
     }
 
     public Optional<LocalLayout> layout() throws IOException {
-        return Files.exists(layoutFile()) ? Optional.of(Json.read(Files.readString(layoutFile()), LocalLayout.class)) : Optional.empty();
+        return Files.exists(layoutFile())
+                ? Optional.of(Json.read(Files.readString(layoutFile()), LocalLayout.class))
+                : Optional.empty();
     }
 
     public NodeFolder node(int number) {
@@ -63,7 +65,8 @@ public final class LocalNodes {
     public int down(LocalLayout layout) throws IOException, InterruptedException {
         int stopped = 0;
         for (int number = 0; number < layout.nodes(); number++) {
-            stopped += node(number).process().map(ProcessHandle::destroyForcibly).orElse(false) ? 1 : 0;
+            stopped +=
+                    node(number).process().map(ProcessHandle::destroyForcibly).orElse(false) ? 1 : 0;
         }
         for (int number = 0; number < layout.nodes(); number++) {
             while (node(number).isInUse()) {
@@ -76,24 +79,43 @@ public final class LocalNodes {
     private Process start(LocalLayout layout, int number, String memory) throws IOException {
         NodeFolder node = node(number);
         Files.createDirectories(node.path());
-        var command = new ArrayList<>(List.of(launcher.toString(), "node", "--dir", node.path().toString(), "--id", Integer.toString(number),
-                "--peers", String.join(",", layout.url().addresses()), "--cluster", layout.name(), "--shards", Integer.toString(layout.shards()),
-                "--memory", memory, "--cores", Integer.toString(layout.coresPerNode())));
+        var command = new ArrayList<>(List.of(
+                launcher.toString(),
+                "node",
+                "--dir",
+                node.path().toString(),
+                "--id",
+                Integer.toString(number),
+                "--peers",
+                String.join(",", layout.url().addresses()),
+                "--cluster",
+                layout.name(),
+                "--shards",
+                Integer.toString(layout.shards()),
+                "--memory",
+                memory,
+                "--cores",
+                Integer.toString(layout.coresPerNode())));
         if (!layout.started()) {
             command.add("--first-start");
         }
-        var process = new ProcessBuilder(command).redirectInput(new File("/dev/null")).redirectErrorStream(true)
+        var process = new ProcessBuilder(command)
+                .redirectInput(new File("/dev/null"))
+                .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(node.output().toFile()));
         process.environment().put("SHUNT_DETACH", "1");
         if (layout.isCrowded()) {
-            process.environment().merge("SHUNT_NODE_OPTIONS", "-XX:TieredStopAtLevel=1", (own, ours) -> ours + " " + own);
+            process.environment()
+                    .merge("SHUNT_NODE_OPTIONS", "-XX:TieredStopAtLevel=1", (own, ours) -> ours + " " + own);
         }
         return process.start();
     }
 
-    private void awaitServing(LocalLayout layout, int number, Map<Integer, Process> started, long deadline) throws IOException, InterruptedException {
+    private void awaitServing(LocalLayout layout, int number, Map<Integer, Process> started, long deadline)
+            throws IOException, InterruptedException {
         while (true) {
-            try (Connection connection = layout.url().connect(number, SETTLE_TIMEOUT); Statement statement = connection.createStatement()) {
+            try (Connection connection = layout.url().connect(number, SETTLE_TIMEOUT);
+                    Statement statement = connection.createStatement()) {
                 connection.setNetworkTimeout(Runnable::run, (int) SETTLE_TIMEOUT.toMillis());
                 statement.execute("FLUSH");
                 // Something else may be answering on its port.
@@ -104,7 +126,8 @@ public final class LocalNodes {
             } catch (SQLException notYet) {
                 checkAlive(started);
                 if (System.nanoTime() - deadline > 0) {
-                    throw new Unreachable("node " + number + " does not serve: " + notYet.getMessage() + "\nSee " + node(number).output());
+                    throw new Unreachable("node " + number + " does not serve: " + notYet.getMessage() + "\nSee "
+                            + node(number).output());
                 }
             }
             Thread.sleep(POLL);
@@ -116,8 +139,11 @@ public final class LocalNodes {
             if (!entry.getValue().isAlive()) {
                 Path output = node(entry.getKey()).output();
                 List<String> lines = Files.readAllLines(output);
-                throw new IOException("node %d has stopped. %s ends:%n%s".formatted(
-                        entry.getKey(), output, String.join("\n", lines.subList(Math.max(0, lines.size() - 5), lines.size()))));
+                throw new IOException("node %d has stopped. %s ends:%n%s"
+                        .formatted(
+                                entry.getKey(),
+                                output,
+                                String.join("\n", lines.subList(Math.max(0, lines.size() - 5), lines.size()))));
             }
         }
     }

@@ -21,7 +21,8 @@ final class Administration {
     }
 
     CompletableFuture<String> run(ToCoordinator.Command command) {
-        return term.confirm().thenComposeAsync(_ -> dispatch(command.name(), command.json()).thenApply(Json::write), term.loop());
+        return term.confirm()
+                .thenComposeAsync(_ -> dispatch(command.name(), command.json()).thenApply(Json::write), term.loop());
     }
 
     private CompletableFuture<?> dispatch(String name, String json) {
@@ -31,11 +32,15 @@ final class Administration {
         return switch (name) {
             case Protocol.PLAN -> migrations.plan(Json.read(json, Protocol.PlanRequest.class));
             case Protocol.APPLY -> migrations.apply(Json.read(json, Protocol.ApplyRequest.class));
-            case Protocol.WATCH -> migrations.watch(Json.read(json, Protocol.Watch.class).migration());
-            case Protocol.CANCEL -> migrations.cancel(Json.read(json, Protocol.Watch.class).migration());
+            case Protocol.WATCH ->
+                migrations.watch(Json.read(json, Protocol.Watch.class).migration());
+            case Protocol.CANCEL ->
+                migrations.cancel(Json.read(json, Protocol.Watch.class).migration());
             case Protocol.STATUS -> CompletableFuture.completedFuture(status.report());
             case Protocol.HISTORY -> CompletableFuture.completedFuture(new Protocol.History(migrations.history()));
-            case Protocol.PRIOR -> CompletableFuture.completedFuture(new Protocol.Sources(term.state().journal().prior().map(GraphVersion::sources)));
+            case Protocol.PRIOR ->
+                CompletableFuture.completedFuture(
+                        new Protocol.Sources(term.state().journal().prior().map(GraphVersion::sources)));
             default -> throw new SqlException(SqlState.UNDEFINED_FUNCTION, "there is no procedure shunt." + name);
         };
     }

@@ -56,7 +56,9 @@ final class Checkpointer {
     }
 
     void progressed(FillProgress more) {
-        progress = Optional.of(progress.filter(earlier -> earlier.migration() == more.migration()).map(earlier -> earlier.then(more)).orElse(more));
+        progress = Optional.of(progress.filter(earlier -> earlier.migration() == more.migration())
+                .map(earlier -> earlier.then(more))
+                .orElse(more));
     }
 
     /** The fullest node's share of the memory for unsaved changes. */
@@ -92,22 +94,30 @@ final class Checkpointer {
         unsavedEpochs = 0;
         progress = Optional.empty();
         SortedSet<NodeId> usable = roster.usable();
-        crew.order(ToWorker.CUT, (node, fence) -> new ToWorker.CutCheckpoint(fence, after, parent, id, followers(node, usable)), _ -> {
-            resume.run();
-            crew.order(ToWorker.SAVED, (_, fence) -> new ToWorker.AwaitCheckpoint(fence, id), replies -> record(step, replies));
-        });
+        crew.order(
+                ToWorker.CUT,
+                (node, fence) -> new ToWorker.CutCheckpoint(fence, after, parent, id, followers(node, usable)),
+                _ -> {
+                    resume.run();
+                    crew.order(
+                            ToWorker.SAVED,
+                            (_, fence) -> new ToWorker.AwaitCheckpoint(fence, id),
+                            replies -> record(step, replies));
+                });
     }
 
     private void record(Step.RecordCheckpoint step, List<ToWorker.Saved> replies) {
         var holders = new TreeMap<ShardId, SortedSet<NodeId>>();
         replies.forEach(reply -> holders.putAll(reply.holders()));
         // The log is trimmed behind a checkpoint, so from then on these copies are all there is.
-        if (holders.size() < term.shape().shardCount() || !holders.values().stream().allMatch(term.shape()::isDurable)) {
+        if (holders.size() < term.shape().shardCount()
+                || !holders.values().stream().allMatch(term.shape()::isDurable)) {
             crew.fail("too few copies of a checkpoint were flushed");
             return;
         }
         crew.record(step, () -> {
-            LOG.debug("{} took {} ms", step.checkpoint(), term.loop().since(cutAt).toMillis());
+            LOG.debug(
+                    "{} took {} ms", step.checkpoint(), term.loop().since(cutAt).toMillis());
             roster.saved(step.checkpoint().id(), holders);
             saving = false;
             pressureAfterEpoch = 0;
@@ -117,7 +127,8 @@ final class Checkpointer {
 
     private boolean canBeDurable() {
         SortedSet<NodeId> usable = roster.usable();
-        return term.shape().shards().stream().allMatch(shard -> term.shape().isDurable(roster.holders(shard, copies(shard, usable))));
+        return term.shape().shards().stream()
+                .allMatch(shard -> term.shape().isDurable(roster.holders(shard, copies(shard, usable))));
     }
 
     private Map<ShardId, SortedSet<NodeId>> followers(NodeId leader, SortedSet<NodeId> usable) {
@@ -135,7 +146,8 @@ final class Checkpointer {
     private SortedSet<NodeId> copies(ShardId shard, SortedSet<NodeId> usable) {
         var copies = new TreeSet<>(term.state().placement().of(shard));
         copies.retainAll(usable);
-        if (roster.holders(shard, copies).size() < term.shape().replicaCount() && !term.state().checkpoint().id().equals(CheckpointId.ORIGIN)) {
+        if (roster.holders(shard, copies).size() < term.shape().replicaCount()
+                && !term.state().checkpoint().id().equals(CheckpointId.ORIGIN)) {
             copies.addAll(roster.holders(shard, usable));
         }
         copies.add(crew.generation().leaders().get(shard.number()));

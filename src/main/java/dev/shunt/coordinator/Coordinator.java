@@ -15,7 +15,15 @@ import java.util.concurrent.Executor;
 
 /** The coordinator of one term. After anything has happened, each of its parts gets to take its next step. */
 final class Coordinator {
-    record Surroundings(EventLoop loop, Transport transport, ReplicatedLog log, Ledger ledger, ClusterShape shape, Limits limits, Planner planner, Executor background) {}
+    record Surroundings(
+            EventLoop loop,
+            Transport transport,
+            ReplicatedLog log,
+            Ledger ledger,
+            ClusterShape shape,
+            Limits limits,
+            Planner planner,
+            Executor background) {}
 
     static final Duration TICK = Duration.ofMillis(50);
 

@@ -4,8 +4,8 @@ import dev.shunt.ledger.Ledger;
 import dev.shunt.log.ReplicatedLog;
 import dev.shunt.loop.EventLoop;
 import dev.shunt.planner.Planner;
-import dev.shunt.protocol.ToCoordinator.Answer;
 import dev.shunt.protocol.ToCoordinator;
+import dev.shunt.protocol.ToCoordinator.Answer;
 import dev.shunt.protocol.WriteResult;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.transport.Transport;
@@ -35,13 +35,23 @@ public final class CoordinatorService implements Ledger.Leadership {
 
     /** Call it before the log starts. Planning takes long, so it runs on {@code background}. */
     public void attach(ReplicatedLog log, Transport transport, ClusterShape shape, Limits limits, Executor background) {
-        surroundings = new Coordinator.Surroundings(loop, transport, log, ledger, shape, limits, new Planner(), background);
-        transport.serve(ToCoordinator.WRITE, (_, part) -> loop.submit(() -> coordinator
-                .map(current -> current.write(part))
-                .orElseGet(() -> CompletableFuture.completedFuture(new WriteResult.NotTaken(WriteResult.Reason.NOT_COORDINATOR)))));
-        transport.serve(ToCoordinator.FRONTIER, (_, request) -> loop.submit(() -> current().frontier(request)));
-        transport.serve(ToCoordinator.LAYOUT, (_, request) -> loop.submit(() -> current().layout(request.version())));
-        transport.serve(ToCoordinator.ADMINISTER, (_, command) -> loop.submit(() -> current().administer(command)).thenApply(Answer::new));
+        surroundings =
+                new Coordinator.Surroundings(loop, transport, log, ledger, shape, limits, new Planner(), background);
+        transport.serve(
+                ToCoordinator.WRITE,
+                (_, part) -> loop.submit(() -> coordinator
+                        .map(current -> current.write(part))
+                        .orElseGet(() -> CompletableFuture.completedFuture(
+                                new WriteResult.NotTaken(WriteResult.Reason.NOT_COORDINATOR)))));
+        transport.serve(
+                ToCoordinator.FRONTIER,
+                (_, request) -> loop.submit(() -> current().frontier(request)));
+        transport.serve(
+                ToCoordinator.LAYOUT,
+                (_, request) -> loop.submit(() -> current().layout(request.version())));
+        transport.serve(
+                ToCoordinator.ADMINISTER,
+                (_, command) -> loop.submit(() -> current().administer(command)).thenApply(Answer::new));
     }
 
     @Override

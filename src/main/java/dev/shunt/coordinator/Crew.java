@@ -79,7 +79,8 @@ final class Crew {
     }
 
     private <T> void proceed(CompletableFuture<T> future, String what, Consumer<T> then) {
-        term.await(future,
+        term.await(
+                future,
                 result -> {
                     if (failure.isEmpty() && !term.hasEnded()) {
                         then.accept(result);

@@ -1,5 +1,4 @@
 package dev.shunt.coordinator;
-import dev.shunt.transport.Codec;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.dataflow.RowFailure;
@@ -15,9 +14,10 @@ import dev.shunt.ledger.Stretch;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.Publication;
-import dev.shunt.protocol.ToWorker.EpochReport;
 import dev.shunt.protocol.ToWorker;
+import dev.shunt.protocol.ToWorker.EpochReport;
 import dev.shunt.topology.NodeId;
+import dev.shunt.transport.Codec;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -53,7 +53,9 @@ final class EpochDriver {
     /** Which dataflow is in force: that of a version, or the transition of a migration from it. */
     private record Stage(long version, Optional<Long> migration) {
         static Stage of(Journal journal) {
-            return new Stage(journal.live().number(), journal.filling().map(running -> running.migration().id()));
+            return new Stage(
+                    journal.live().number(),
+                    journal.filling().map(running -> running.migration().id()));
         }
     }
 
@@ -92,17 +94,24 @@ final class EpochDriver {
         boolean redefined = !stage.equals(Optional.of(Stage.of(term.state().journal())));
         boolean filling = wantsToFill();
         boolean written = !point.covers(term.ledger().committed());
-        boolean due = urgent || !caughtUp || term.loop().since(startedAt).compareTo(INTERVAL) >= 0
+        boolean due = urgent
+                || !caughtUp
+                || term.loop().since(startedAt).compareTo(INTERVAL) >= 0
                 || term.ledger().unpublishedRows() >= pace.epochRows();
         if ((redefined || filling || (written && due)) && checkpoints.pressure() < 1) {
-            term.ledger().workAfter(point, caughtUp ? pace.epochRows() : term.limits().epochRows(), MAX_EPOCH_BYTES)
+            term.ledger()
+                    .workAfter(
+                            point, caughtUp ? pace.epochRows() : term.limits().epochRows(), MAX_EPOCH_BYTES)
                     .ifPresentOrElse(this::run, () -> crew.fail("the log has been trimmed past it"));
         }
     }
 
     /** Migration work waits during recovery, and while memory is short. */
     private boolean wantsToFill() {
-        return term.state().journal().filling().isPresent() && !filled && caughtUp && checkpoints.pressure() < PRESSURE_THAT_STOPS_FILLS;
+        return term.state().journal().filling().isPresent()
+                && !filled
+                && caughtUp
+                && checkpoints.pressure() < PRESSURE_THAT_STOPS_FILLS;
     }
 
     private void run(Ledger.Work work) {
@@ -112,7 +121,8 @@ final class EpochDriver {
         Optional<byte[]> dataflow = enter(work.journal());
         long fillRows = wantsToFill() ? pace.fillRowsPerShard() : 0;
         Map<NodeId, ChangeBlock> changes = route(work.writes());
-        crew.order(ToWorker.RUN,
+        crew.order(
+                ToWorker.RUN,
                 (node, fence) -> new ToWorker.RunEpoch(fence, epoch, dataflow, changes.get(node), fillRows),
                 reports -> finish(work, fillRows > 0, reports));
     }
@@ -135,50 +145,71 @@ final class EpochDriver {
         List<NodeId> leaders = crew.generation().leaders();
         var builders = new HashMap<NodeId, ChangeBlock.Builder>();
         List<ChangeBlock.Builder> byShard = leaders.stream()
-                .map(node -> builders.computeIfAbsent(node, _ -> new ChangeBlock.Builder())).toList();
+                .map(node -> builders.computeIfAbsent(node, _ -> new ChangeBlock.Builder()))
+                .toList();
         for (ChangeBlock block : writes.blocks()) {
             block.forEach(change -> byShard.get(change.shard(leaders.size())).add(change));
         }
-        return builders.entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().build()));
+        return builders.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> entry.getValue().build()));
     }
 
     private void finish(Ledger.Work work, boolean scanned, List<EpochReport> reports) {
         Duration took = term.loop().since(startedAt);
         Stretch writes = work.writes();
-        LOG.debug("{}: {} writes, {} rows changed, fill {}, {} ms", epoch, writes.rows(),
-                reports.stream().mapToLong(report -> report.outcome().rowsChanged()).sum(), scanned ? pace.fillRowsPerShard() : 0, took.toMillis());
+        LOG.debug(
+                "{}: {} writes, {} rows changed, fill {}, {} ms",
+                epoch,
+                writes.rows(),
+                reports.stream()
+                        .mapToLong(report -> report.outcome().rowsChanged())
+                        .sum(),
+                scanned ? pace.fillRowsPerShard() : 0,
+                took.toMillis());
         if (caughtUp) {
             pace.observe(took, writes.rows(), scanned);
         }
         point = writes.end();
         busy = false;
-        checkpoints.worked(took, reports.stream().mapToDouble(EpochReport::unsavedPressure).max().orElse(0));
+        checkpoints.worked(
+                took,
+                reports.stream().mapToDouble(EpochReport::unsavedPressure).max().orElse(0));
 
         List<EpochOutcome> outcomes = reports.stream().map(EpochReport::outcome).toList();
         List<RowFailure> failures = oneForEachCheck(outcomes);
-        boolean publishable = writes.endsTransaction() && point.covers(term.state().published().point());
+        boolean publishable = writes.endsTransaction()
+                && point.covers(term.state().published().point());
         work.journal().filling().ifPresent(running -> trackFills(running.migration(), outcomes, publishable, failures));
         if (publishable) {
             caughtUp = true;
-            var publication = new Publication(epoch, point, work.journal().live().number(), failures);
+            var publication =
+                    new Publication(epoch, point, work.journal().live().number(), failures);
             crew.record(new Step.Publish(publication, term.loop().wallMillis()), () -> {});
         }
     }
 
     /** Checks are judged only once all is filled and at the end of a transaction, as rows fail in passing before. */
-    private void trackFills(Migration migration, List<EpochOutcome> outcomes, boolean publishable, List<RowFailure> failures) {
+    private void trackFills(
+            Migration migration, List<EpochOutcome> outcomes, boolean publishable, List<RowFailure> failures) {
         boolean justFilled = !filled && publishable && outcomes.stream().allMatch(EpochOutcome::filled);
         filled |= justFilled;
         Optional<String> obstacle = justFilled ? migration.obstacle(failures) : Optional.empty();
-        obstacle.ifPresent(reason -> crew.attempt(new Step.RollBack(migration.id(), reason, term.loop().wallMillis())));
+        obstacle.ifPresent(reason -> crew.attempt(
+                new Step.RollBack(migration.id(), reason, term.loop().wallMillis())));
         for (EpochOutcome outcome : outcomes) {
-            checkpoints.progressed(new FillProgress(migration.id(), justFilled && obstacle.isEmpty(), outcome.rowsScannedByFill(), outcome.rowsWrittenByStore()));
+            checkpoints.progressed(new FillProgress(
+                    migration.id(),
+                    justFilled && obstacle.isEmpty(),
+                    outcome.rowsScannedByFill(),
+                    outcome.rowsWrittenByStore()));
         }
     }
 
     private static List<RowFailure> oneForEachCheck(List<EpochOutcome> outcomes) {
         var failures = new LinkedHashMap<StoreId, RowFailure>();
-        outcomes.forEach(outcome -> outcome.failures().forEach(failure -> failures.putIfAbsent(failure.check(), failure)));
+        outcomes.forEach(
+                outcome -> outcome.failures().forEach(failure -> failures.putIfAbsent(failure.check(), failure)));
         return List.copyOf(failures.values());
     }
 }

@@ -36,11 +36,15 @@ final class Generations {
 
     /** Whether the published state is that of the running generation, so that reads will find it. */
     boolean isServing() {
-        return running.filter(driver -> driver.crew().generation().number() == term.state().published().epoch().generation()).isPresent();
+        return running.filter(driver -> driver.crew().generation().number()
+                        == term.state().published().epoch().generation())
+                .isPresent();
     }
 
     boolean isBalanced() {
-        return running.isPresent() && bestLeaders().equals(Optional.of(running.get().crew().generation().leaders()));
+        return running.isPresent()
+                && bestLeaders()
+                        .equals(Optional.of(running.get().crew().generation().leaders()));
     }
 
     void review(boolean urgent) {
@@ -68,12 +72,20 @@ final class Generations {
         ClusterState state = term.state();
         var crew = new Crew(term, roster, new Generation(state.generation().number() + 1, leaders));
         Checkpoint from = state.checkpoint();
-        LOG.info("starting generation {} on {} nodes from {}", crew.generation().number(), crew.generation().members().size(), from);
+        LOG.info(
+                "starting generation {} on {} nodes from {}",
+                crew.generation().number(),
+                crew.generation().members().size(),
+                from);
         var driver = new EpochDriver(term, roster, crew, pace, from);
         running = Optional.of(driver);
-        crew.record(new Step.StartGeneration(crew.generation(), from.id()), () -> crew.order(ToWorker.START,
-                (_, fence) -> new ToWorker.StartGeneration(fence, crew.generation().number(), leaders, from.id()),
-                _ -> driver.ready()));
+        crew.record(
+                new Step.StartGeneration(crew.generation(), from.id()),
+                () -> crew.order(
+                        ToWorker.START,
+                        (_, fence) -> new ToWorker.StartGeneration(
+                                fence, crew.generation().number(), leaders, from.id()),
+                        _ -> driver.ready()));
     }
 
     /** Empty while some shard has no usable replica: then the cluster waits, as it must not go on without the data. */
@@ -82,15 +94,19 @@ final class Generations {
         var candidates = new ArrayList<List<NodeId>>();
         for (ShardId shard : term.shape().shards()) {
             List<NodeId> placed = term.state().placement().of(shard);
-            List<NodeId> holders = roster.holders(shard, placed.stream().filter(usable::contains).toList());
+            List<NodeId> holders = roster.holders(
+                    shard, placed.stream().filter(usable::contains).toList());
             candidates.add(holders.isEmpty() && !placed.isEmpty() ? roster.holders(shard, usable) : holders);
         }
-        return candidates.stream().anyMatch(List::isEmpty) ? Optional.empty() : Optional.of(PlacementPolicy.leaders(candidates));
+        return candidates.stream().anyMatch(List::isEmpty)
+                ? Optional.empty()
+                : Optional.of(PlacementPolicy.leaders(candidates));
     }
 
     private boolean allReplicasCaughtUp() {
         SortedSet<NodeId> usable = roster.usable();
-        return term.shape().shards().stream().allMatch(shard -> term.state().placement().of(shard).stream()
-                .allMatch(node -> usable.contains(node) && roster.holds(node, shard)));
+        return term.shape().shards().stream()
+                .allMatch(shard -> term.state().placement().of(shard).stream()
+                        .allMatch(node -> usable.contains(node) && roster.holds(node, shard)));
     }
 }

@@ -1,9 +1,9 @@
 package dev.shunt.coordinator;
-import dev.shunt.transport.Codec;
 
 import dev.shunt.ledger.Journal;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.protocol.ToCoordinator;
+import dev.shunt.transport.Codec;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.HashMap;
@@ -25,11 +25,17 @@ final class Layouts {
 
     CompletableFuture<byte[]> encoded(long version) {
         Journal journal = term.state().journal();
-        GraphVersion graph = Optional.of(journal.live()).filter(live -> live.number() == version)
+        GraphVersion graph = Optional.of(journal.live())
+                .filter(live -> live.number() == version)
                 .or(() -> journal.prior().filter(prior -> prior.number() == version))
-                .orElseThrow(() -> new SqlException(SqlState.SERIALIZATION_FAILURE, "version " + version + " of the graph is gone"));
+                .orElseThrow(() -> new SqlException(
+                        SqlState.SERIALIZATION_FAILURE, "version " + version + " of the graph is gone"));
         encoded.keySet().removeIf(kept -> kept < journal.live().number() - 1);
-        return encoded.computeIfAbsent(version, _ -> CompletableFuture.supplyAsync(
-                () -> Codec.encodeCompressed(new ToCoordinator.Layout(version, graph.catalog(), graph.dataflow())), background));
+        return encoded.computeIfAbsent(
+                version,
+                _ -> CompletableFuture.supplyAsync(
+                        () -> Codec.encodeCompressed(
+                                new ToCoordinator.Layout(version, graph.catalog(), graph.dataflow())),
+                        background));
     }
 }

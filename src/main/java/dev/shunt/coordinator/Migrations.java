@@ -44,7 +44,8 @@ final class Migrations {
 
     CompletableFuture<PlanReply> plan(PlanRequest request) {
         Journal journal = term.state().journal();
-        return CompletableFuture.supplyAsync(() -> Admission.judge(planner, journal, request).reply(journal.live()), background);
+        return CompletableFuture.supplyAsync(
+                () -> Admission.judge(planner, journal, request).reply(journal.live()), background);
     }
 
     CompletableFuture<ApplyReply> apply(ApplyRequest request) {
@@ -56,10 +57,21 @@ final class Migrations {
         long now = term.loop().wallMillis();
         return CompletableFuture.supplyAsync(() -> Admission.judge(planner, journal, request.plan()), background)
                 .thenCompose(admission -> switch (admission) {
-                    case Admission.Refused(Problem problem) -> CompletableFuture.completedFuture(ApplyReply.refused(problem));
-                    case Admission.Admitted(Plan plan, _) when plan.tables().isEmpty() -> CompletableFuture.completedFuture(ApplyReply.NOTHING_TO_DO);
+                    case Admission.Refused(Problem problem) ->
+                        CompletableFuture.completedFuture(ApplyReply.refused(problem));
+                    case Admission.Admitted(Plan plan, var _)
+                    when plan.tables().isEmpty() -> CompletableFuture.completedFuture(ApplyReply.NOTHING_TO_DO);
                     case Admission.Admitted(Plan plan, double seconds) ->
-                        begin(request, journal, new Migration(journal.lastMigration() + 1, request.token(), request.author(), plan, seconds, now));
+                        begin(
+                                request,
+                                journal,
+                                new Migration(
+                                        journal.lastMigration() + 1,
+                                        request.token(),
+                                        request.author(),
+                                        plan,
+                                        seconds,
+                                        now));
                 });
     }
 
@@ -72,7 +84,8 @@ final class Migrations {
     }
 
     CompletableFuture<MigrationReport> cancel(long migration) {
-        return term.append(new Step.RollBack(migration, "it was cancelled", term.loop().wallMillis()))
+        return term.append(new Step.RollBack(
+                        migration, "it was cancelled", term.loop().wallMillis()))
                 .thenComposeAsync(_ -> watch(migration), term.loop());
     }
 
@@ -83,7 +96,8 @@ final class Migrations {
             term.afterwards(term.append(new Step.Swap(running.get().migration().id())), () -> swapping = false);
         }
         long runningId = running.map(current -> current.migration().id()).orElse(0L);
-        watchers.removeIf(watcher -> (watcher.migration != runningId || term.loop().since(watcher.since).compareTo(LONGEST_WATCH) > 0)
+        watchers.removeIf(watcher -> (watcher.migration != runningId
+                        || term.loop().since(watcher.since).compareTo(LONGEST_WATCH) > 0)
                 && watcher.report.complete(report(watcher.migration)));
     }
 
@@ -99,38 +113,55 @@ final class Migrations {
     private CompletableFuture<ApplyReply> begin(ApplyRequest request, Journal journal, Migration migration) {
         byte[] entry = new Entry(term.number(), new Step.BeginMigration(migration, journal.firstFreeNumber())).encode();
         if (entry.length > ReplicatedLog.MAX_ENTRY_BYTES) {
-            return CompletableFuture.completedFuture(refusal("The plan takes %,d bytes, and the journal holds at most %,d. Nothing was changed.", entry.length, ReplicatedLog.MAX_ENTRY_BYTES));
+            return CompletableFuture.completedFuture(refusal(
+                    "The plan takes %,d bytes, and the journal holds at most %,d. Nothing was changed.",
+                    entry.length, ReplicatedLog.MAX_ENTRY_BYTES));
         }
-        return term.append(entry).thenComposeAsync(_ -> {
-            if (term.hasEnded()) {
-                throw Term.notCoordinator();
-            }
-            term.wake();
-            return apply(request);
-        }, term.loop());
+        return term.append(entry)
+                .thenComposeAsync(
+                        _ -> {
+                            if (term.hasEnded()) {
+                                throw Term.notCoordinator();
+                            }
+                            term.wake();
+                            return apply(request);
+                        },
+                        term.loop());
     }
 
     private Optional<ApplyReply> answerWithoutPlanning(ApplyRequest request, Journal journal) {
         Optional<MigrationReport> ended = journal.history().stream()
-                .filter(earlier -> earlier.token().equals(request.token())).map(Journal.Ended::report).findFirst();
+                .filter(earlier -> earlier.token().equals(request.token()))
+                .map(Journal.Ended::report)
+                .findFirst();
         if (ended.isPresent()) {
             return ended.map(ApplyReply::of);
         }
         if (journal.running().isPresent()) {
             Migration running = journal.running().get().migration();
             boolean same = running.token().equals(request.token())
-                    || Set.copyOf(running.plan().next().sources()).equals(Set.copyOf(request.plan().sources()));
-            return Optional.of(same
-                    ? ApplyReply.of(report(running.id()))
-                    : refusal("Migration %d by %s is running. Nothing was changed. Wait for it, or stop it with shunt cancel.", running.id(), running.author()));
+                    || Set.copyOf(running.plan().next().sources())
+                            .equals(Set.copyOf(request.plan().sources()));
+            return Optional.of(
+                    same
+                            ? ApplyReply.of(report(running.id()))
+                            : refusal(
+                                    "Migration %d by %s is running. Nothing was changed. Wait for it, or stop it with shunt cancel.",
+                                    running.id(), running.author()));
         }
-        return request.expectedVersion().filter(expected -> expected != journal.live().number())
-                .map(expected -> refusal("The plan was made for version %d, and version %d is live now. Nothing was changed. Plan again.", expected, journal.live().number()));
+        return request.expectedVersion()
+                .filter(expected -> expected != journal.live().number())
+                .map(expected -> refusal(
+                        "The plan was made for version %d, and version %d is live now. Nothing was changed. Plan again.",
+                        expected, journal.live().number()));
     }
 
     private MigrationReport report(long migration) {
-        return history().stream().filter(report -> report.id() == migration).findFirst()
-                .orElseThrow(() -> new SqlException(SqlState.INVALID_PARAMETER_VALUE, "there is no migration " + migration));
+        return history().stream()
+                .filter(report -> report.id() == migration)
+                .findFirst()
+                .orElseThrow(
+                        () -> new SqlException(SqlState.INVALID_PARAMETER_VALUE, "there is no migration " + migration));
     }
 
     private static ApplyReply refusal(String format, Object... arguments) {

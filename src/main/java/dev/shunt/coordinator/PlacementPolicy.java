@@ -66,7 +66,13 @@ final class PlacementPolicy {
     }
 
     /** Hands one of a node's shards along a chain of other candidates, to one that leads at most {@code light}. */
-    private static boolean passOn(NodeId from, int light, List<List<NodeId>> candidates, List<NodeId> leaders, Map<NodeId, Integer> led, Set<NodeId> visited) {
+    private static boolean passOn(
+            NodeId from,
+            int light,
+            List<List<NodeId>> candidates,
+            List<NodeId> leaders,
+            Map<NodeId, Integer> led,
+            Set<NodeId> visited) {
         for (int shard = 0; shard < leaders.size(); shard++) {
             if (!leaders.get(shard).equals(from)) {
                 continue;
@@ -126,12 +132,16 @@ final class PlacementPolicy {
     /** Ties are broken differently for each shard, so that a dead node's shards fall to many others. */
     private NodeId bestFor(int shard) {
         List<NodeId> nodes = replicas.get(shard);
-        return eligible.stream().filter(node -> !nodes.contains(node))
-                .min(suitability(nodes).thenComparingLong(node -> new SplittableRandom(31L * shard + 65_537L * node.number()).nextLong()))
+        return eligible.stream()
+                .filter(node -> !nodes.contains(node))
+                .min(suitability(nodes)
+                        .thenComparingLong(
+                                node -> new SplittableRandom(31L * shard + 65_537L * node.number()).nextLong()))
                 .orElseThrow();
     }
 
     private Comparator<NodeId> suitability(List<NodeId> others) {
-        return Comparator.<NodeId>comparingLong(node -> shape.neighbours(node, others)).thenComparing(load::get);
+        return Comparator.<NodeId>comparingLong(node -> shape.neighbours(node, others))
+                .thenComparing(load::get);
     }
 }

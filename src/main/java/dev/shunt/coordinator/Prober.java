@@ -4,9 +4,9 @@ import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.Step;
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.Retention;
+import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.Probe;
 import dev.shunt.protocol.ToWorker.Report;
-import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import java.time.Duration;
@@ -37,7 +37,8 @@ final class Prober {
         if (term.hasEnded()) {
             return;
         }
-        term.await(term.transport().call(node, ToWorker.PROBE, probeFor(node)),
+        term.await(
+                term.transport().call(node, ToWorker.PROBE, probeFor(node)),
                 report -> {
                     roster.heard(node, report);
                     countRefusals(report);
@@ -63,13 +64,22 @@ final class Prober {
         }
         // Until the other nodes have reported their pins, nothing may be released.
         Retention retention = roster.isSettled() ? roster.retention() : new Retention(EpochId.NONE, new TreeSet<>());
-        return new Probe(term.number(), state.generation().number(), state.checkpoint().id(), state.published().epoch(),
-                state.published().version(), retention, assigned, repairs);
+        return new Probe(
+                term.number(),
+                state.generation().number(),
+                state.checkpoint().id(),
+                state.published().epoch(),
+                state.published().version(),
+                retention,
+                assigned,
+                repairs);
     }
 
     /** The last replica is the least likely to be busy leading. */
     private Optional<NodeId> sourceOf(ShardId shard, NodeId repaired) {
-        Set<NodeId> unreachable = Optional.ofNullable(roster.reports().get(repaired)).<Set<NodeId>>map(Report::silentPeers).orElse(Set.of());
+        Set<NodeId> unreachable = Optional.ofNullable(roster.reports().get(repaired))
+                .<Set<NodeId>>map(Report::silentPeers)
+                .orElse(Set.of());
         List<NodeId> placed = term.state().placement().of(shard);
         return roster.holders(shard, roster.reports().keySet()).stream()
                 .filter(holder -> !unreachable.contains(holder))

@@ -41,18 +41,22 @@ final class ReadPoints {
     }
 
     boolean isWaitingForWrites() {
-        return confirmed.stream().anyMatch(waiting -> !term.state().published().point().covers(waiting.atLeast));
+        return confirmed.stream()
+                .anyMatch(waiting -> !term.state().published().point().covers(waiting.atLeast));
     }
 
     void review() {
         confirm();
         ClusterState state = term.state();
-        if (generations.isServing() && state.published().epoch().generation() == state.generation().number()) {
+        if (generations.isServing()
+                && state.published().epoch().generation() == state.generation().number()) {
             var frontier = new Frontier(state.published(), state.generation().leaders());
-            confirmed.removeIf(waiting -> state.published().point().covers(waiting.atLeast) && waiting.question.answer.complete(frontier));
+            confirmed.removeIf(waiting ->
+                    state.published().point().covers(waiting.atLeast) && waiting.question.answer.complete(frontier));
         }
         confirmed.removeIf(waiting -> term.loop().since(waiting.question.since).compareTo(LONGEST_WAIT) > 0
-                && waiting.question.answer.completeExceptionally(new SqlException(SqlState.CLUSTER_UNAVAILABLE, "the shards have not caught up; see shunt status")));
+                && waiting.question.answer.completeExceptionally(new SqlException(
+                        SqlState.CLUSTER_UNAVAILABLE, "the shards have not caught up; see shunt status")));
     }
 
     void refuseAll() {
@@ -67,11 +71,13 @@ final class ReadPoints {
         confirming = true;
         List<Question> batch = List.copyOf(unconfirmed);
         unconfirmed.clear();
-        term.await(term.confirm(),
+        term.await(
+                term.confirm(),
                 _ -> {
                     confirming = false;
                     CommitPoint committed = term.ledger().committed();
-                    batch.forEach(question -> confirmed.add(new Confirmed(question, question.request.flush() ? committed : question.request.atLeast())));
+                    batch.forEach(question -> confirmed.add(new Confirmed(
+                            question, question.request.flush() ? committed : question.request.atLeast())));
                     if (term.hasEnded()) {
                         refuse(batch);
                     }

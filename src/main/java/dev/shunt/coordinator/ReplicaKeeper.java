@@ -69,18 +69,22 @@ final class ReplicaKeeper {
         SortedSet<NodeId> usable = roster.usable();
         Placement placement = term.state().placement();
         boolean stuck = placement.replicas().stream()
-                .anyMatch(nodes -> !term.shape().isDurable(nodes.stream().filter(usable::contains).toList()));
+                .anyMatch(nodes -> !term.shape()
+                        .isDurable(nodes.stream().filter(usable::contains).toList()));
         if (stuck && term.shape().isDurable(usable)) {
             return usable;
         }
         var eligible = new TreeSet<NodeId>();
         for (NodeId node : term.shape().nodes()) {
-            boolean wasPlaced = placement.replicas().isEmpty() || placement.replicas().stream().anyMatch(nodes -> nodes.contains(node));
+            boolean wasPlaced = placement.replicas().isEmpty()
+                    || placement.replicas().stream().anyMatch(nodes -> nodes.contains(node));
             if (usable.contains(node) || (wasPlaced && !isGone(node))) {
                 eligible.add(node);
             }
         }
-        return eligible.size() < term.shape().replicaCount() ? new TreeSet<>(term.shape().nodes()) : eligible;
+        return eligible.size() < term.shape().replicaCount()
+                ? new TreeSet<>(term.shape().nodes())
+                : eligible;
     }
 
     private void reseat() {
@@ -104,15 +108,25 @@ final class ReplicaKeeper {
             return;
         }
         var orders = new ArrayList<Map.Entry<NodeId, ToWorker.Discard>>();
-        roster.reports().forEach((node, report) -> report.present().stream()
-                .filter(shard -> isSurplus(node, shard))
-                .forEach(shard -> orders.add(Map.entry(node, new ToWorker.Discard(roster.fence(node), shard)))));
+        roster.reports()
+                .forEach((node, report) -> report.present().stream()
+                        .filter(shard -> isSurplus(node, shard))
+                        .forEach(
+                                shard -> orders.add(Map.entry(node, new ToWorker.Discard(roster.fence(node), shard)))));
         if (!orders.isEmpty()) {
             discarding = true;
-            term.afterwards(term.confirm().thenComposeAsync(_ -> Futures.all(orders.stream()
-                    .filter(order -> isSurplus(order.getKey(), order.getValue().shard()))
-                    .map(order -> term.transport().call(order.getKey(), ToWorker.DISCARD, order.getValue()))
-                    .toList()), term.loop()), () -> discarding = false);
+            term.afterwards(
+                    term.confirm()
+                            .thenComposeAsync(
+                                    _ -> Futures.all(orders.stream()
+                                            .filter(order -> isSurplus(
+                                                    order.getKey(),
+                                                    order.getValue().shard()))
+                                            .map(order -> term.transport()
+                                                    .call(order.getKey(), ToWorker.DISCARD, order.getValue()))
+                                            .toList()),
+                                    term.loop()),
+                    () -> discarding = false);
         }
     }
 

@@ -1,8 +1,8 @@
 package dev.shunt.coordinator;
 
 import dev.shunt.protocol.Retention;
-import dev.shunt.protocol.ToWorker.Report;
 import dev.shunt.protocol.ToWorker;
+import dev.shunt.protocol.ToWorker.Report;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
@@ -63,19 +63,26 @@ final class Roster {
     /** Knows the holders of a new checkpoint at once, and not only after the next round of reports. */
     void saved(CheckpointId checkpoint, Map<ShardId, SortedSet<NodeId>> holders) {
         for (NodeId node : term.shape().nodes()) {
-            holdings.put(node, new Holdings(checkpoint, holders.keySet().stream()
-                    .filter(shard -> holders.get(shard).contains(node)).collect(Collectors.toSet())));
+            holdings.put(
+                    node,
+                    new Holdings(
+                            checkpoint,
+                            holders.keySet().stream()
+                                    .filter(shard -> holders.get(shard).contains(node))
+                                    .collect(Collectors.toSet())));
         }
     }
 
     boolean isSettled() {
-        return up.size() == term.shape().peers().size() || term.loop().since(startedAt).compareTo(GRACE) > 0;
+        return up.size() == term.shape().peers().size()
+                || term.loop().since(startedAt).compareTo(GRACE) > 0;
     }
 
     /** Whether every node that is up has said what it holds of the recorded checkpoint. */
     boolean isCurrent() {
         CheckpointId recorded = term.state().checkpoint().id();
-        return up.keySet().stream().allMatch(node -> holdings.get(node).checkpoint.equals(recorded));
+        return up.keySet().stream()
+                .allMatch(node -> holdings.get(node).checkpoint.equals(recorded));
     }
 
     SortedMap<NodeId, Report> reports() {
@@ -92,7 +99,9 @@ final class Roster {
 
     boolean holds(NodeId node, ShardId shard) {
         Holdings known = holdings.get(node);
-        return up.containsKey(node) && known.checkpoint.equals(term.state().checkpoint().id()) && known.shards.contains(shard);
+        return up.containsKey(node)
+                && known.checkpoint.equals(term.state().checkpoint().id())
+                && known.shards.contains(shard);
     }
 
     List<NodeId> holders(ShardId shard, Collection<NodeId> among) {
@@ -102,25 +111,33 @@ final class Roster {
     /** Nodes that are up and can all reach each other. Where links are cut, the worst connected are left out. */
     SortedSet<NodeId> usable() {
         var usable = new TreeSet<>(up.keySet());
-        while (usable.stream().anyMatch(node -> !Collections.disjoint(up.get(node).silentPeers(), usable))) {
-            usable.remove(Collections.max(usable, Comparator.<NodeId>comparingLong(node -> cutLinks(node, usable))
-                    .thenComparing(node -> !node.equals(term.transport().self()))));
+        while (usable.stream()
+                .anyMatch(node -> !Collections.disjoint(up.get(node).silentPeers(), usable))) {
+            usable.remove(Collections.max(
+                    usable,
+                    Comparator.<NodeId>comparingLong(node -> cutLinks(node, usable))
+                            .thenComparing(node -> !node.equals(term.transport().self()))));
         }
         return usable;
     }
 
     double unsavedPressure() {
-        return up.values().stream().mapToDouble(report -> report.pressure().unsaved()).max().orElse(0);
+        return up.values().stream()
+                .mapToDouble(report -> report.pressure().unsaved())
+                .max()
+                .orElse(0);
     }
 
     Retention retention() {
-        return up.values().stream().map(Report::retention)
+        return up.values().stream()
+                .map(Report::retention)
                 .reduce(new Retention(term.state().published().epoch(), new TreeSet<>()), Retention::and);
     }
 
     private long cutLinks(NodeId node, Set<NodeId> among) {
         return among.stream()
-                .filter(other -> up.get(node).silentPeers().contains(other) || up.get(other).silentPeers().contains(node))
+                .filter(other -> up.get(node).silentPeers().contains(other)
+                        || up.get(other).silentPeers().contains(node))
                 .count();
     }
 }

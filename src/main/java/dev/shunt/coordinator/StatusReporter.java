@@ -25,24 +25,45 @@ final class StatusReporter {
     Status report() {
         ClusterState state = term.state();
         Catalog catalog = state.journal().live().catalog();
-        List<NodeStatus> nodes = term.shape().peers().stream().map(peer -> describe(peer, state)).toList();
+        List<NodeStatus> nodes =
+                term.shape().peers().stream().map(peer -> describe(peer, state)).toList();
         boolean healthy = roster.usable().size() == nodes.size()
                 && nodes.stream().allMatch(node -> node.replicasBehind() == 0)
-                && term.log().seatsCaughtUp().size() == term.shape().firstSeats().size()
+                && term.log().seatsCaughtUp().size()
+                        == term.shape().firstSeats().size()
                 && generations.isServing()
                 && generations.isBalanced();
-        return new Status(term.transport().self().number(), term.number(), healthy, state.journal().live().number(),
-                catalog.tables().size(), catalog.relations().size() - catalog.tables().size(),
-                term.ledger().committed().position(), state.published().point().position(),
-                state.generation().number(), state.checkpoint().id().number(), nodes,
-                state.journal().running().map(running -> running.report(term.loop().wallMillis())));
+        return new Status(
+                term.transport().self().number(),
+                term.number(),
+                healthy,
+                state.journal().live().number(),
+                catalog.tables().size(),
+                catalog.relations().size() - catalog.tables().size(),
+                term.ledger().committed().position(),
+                state.published().point().position(),
+                state.generation().number(),
+                state.checkpoint().id().number(),
+                nodes,
+                state.journal()
+                        .running()
+                        .map(running -> running.report(term.loop().wallMillis())));
     }
 
     private NodeStatus describe(Peer peer, ClusterState state) {
         NodeId node = peer.id();
-        List<ShardId> assigned = term.shape().shards().stream().filter(shard -> state.placement().of(shard).contains(node)).toList();
-        return new NodeStatus(node.number(), peer.host(), roster.reports().containsKey(node), term.log().seats().contains(node),
-                Collections.frequency(state.generation().leaders(), node), assigned.size(),
-                (int) assigned.stream().filter(shard -> !roster.holds(node, shard)).count());
+        List<ShardId> assigned = term.shape().shards().stream()
+                .filter(shard -> state.placement().of(shard).contains(node))
+                .toList();
+        return new NodeStatus(
+                node.number(),
+                peer.host(),
+                roster.reports().containsKey(node),
+                term.log().seats().contains(node),
+                Collections.frequency(state.generation().leaders(), node),
+                assigned.size(),
+                (int) assigned.stream()
+                        .filter(shard -> !roster.holds(node, shard))
+                        .count());
     }
 }

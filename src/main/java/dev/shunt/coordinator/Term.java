@@ -1,5 +1,4 @@
 package dev.shunt.coordinator;
-import dev.shunt.transport.Codec;
 
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.Entry;
@@ -9,6 +8,7 @@ import dev.shunt.ledger.Verdict;
 import dev.shunt.log.ReplicatedLog;
 import dev.shunt.loop.EventLoop;
 import dev.shunt.topology.ClusterShape;
+import dev.shunt.transport.Codec;
 import dev.shunt.transport.Transport;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;

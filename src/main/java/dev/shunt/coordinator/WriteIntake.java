@@ -2,8 +2,8 @@ package dev.shunt.coordinator;
 
 import dev.shunt.ledger.Step;
 import dev.shunt.protocol.WritePart;
-import dev.shunt.protocol.WriteResult.Reason;
 import dev.shunt.protocol.WriteResult;
+import dev.shunt.protocol.WriteResult.Reason;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
@@ -82,9 +82,12 @@ final class WriteIntake {
         boolean open = term.ledger().unpublishedRows() < pace.unpublishedRows() && !isDiskFull();
         long held = term.ledger().heldBytes() + bytesInFlight;
         var batch = new ArrayList<Waiting>();
-        for (long size = 0; size < ENTRY_BYTES && !queue.isEmpty(); size += batch.getLast().part.size()) {
+        for (long size = 0;
+                size < ENTRY_BYTES && !queue.isEmpty();
+                size += batch.getLast().part.size()) {
             WritePart part = queue.getFirst().part;
-            if (part.index() == 0 && (!open || held + part.totalBytes() > term.limits().backlogBytes())) {
+            if (part.index() == 0
+                    && (!open || held + part.totalBytes() > term.limits().backlogBytes())) {
                 break;
             }
             held += reservation(part);
@@ -102,16 +105,23 @@ final class WriteIntake {
             entriesInFlight--;
             bytesInFlight -= bytes;
         };
-        term.await(term.append(new Step.AcceptWrites(parts)),
+        term.await(
+                term.append(new Step.AcceptWrites(parts)),
                 verdict -> {
                     landed.run();
                     for (int i = 0; i < batch.size(); i++) {
-                        batch.get(i).result.complete(verdict.applied() ? verdict.writes().get(i) : new WriteResult.NotTaken(Reason.NOT_COORDINATOR));
+                        batch.get(i)
+                                .result
+                                .complete(
+                                        verdict.applied()
+                                                ? verdict.writes().get(i)
+                                                : new WriteResult.NotTaken(Reason.NOT_COORDINATOR));
                     }
                 },
                 failure -> {
                     landed.run();
-                    batch.forEach(waiting -> waiting.result.completeExceptionally(new SqlException(SqlState.OUTCOME_UNKNOWN, String.valueOf(failure))));
+                    batch.forEach(waiting -> waiting.result.completeExceptionally(
+                            new SqlException(SqlState.OUTCOME_UNKNOWN, String.valueOf(failure))));
                 });
     }
 
@@ -119,7 +129,11 @@ final class WriteIntake {
         List<WritePart.Id> unfinished = term.ledger().unfinishedWrites();
         lastPieceAt.keySet().retainAll(unfinished);
         for (WritePart.Id transaction : unfinished) {
-            if (term.loop().since(lastPieceAt.computeIfAbsent(transaction, _ -> term.loop().now())).compareTo(ABANDON_AFTER) > 0) {
+            if (term.loop()
+                            .since(lastPieceAt.computeIfAbsent(
+                                    transaction, _ -> term.loop().now()))
+                            .compareTo(ABANDON_AFTER)
+                    > 0) {
                 lastPieceAt.remove(transaction);
                 var _ = term.append(new Step.AbandonWrite(transaction));
             }
@@ -127,7 +141,8 @@ final class WriteIntake {
     }
 
     private boolean isDiskFull() {
-        return roster.reports().values().stream().anyMatch(report -> report.pressure().freeDiskBytes() < LEAST_FREE_DISK_BYTES);
+        return roster.reports().values().stream()
+                .anyMatch(report -> report.pressure().freeDiskBytes() < LEAST_FREE_DISK_BYTES);
     }
 
     private static long reservation(WritePart part) {

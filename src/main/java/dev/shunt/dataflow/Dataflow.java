@@ -1,8 +1,8 @@
 package dev.shunt.dataflow;
-import java.util.Map;
-import java.util.stream.Collectors;
 
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Every store that the shards must keep, each after those that feed it. It is declarative: a shard that is handed a
@@ -12,5 +12,7 @@ import java.util.List;
 public record Dataflow(List<Store> stores) {
     public static final Dataflow EMPTY = new Dataflow(List.of());
 
-public Map<StoreId, Store> storesById() { return stores.stream().collect(Collectors.toMap(Store::id, store -> store)); }
+    public Map<StoreId, Store> storesById() {
+        return stores.stream().collect(Collectors.toMap(Store::id, store -> store));
+    }
 }

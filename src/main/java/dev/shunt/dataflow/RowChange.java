@@ -15,5 +15,7 @@ public record RowChange(StoreId table, byte[] key, byte[] row) {
         return row.length == 0;
     }
 
-public int shard(int shardCount) { return Partitioner.shardOf(key, key.length, shardCount); }
+    public int shard(int shardCount) {
+        return Partitioner.shardOf(key, key.length, shardCount);
+    }
 }

@@ -20,14 +20,18 @@ final class BackgroundTraffic implements AutoCloseable {
 
     BackgroundTraffic(Connection connection, Transactions transactions, int changesPerSecond) {
         int changes = Math.max(1, changesPerSecond / TRANSACTIONS_PER_SECOND);
-        writing = writer.scheduleAtFixedRate(() -> {
-            try (Statement statement = connection.createStatement()) {
-                statement.execute(transactions.next(changes));
-                acknowledged.addAndGet(changes);
-            } catch (SQLException e) {
-                throw new IllegalStateException("a write failed: " + e.getMessage(), e);
-            }
-        }, 0, 1000 / TRANSACTIONS_PER_SECOND, TimeUnit.MILLISECONDS);
+        writing = writer.scheduleAtFixedRate(
+                () -> {
+                    try (Statement statement = connection.createStatement()) {
+                        statement.execute(transactions.next(changes));
+                        acknowledged.addAndGet(changes);
+                    } catch (SQLException e) {
+                        throw new IllegalStateException("a write failed: " + e.getMessage(), e);
+                    }
+                },
+                0,
+                1000 / TRANSACTIONS_PER_SECOND,
+                TimeUnit.MILLISECONDS);
     }
 
     /** Throws if a write has failed. */

@@ -1,8 +1,8 @@
 package dev.shunt.demo;
 
 import dev.shunt.admin.PlanOptions;
-import dev.shunt.admin.Protocol.MigrationReport;
 import dev.shunt.admin.Protocol;
+import dev.shunt.admin.Protocol.MigrationReport;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
@@ -51,12 +51,18 @@ public final class Demo {
         try (var admin = new AdminClient(url);
                 Connection writer = url.connect(0, LOGIN_TIMEOUT);
                 Connection reader = url.connect(url.addresses().size() - 1, LOGIN_TIMEOUT)) {
-            narrator.say("Loading %,d rows into %d tables.".formatted(workload.tables().stream().mapToLong(TableData::rows).sum(), workload.tables().size()));
+            narrator.say("Loading %,d rows into %d tables."
+                    .formatted(
+                            workload.tables().stream()
+                                    .mapToLong(TableData::rows)
+                                    .sum(),
+                            workload.tables().size()));
             apply(admin, workload.baseTables());
             for (TableData table : workload.tables()) {
                 Loader.load(writer, table);
             }
-            narrator.say("Building %d views.".formatted(workload.graph().size() - workload.tables().size()));
+            narrator.say("Building %d views."
+                    .formatted(workload.graph().size() - workload.tables().size()));
             narrator.show(apply(admin, workload.graph()));
             narrator.say("Writing %,d changes a second from here on.".formatted(changesPerSecond));
             try (var traffic = new BackgroundTraffic(writer, new Transactions(workload, seed), changesPerSecond)) {
@@ -64,15 +70,19 @@ public final class Demo {
                     narrator.say("\n== " + change.name() + ": " + change.title());
                     narrator.show(admin.plan(new Protocol.PlanRequest(change.graph(), OPTIONS)));
                     narrator.show(apply(admin, change.graph()));
-                    narrator.say("%,d changes written so far; lane_monthly counts all %,d scans.".formatted(traffic.acknowledged(), checkedScans(reader)));
+                    narrator.say("%,d changes written so far; lane_monthly counts all %,d scans."
+                            .formatted(traffic.acknowledged(), checkedScans(reader)));
                 }
             }
         }
     }
 
     private static MigrationReport apply(AdminClient admin, List<SourceFile> graph) {
-        Protocol.ApplyReply reply = admin.apply(new Protocol.ApplyRequest(new Protocol.PlanRequest(graph, OPTIONS), UUID.randomUUID().toString(), "demo", Optional.empty()));
-        MigrationReport started = reply.migration().orElseThrow(() -> new IllegalStateException(reply.problem().map(Protocol.Problem::message).orElse("there was nothing to change")));
+        Protocol.ApplyReply reply = admin.apply(new Protocol.ApplyRequest(
+                new Protocol.PlanRequest(graph, OPTIONS), UUID.randomUUID().toString(), "demo", Optional.empty()));
+        MigrationReport started = reply.migration()
+                .orElseThrow(() -> new IllegalStateException(
+                        reply.problem().map(Protocol.Problem::message).orElse("there was nothing to change")));
         MigrationReport outcome = admin.follow(started, _ -> {});
         if (outcome.phase() != Protocol.Phase.DONE) {
             throw new IllegalStateException("the migration was rolled back: " + outcome.detail());
@@ -81,10 +91,12 @@ public final class Demo {
     }
 
     private static long checkedScans(Connection reader) throws SQLException {
-        try (Statement statement = reader.createStatement(); ResultSet row = statement.executeQuery(CHECK)) {
+        try (Statement statement = reader.createStatement();
+                ResultSet row = statement.executeQuery(CHECK)) {
             row.next();
             if (row.getLong(1) != row.getLong(2)) {
-                throw new IllegalStateException("scan_events has %d rows, but lane_monthly counts %d".formatted(row.getLong(1), row.getLong(2)));
+                throw new IllegalStateException("scan_events has %d rows, but lane_monthly counts %d"
+                        .formatted(row.getLong(1), row.getLong(2)));
             }
             return row.getLong(1);
         }

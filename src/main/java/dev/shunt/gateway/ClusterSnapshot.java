@@ -1,6 +1,4 @@
 package dev.shunt.gateway;
-import dev.shunt.value.RowCodec;
-import dev.shunt.value.KeyCodec;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Snapshot;
@@ -17,6 +15,8 @@ import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Transport;
+import dev.shunt.value.KeyCodec;
+import dev.shunt.value.RowCodec;
 import dev.shunt.value.RowCursor;
 import java.util.List;
 import java.util.TreeMap;
@@ -66,9 +66,11 @@ final class ClusterSnapshot implements Snapshot {
     public RowCursor scan(Flow flow, List<Object> keyPrefix) {
         byte[] prefix = RowCodec.encode(keyPrefix.toArray());
         var requests = new TreeMap<NodeId, ToWorker.OpenScan>();
-        shardsOf(flow.source(), keyPrefix).mapToObj(ShardId::new)
+        shardsOf(flow.source(), keyPrefix)
+                .mapToObj(ShardId::new)
                 .collect(Collectors.groupingBy(shard -> leaders.get(shard.number())))
-                .forEach((node, shards) -> requests.put(node, new ToWorker.OpenScan(publication.epoch(), shards, flow, prefix)));
+                .forEach((node, shards) ->
+                        requests.put(node, new ToWorker.OpenScan(publication.epoch(), shards, flow, prefix)));
         return new RemoteScan(transport, requests);
     }
 

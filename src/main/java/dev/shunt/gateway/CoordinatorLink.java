@@ -43,7 +43,8 @@ final class CoordinatorLink {
     /** For requests that may be repeated: tries through a failover. */
     <Q, R> R ask(Endpoint<Q, R> endpoint, Q request) {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
-        String trouble = "no coordinator is in touch with " + transport.self() + "; a majority of the log's nodes may be down or cut off";
+        String trouble = "no coordinator is in touch with " + transport.self()
+                + "; a majority of the log's nodes may be down or cut off";
         do {
             try {
                 Optional<CompletableFuture<R>> call = attempt(endpoint, request);
@@ -51,7 +52,8 @@ final class CoordinatorLink {
                     return call.get().get();
                 }
             } catch (ExecutionException failure) {
-                if (Futures.cause(failure) instanceof SqlException refusal && refusal.state() != SqlState.CLUSTER_UNAVAILABLE) {
+                if (Futures.cause(failure) instanceof SqlException refusal
+                        && refusal.state() != SqlState.CLUSTER_UNAVAILABLE) {
                     throw refusal;
                 }
                 trouble = String.valueOf(Futures.cause(failure).getMessage());

@@ -7,9 +7,9 @@ import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.Retention;
+import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.FindFrontier;
 import dev.shunt.protocol.ToCoordinator.Frontier;
-import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Transport;
@@ -65,8 +65,11 @@ public final class Gateway implements Database, Worker.Readers {
     @Override
     public Outcome commit(Write write) {
         Outcome outcome = writes.send(write);
-        if (outcome instanceof Outcome.Committed(CommitPoint point) && write.changes().size() >= ROWS_ACKNOWLEDGED_ONCE_VISIBLE) {
-            coordinator.attempt(ToCoordinator.FRONTIER, new FindFrontier(point, false)).ifPresent(call -> call.handle((_, _) -> true).join());
+        if (outcome instanceof Outcome.Committed(CommitPoint point)
+                && write.changes().size() >= ROWS_ACKNOWLEDGED_ONCE_VISIBLE) {
+            coordinator
+                    .attempt(ToCoordinator.FRONTIER, new FindFrontier(point, false))
+                    .ifPresent(call -> call.handle((_, _) -> true).join());
         }
         return outcome;
     }
@@ -78,7 +81,9 @@ public final class Gateway implements Database, Worker.Readers {
 
     @Override
     public String administer(String command, String request) {
-        return coordinator.ask(ToCoordinator.ADMINISTER, new ToCoordinator.Command(command, request)).json();
+        return coordinator
+                .ask(ToCoordinator.ADMINISTER, new ToCoordinator.Command(command, request))
+                .json();
     }
 
     private Snapshot pin(FindFrontier request) {

@@ -1,10 +1,10 @@
 package dev.shunt.gateway;
-import dev.shunt.transport.Codec;
 
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.protocol.ToCoordinator;
+import dev.shunt.transport.Codec;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -33,7 +33,8 @@ final class LayoutCache {
     /** Spares the first statement after a swap the wait. If it fails, that statement fetches the version itself. */
     void prefetch(long number) {
         if (number > newest.number && prefetching.compareAndSet(false, true)) {
-            var _ = CompletableFuture.runAsync(() -> fetch(number), Thread.ofVirtual()::start).whenComplete((_, _) -> prefetching.set(false));
+            var _ = CompletableFuture.runAsync(() -> fetch(number), Thread.ofVirtual()::start)
+                    .whenComplete((_, _) -> prefetching.set(false));
         }
     }
 
@@ -41,7 +42,9 @@ final class LayoutCache {
         if (newest.number == number) {
             return newest;
         }
-        var layout = Codec.decodeCompressed(coordinator.ask(ToCoordinator.LAYOUT, new ToCoordinator.FetchLayout(number)), ToCoordinator.Layout.class);
+        var layout = Codec.decodeCompressed(
+                coordinator.ask(ToCoordinator.LAYOUT, new ToCoordinator.FetchLayout(number)),
+                ToCoordinator.Layout.class);
         var version = new Version(number, layout.catalog(), layout.dataflow().storesById());
         if (number > newest.number) {
             newest = version;

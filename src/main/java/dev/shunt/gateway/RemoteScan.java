@@ -1,12 +1,12 @@
 package dev.shunt.gateway;
-import dev.shunt.value.RowCodec;
-import dev.shunt.value.ByteReader;
 
 import dev.shunt.loop.Futures;
-import dev.shunt.protocol.ToWorker.Page;
 import dev.shunt.protocol.ToWorker;
+import dev.shunt.protocol.ToWorker.Page;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Transport;
+import dev.shunt.value.ByteReader;
+import dev.shunt.value.RowCodec;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -27,7 +27,8 @@ final class RemoteScan implements RowCursor {
 
     RemoteScan(Transport transport, Map<NodeId, ToWorker.OpenScan> requests) {
         this.transport = transport;
-        requests.forEach((node, request) -> pending.add(new Pending(node, transport.call(node, ToWorker.OPEN_SCAN, request))));
+        requests.forEach(
+                (node, request) -> pending.add(new Pending(node, transport.call(node, ToWorker.OPEN_SCAN, request))));
     }
 
     @Override
@@ -38,7 +39,8 @@ final class RemoteScan implements RowCursor {
             }
             Page page = await(pending.getFirst());
             NodeId node = pending.removeFirst().node;
-            page.more().ifPresent(scan -> pending.add(new Pending(node, transport.call(node, ToWorker.NEXT_PAGE, scan))));
+            page.more()
+                    .ifPresent(scan -> pending.add(new Pending(node, transport.call(node, ToWorker.NEXT_PAGE, scan))));
             rows = new ByteReader(page.rows());
             rowsLeft = page.count();
         }
@@ -62,8 +64,10 @@ final class RemoteScan implements RowCursor {
         } catch (InterruptedException _) {
             throw CoordinatorLink.cancelled();
         } catch (ExecutionException failure) {
-            throw new SqlException(SqlState.SERIALIZATION_FAILURE,
-                    "the read lost its point on " + next.node + ": " + Futures.cause(failure).getMessage() + "; run it again");
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "the read lost its point on " + next.node + ": "
+                            + Futures.cause(failure).getMessage() + "; run it again");
         }
     }
 }

@@ -7,8 +7,8 @@ import dev.shunt.dataflow.RowChange;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.WritePart;
-import dev.shunt.protocol.WriteResult.Reason;
 import dev.shunt.protocol.WriteResult;
+import dev.shunt.protocol.WriteResult.Reason;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
@@ -52,12 +52,20 @@ final class WriteSender {
 
     private WritePart.Conditions conditions(Write write) {
         if (write.reads().size() > MOST_KEYS_READ) {
-            throw new SqlException(SqlState.LIMIT_EXCEEDED, "a transaction may depend on at most " + MOST_KEYS_READ + " rows; split it");
+            throw new SqlException(
+                    SqlState.LIMIT_EXCEEDED,
+                    "a transaction may depend on at most " + MOST_KEYS_READ + " rows; split it");
         }
         return new WritePart.Conditions(
-                write.tables().stream().mapToLong(table -> fingerprints.computeIfAbsent(table, WritePart::fingerprint)).toArray(),
-                write.reads().stream().mapToLong(read -> WritePart.keyHash(read.table(), read.key())).toArray(),
-                write.reads().stream().mapToLong(read -> read.readAt().position()).toArray());
+                write.tables().stream()
+                        .mapToLong(table -> fingerprints.computeIfAbsent(table, WritePart::fingerprint))
+                        .toArray(),
+                write.reads().stream()
+                        .mapToLong(read -> WritePart.keyHash(read.table(), read.key()))
+                        .toArray(),
+                write.reads().stream()
+                        .mapToLong(read -> read.readAt().position())
+                        .toArray());
     }
 
     private static List<ChangeBlock> cut(List<RowChange> changes) {
@@ -101,7 +109,8 @@ final class WriteSender {
             this.id = id;
             this.blocks = blocks;
             this.conditions = conditions;
-            totalBytes = blocks.stream().mapToLong(block -> block.bytes().length).sum();
+            totalBytes =
+                    blocks.stream().mapToLong(block -> block.bytes().length).sum();
         }
 
         Outcome run() {
@@ -128,10 +137,19 @@ final class WriteSender {
             WriteResult result = new WriteResult.Staged();
             for (int index = 0; result instanceof WriteResult.Staged; index++) {
                 boolean last = index == blocks.size() - 1;
-                var part = new WritePart(id, oldestOpen(), index, totalBytes, blocks.get(index), last ? Optional.of(conditions) : Optional.empty());
+                var part = new WritePart(
+                        id,
+                        oldestOpen(),
+                        index,
+                        totalBytes,
+                        blocks.get(index),
+                        last ? Optional.of(conditions) : Optional.empty());
                 var unreached = new WriteResult.NotTaken(Reason.NOT_COORDINATOR);
                 try {
-                    result = coordinator.attempt(ToCoordinator.WRITE, part).map(CompletableFuture::join).orElse(unreached);
+                    result = coordinator
+                            .attempt(ToCoordinator.WRITE, part)
+                            .map(CompletableFuture::join)
+                            .orElse(unreached);
                 } catch (CompletionException _) {
                     mayHaveCommitted |= last;
                     result = unreached;
@@ -142,14 +160,18 @@ final class WriteSender {
 
         private SqlException giveUp(Reason reason) {
             String why = switch (reason) {
-                case NOT_COORDINATOR, PIECE_MISSING -> "no coordinator could be reached; a majority of the log's nodes may be down or cut off";
+                case NOT_COORDINATOR, PIECE_MISSING ->
+                    "no coordinator could be reached; a majority of the log's nodes may be down or cut off";
                 case BEHIND -> "the cluster is too far behind to take it; see shunt status";
                 case DISK_FULL -> "a node's disk is full";
             };
             if (mayHaveCommitted) {
-                return new SqlException(SqlState.OUTCOME_UNKNOWN, "the write may or may not have been committed: " + why);
+                return new SqlException(
+                        SqlState.OUTCOME_UNKNOWN, "the write may or may not have been committed: " + why);
             }
-            return new SqlException(reason == Reason.DISK_FULL ? SqlState.DISK_FULL : SqlState.SERIALIZATION_FAILURE, "the write was not committed: " + why);
+            return new SqlException(
+                    reason == Reason.DISK_FULL ? SqlState.DISK_FULL : SqlState.SERIALIZATION_FAILURE,
+                    "the write was not committed: " + why);
         }
     }
 }

@@ -35,7 +35,8 @@ final class Backlog {
 
     void add(ChangeBlock changes, boolean endsTransaction) {
         Piece last = endingAt(end());
-        pieces.add(new Piece(changes, endsTransaction, last.totalRows + changes.rows(), last.totalBytes + changes.bytes().length));
+        pieces.add(new Piece(
+                changes, endsTransaction, last.totalRows + changes.rows(), last.totalBytes + changes.bytes().length));
     }
 
     void trimTo(CommitPoint point) {
@@ -68,7 +69,11 @@ final class Backlog {
             blocks.add(piece.changes);
             last = piece;
         }
-        return Optional.of(new Stretch(blocks, last.totalRows - first.totalRows, new CommitPoint(from.position() + blocks.size()), last.endsTransaction));
+        return Optional.of(new Stretch(
+                blocks,
+                last.totalRows - first.totalRows,
+                new CommitPoint(from.position() + blocks.size()),
+                last.endsTransaction));
     }
 
     private Piece endingAt(CommitPoint point) {

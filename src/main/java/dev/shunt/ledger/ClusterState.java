@@ -7,16 +7,22 @@ import java.util.List;
 import java.util.Optional;
 
 /** All of the ledger but the writes. */
-public record ClusterState(Placement placement, Generation generation, Checkpoint checkpoint, Publication published, Journal journal) {
-    static final ClusterState EMPTY = new ClusterState(Placement.NONE, new Generation(0, List.of()),
-            new Checkpoint(CheckpointId.ORIGIN, CommitPoint.START), Publication.NONE, Journal.EMPTY);
+public record ClusterState(
+        Placement placement, Generation generation, Checkpoint checkpoint, Publication published, Journal journal) {
+    static final ClusterState EMPTY = new ClusterState(
+            Placement.NONE,
+            new Generation(0, List.of()),
+            new Checkpoint(CheckpointId.ORIGIN, CommitPoint.START),
+            Publication.NONE,
+            Journal.EMPTY);
 
     ClusterState placed(Placement next) {
         return new ClusterState(next, generation, checkpoint, published, journal);
     }
 
     Optional<ClusterState> start(Step.StartGeneration step) {
-        if (step.generation().number() != generation.number() + 1 || !step.from().equals(checkpoint.id())) {
+        if (step.generation().number() != generation.number() + 1
+                || !step.from().equals(checkpoint.id())) {
             return Optional.empty();
         }
         return Optional.of(new ClusterState(placement, step.generation(), checkpoint, published, journal));
@@ -39,7 +45,8 @@ public record ClusterState(Placement placement, Generation generation, Checkpoin
                 || next.version() < published.version()) {
             return Optional.empty();
         }
-        return Optional.of(new ClusterState(placement, generation, checkpoint, next, journal.published(next.version(), step.atMillis())));
+        return Optional.of(new ClusterState(
+                placement, generation, checkpoint, next, journal.published(next.version(), step.atMillis())));
     }
 
     ClusterState journalled(Journal next) {

@@ -1,6 +1,6 @@
 package dev.shunt.ledger;
-import dev.shunt.transport.Codec;
 
+import dev.shunt.transport.Codec;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -13,7 +13,10 @@ public record Entry(long term, Step step) {
     public byte[] encode() {
         boolean compress = step instanceof Step.BeginMigration;
         byte[] body = compress ? Codec.encodeCompressed(this) : Codec.encode(this);
-        return ByteBuffer.allocate(1 + body.length).put(compress ? COMPRESSED : PLAIN).put(body).array();
+        return ByteBuffer.allocate(1 + body.length)
+                .put(compress ? COMPRESSED : PLAIN)
+                .put(body)
+                .array();
     }
 
     static Entry decode(byte[] bytes) {

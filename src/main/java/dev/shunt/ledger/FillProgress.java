@@ -8,13 +8,18 @@ import java.util.TreeMap;
  *
  * @param finished every fill has reached its end on every shard
  */
-public record FillProgress(long migration, boolean finished, Map<Integer, Long> rowsScannedByFill, Map<Integer, Long> rowsWrittenByStore) {
+public record FillProgress(
+        long migration, boolean finished, Map<Integer, Long> rowsScannedByFill, Map<Integer, Long> rowsWrittenByStore) {
     public static FillProgress none(long migration) {
         return new FillProgress(migration, false, Map.of(), Map.of());
     }
 
     public FillProgress then(FillProgress later) {
-        return new FillProgress(migration, finished || later.finished, sum(rowsScannedByFill, later.rowsScannedByFill), sum(rowsWrittenByStore, later.rowsWrittenByStore));
+        return new FillProgress(
+                migration,
+                finished || later.finished,
+                sum(rowsScannedByFill, later.rowsScannedByFill),
+                sum(rowsWrittenByStore, later.rowsWrittenByStore));
     }
 
     private static Map<Integer, Long> sum(Map<Integer, Long> first, Map<Integer, Long> second) {

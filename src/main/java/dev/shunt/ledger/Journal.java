@@ -17,7 +17,13 @@ import java.util.Optional;
  *             `-- roll back --> ROLLED_BACK
  * </pre>
  */
-public record Journal(GraphVersion live, Optional<GraphVersion> prior, Optional<Running> running, List<Ended> history, long lastMigration, int firstFreeNumber) {
+public record Journal(
+        GraphVersion live,
+        Optional<GraphVersion> prior,
+        Optional<Running> running,
+        List<Ended> history,
+        long lastMigration,
+        int firstFreeNumber) {
     static final Journal EMPTY = new Journal(GraphVersion.EMPTY, Optional.empty(), Optional.empty(), List.of(), 0, 1);
 
     private static final int HISTORY_KEPT = 200;
@@ -34,11 +40,30 @@ public record Journal(GraphVersion live, Optional<GraphVersion> prior, Optional<
 
         private MigrationReport report(Phase phase, String detail, long nowMillis) {
             var work = new ArrayList<TableWork>();
-            migration.plan().work().forEach((name, share) -> work.add(new TableWork(name,
-                    share.fills().stream().mapToLong(fill -> progress.rowsScannedByFill().getOrDefault(fill, 0L)).sum(),
-                    share.stores().stream().mapToLong(store -> progress.rowsWrittenByStore().getOrDefault(store.number(), 0L)).sum())));
-            return new MigrationReport(migration.id(), migration.author(), phase, detail, migration.plan().tables(), work,
-                    migration.estimatedSeconds(), migration.startedAtMillis(), nowMillis - migration.startedAtMillis(), refusedSteps);
+            migration
+                    .plan()
+                    .work()
+                    .forEach((name, share) -> work.add(new TableWork(
+                            name,
+                            share.fills().stream()
+                                    .mapToLong(
+                                            fill -> progress.rowsScannedByFill().getOrDefault(fill, 0L))
+                                    .sum(),
+                            share.stores().stream()
+                                    .mapToLong(store ->
+                                            progress.rowsWrittenByStore().getOrDefault(store.number(), 0L))
+                                    .sum())));
+            return new MigrationReport(
+                    migration.id(),
+                    migration.author(),
+                    phase,
+                    detail,
+                    migration.plan().tables(),
+                    work,
+                    migration.estimatedSeconds(),
+                    migration.startedAtMillis(),
+                    nowMillis - migration.startedAtMillis(),
+                    refusedSteps);
         }
     }
 
@@ -46,7 +71,8 @@ public record Journal(GraphVersion live, Optional<GraphVersion> prior, Optional<
 
     /** The migration whose hidden state the shards are building, if any. */
     public Optional<Running> filling() {
-        return running.filter(current -> !current.swapped() && current.migration().needsFilling());
+        return running.filter(
+                current -> !current.swapped() && current.migration().needsFilling());
     }
 
     /** What the shards must keep now. */
@@ -67,23 +93,37 @@ public record Journal(GraphVersion live, Optional<GraphVersion> prior, Optional<
             return Optional.empty();
         }
         var started = new Running(migration, false, FillProgress.none(migration.id()), 0);
-        return Optional.of(new Journal(live, prior, Optional.of(started), history, migration.id(), migration.plan().nextFreeNumber()));
+        return Optional.of(new Journal(
+                live,
+                prior,
+                Optional.of(started),
+                history,
+                migration.id(),
+                migration.plan().nextFreeNumber()));
     }
 
     Journal progressed(FillProgress progress) {
         return beforeSwap(progress.migration())
-                .map(current -> with(new Running(current.migration, false, current.progress.then(progress), current.refusedSteps)))
+                .map(current -> with(
+                        new Running(current.migration, false, current.progress.then(progress), current.refusedSteps)))
                 .orElse(this);
     }
 
     Optional<Journal> swap(long migration) {
-        return beforeSwap(migration).filter(Running::readyToSwap).map(current -> new Journal(
-                current.migration.plan().next(), Optional.of(live),
-                Optional.of(new Running(current.migration, true, current.progress, current.refusedSteps)), history, lastMigration, firstFreeNumber));
+        return beforeSwap(migration)
+                .filter(Running::readyToSwap)
+                .map(current -> new Journal(
+                        current.migration.plan().next(),
+                        Optional.of(live),
+                        Optional.of(new Running(current.migration, true, current.progress, current.refusedSteps)),
+                        history,
+                        lastMigration,
+                        firstFreeNumber));
     }
 
     Optional<Journal> rollBack(Step.RollBack step) {
-        return beforeSwap(step.migration()).map(current -> end(current, Phase.ROLLED_BACK, step.reason(), step.atMillis()));
+        return beforeSwap(step.migration())
+                .map(current -> end(current, Phase.ROLLED_BACK, step.reason(), step.atMillis()));
     }
 
     Journal published(long version, long atMillis) {
@@ -96,7 +136,8 @@ public record Journal(GraphVersion live, Optional<GraphVersion> prior, Optional<
     Journal refused(int count) {
         if (running.isPresent()) {
             Running current = running.get();
-            return with(new Running(current.migration, current.swapped, current.progress, current.refusedSteps + count));
+            return with(
+                    new Running(current.migration, current.swapped, current.progress, current.refusedSteps + count));
         }
         if (history.isEmpty()) {
             return this;

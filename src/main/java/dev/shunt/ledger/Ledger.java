@@ -1,9 +1,9 @@
 package dev.shunt.ledger;
-import dev.shunt.transport.Codec;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.log.LogApplier;
 import dev.shunt.protocol.WritePart;
+import dev.shunt.transport.Codec;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -74,7 +74,11 @@ public final class Ledger implements LogApplier {
         return switch (entry.step()) {
             case Step.Confirm _ -> Verdict.APPLIED;
             case Step.AcceptWrites(List<WritePart> parts) ->
-                new Verdict(true, parts.stream().map(part -> transactions.accept(part, liveTables)).toList());
+                new Verdict(
+                        true,
+                        parts.stream()
+                                .map(part -> transactions.accept(part, liveTables))
+                                .toList());
             case Step.AbandonWrite(WritePart.Id transaction) -> {
                 transactions.abandon(transaction);
                 yield Verdict.APPLIED;
@@ -103,7 +107,9 @@ public final class Ledger implements LogApplier {
     }
 
     private static Set<Long> fingerprints(ClusterState state) {
-        return state.journal().live().catalog().tables().values().stream().map(WritePart::fingerprint).collect(Collectors.toSet());
+        return state.journal().live().catalog().tables().values().stream()
+                .map(WritePart::fingerprint)
+                .collect(Collectors.toSet());
     }
 
     @Override

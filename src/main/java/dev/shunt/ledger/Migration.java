@@ -1,22 +1,29 @@
 package dev.shunt.ledger;
-import java.util.List;
-import java.util.Optional;
-import dev.shunt.dataflow.RowFailure;
 
+import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.Store;
 import dev.shunt.planner.Plan;
+import java.util.List;
+import java.util.Optional;
 
 /** A plan that was admitted. {@code token} comes from the request that started it. */
-public record Migration(long id, String token, String author, Plan plan, double estimatedSeconds, long startedAtMillis) {
+public record Migration(
+        long id, String token, String author, Plan plan, double estimatedSeconds, long startedAtMillis) {
     public boolean needsFilling() {
         return plan.transition().stores().stream()
                 .anyMatch(store -> store instanceof Store.Derived derived
-                        && (derived.forkOf().isPresent() || derived.feeds().stream().anyMatch(feed -> feed.fill().isPresent())));
+                        && (derived.forkOf().isPresent()
+                                || derived.feeds().stream()
+                                        .anyMatch(feed -> feed.fill().isPresent())));
     }
 
-/** Why the new version must not go live: a row that fails one of the checks that it adds. */
-public Optional<String> obstacle(List<RowFailure> failures) {
- return plan.work().entrySet().stream().flatMap(view -> failures.stream().filter(failure -> view.getValue().checks().contains(failure.check()))
-   .map(failure -> "%s fails on the row %s: %s".formatted(view.getKey(), failure.row(), failure.message()))).findFirst();
-}
+    /** Why the new version must not go live: a row that fails one of the checks that it adds. */
+    public Optional<String> obstacle(List<RowFailure> failures) {
+        return plan.work().entrySet().stream()
+                .flatMap(view -> failures.stream()
+                        .filter(failure -> view.getValue().checks().contains(failure.check()))
+                        .map(failure -> "%s fails on the row %s: %s"
+                                .formatted(view.getKey(), failure.row(), failure.message())))
+                .findFirst();
+    }
 }

@@ -16,7 +16,11 @@ import java.util.Set;
 final class Transactions {
     record Staged(WritePart.Id transaction, long totalBytes, List<ChangeBlock> blocks) {}
 
-    record Saved(Backlog.Saved backlog, List<RecentKeys.Written> recentKeys, List<Outcomes.Gateway> outcomes, List<Staged> staged) {}
+    record Saved(
+            Backlog.Saved backlog,
+            List<RecentKeys.Written> recentKeys,
+            List<Outcomes.Gateway> outcomes,
+            List<Staged> staged) {}
 
     static final Saved EMPTY = new Saved(Backlog.EMPTY, List.of(), List.of(), List.of());
 

@@ -10,7 +10,8 @@ public final class ThreadLoop implements EventLoop {
     private final ScheduledExecutorService executor;
 
     public ThreadLoop(String name) {
-        executor = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name(name).daemon().factory());
+        executor = Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name(name).daemon().factory());
     }
 
     @Override

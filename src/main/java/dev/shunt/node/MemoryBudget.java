@@ -36,7 +36,8 @@ record MemoryBudget(long heapBytes) {
 
     Limits limits(ClusterShape shape) {
         long clusterHeapBytes = heapBytes * shape.peers().size();
-        return new Limits(backlogBytes(),
+        return new Limits(
+                backlogBytes(),
                 Math.min(500_000, clusterHeapBytes / HEAP_PER_WRITTEN_ROW / 2),
                 Math.min(1_000_000, clusterHeapBytes / shape.shardCount() / HEAP_PER_SCANNED_ROW));
     }

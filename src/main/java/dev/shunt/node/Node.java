@@ -1,8 +1,8 @@
 package dev.shunt.node;
-import dev.shunt.log.RatisLog;
 
 import dev.shunt.coordinator.CoordinatorService;
 import dev.shunt.gateway.Gateway;
+import dev.shunt.log.RatisLog;
 import dev.shunt.loop.ThreadLoop;
 import dev.shunt.pgwire.SqlServer;
 import dev.shunt.replica.DiskReplicas;
@@ -33,7 +33,11 @@ public final class Node {
         var folder = new NodeFolder(settings.folder());
         FileLock lock = folder.claim(settings);
         start(settings, folder);
-        LOG.info("{} serves SQL on {}:{}", settings.self(), settings.listenAddress(), settings.peer().sqlPort());
+        LOG.info(
+                "{} serves SQL on {}:{}",
+                settings.self(),
+                settings.listenAddress(),
+                settings.peer().sqlPort());
         try {
             new CountDownLatch(1).await();
         } finally {
@@ -46,16 +50,33 @@ public final class Node {
         MemoryBudget memory = MemoryBudget.ofThisProcess();
         int cores = Runtime.getRuntime().availableProcessors();
         long incarnation = new SecureRandom().nextLong();
-        ExecutorService background = Executors.newCachedThreadPool(Thread.ofPlatform().name("background-", 0).daemon().factory());
-        ExecutorService compute = Executors.newFixedThreadPool(cores, Thread.ofPlatform().name("shard-", 0).daemon().factory());
+        ExecutorService background = Executors.newCachedThreadPool(
+                Thread.ofPlatform().name("background-", 0).daemon().factory());
+        ExecutorService compute = Executors.newFixedThreadPool(
+                cores, Thread.ofPlatform().name("shard-", 0).daemon().factory());
 
-        var transport = new NettyTransport(settings.self(), shape.peers(), settings.listenAddress(), settings.clusterId());
-        var replicas = new DiskReplicas(folder.shards(), transport, memory.shardHeapBytes(), memory.shardNativeBytes(), cores);
+        var transport =
+                new NettyTransport(settings.self(), shape.peers(), settings.listenAddress(), settings.clusterId());
+        var replicas =
+                new DiskReplicas(folder.shards(), transport, memory.shardHeapBytes(), memory.shardNativeBytes(), cores);
         var gateway = new Gateway(incarnation, transport, memory.maxWriteBytes());
-        new Worker(incarnation, new Worker.Threads(new ThreadLoop("worker"), compute, background), transport, replicas, gateway).start();
+        new Worker(
+                        incarnation,
+                        new Worker.Threads(new ThreadLoop("worker"), compute, background),
+                        transport,
+                        replicas,
+                        gateway)
+                .start();
 
         var coordinator = new CoordinatorService(new ThreadLoop("coordinator"));
-        var log = new RatisLog(folder.log(), transport, shape.peers(), shape.firstSeats(), settings.firstStart(), coordinator.ledger(), memory.logBytes());
+        var log = new RatisLog(
+                folder.log(),
+                transport,
+                shape.peers(),
+                shape.firstSeats(),
+                settings.firstStart(),
+                coordinator.ledger(),
+                memory.logBytes());
         coordinator.attach(log, transport, shape, memory.limits(shape), background);
 
         transport.start();

@@ -28,7 +28,9 @@ public record NodeFolder(Path path) {
     }
 
     public Optional<ProcessHandle> process() throws IOException {
-        return isInUse() ? ProcessHandle.of(Long.parseLong(Files.readString(pidFile()).strip())) : Optional.empty();
+        return isInUse()
+                ? ProcessHandle.of(Long.parseLong(Files.readString(pidFile()).strip()))
+                : Optional.empty();
     }
 
     Path log() {
@@ -42,11 +44,17 @@ public record NodeFolder(Path path) {
     /** Takes the folder for this process, and refuses one that belongs to another node, cluster or format. */
     FileLock claim(NodeSettings settings) throws IOException {
         Files.createDirectories(path);
-        FileLock lock = FileChannel.open(lockFile(), StandardOpenOption.CREATE, StandardOpenOption.WRITE).tryLock();
+        FileLock lock = FileChannel.open(lockFile(), StandardOpenOption.CREATE, StandardOpenOption.WRITE)
+                .tryLock();
         if (lock == null) {
             throw new IOException("another node is running in " + path);
         }
-        String identity = "format %d, %s of cluster %s with %d shards".formatted(FORMAT, settings.self(), settings.clusterName(), settings.shape().shardCount());
+        String identity = "format %d, %s of cluster %s with %d shards"
+                .formatted(
+                        FORMAT,
+                        settings.self(),
+                        settings.clusterName(),
+                        settings.shape().shardCount());
         Path identityFile = path.resolve("identity");
         if (!Files.exists(identityFile)) {
             replace(identityFile, identity);
@@ -61,7 +69,12 @@ public record NodeFolder(Path path) {
 
     private static void replace(Path file, String line) throws IOException {
         Path next = file.resolveSibling(file.getFileName() + ".next");
-        Files.writeString(next, line + "\n", StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.SYNC);
+        Files.writeString(
+                next,
+                line + "\n",
+                StandardOpenOption.CREATE,
+                StandardOpenOption.TRUNCATE_EXISTING,
+                StandardOpenOption.SYNC);
         Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
     }
 

@@ -14,7 +14,14 @@ import java.util.UUID;
  * @param clusterName keeps this cluster's nodes and disks apart from any other's
  * @param firstStart whether the cluster is new; at any other time an empty disk is one that has lost its data
  */
-public record NodeSettings(Path folder, NodeId self, ClusterShape shape, String clusterName, String listenAddress, Optional<String> password, boolean firstStart) {
+public record NodeSettings(
+        Path folder,
+        NodeId self,
+        ClusterShape shape,
+        String clusterName,
+        String listenAddress,
+        Optional<String> password,
+        boolean firstStart) {
     /** Nodes that disagree on the number of shards would route keys differently, so they must not connect. */
     UUID clusterId() {
         return UUID.nameUUIDFromBytes((clusterName + "/" + shape.shardCount()).getBytes(StandardCharsets.UTF_8));

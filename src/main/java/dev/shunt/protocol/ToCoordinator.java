@@ -13,6 +13,7 @@ public interface ToCoordinator {
     Endpoint<FindFrontier, Frontier> FRONTIER = new Endpoint<>("frontier", FindFrontier.class, Frontier.class);
     /** Gives a compressed {@link Layout}. */
     Endpoint<FetchLayout, byte[]> LAYOUT = new Endpoint<>("layout", FetchLayout.class, byte[].class);
+
     Endpoint<Command, Answer> ADMINISTER = new Endpoint<>("administer", Command.class, Answer.class);
 
     /** With {@code flush}, the frontier must also cover everything in the log. */

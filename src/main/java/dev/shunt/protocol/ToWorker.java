@@ -19,6 +19,7 @@ public interface ToWorker {
     Endpoint<RunEpoch, EpochReport> RUN = new Endpoint<>("run", RunEpoch.class, EpochReport.class);
     /** Answers as soon as the next epoch may start. */
     Endpoint<CutCheckpoint, Void> CUT = new Endpoint<>("cut", CutCheckpoint.class, Void.class);
+
     Endpoint<AwaitCheckpoint, Saved> SAVED = new Endpoint<>("saved", AwaitCheckpoint.class, Saved.class);
     Endpoint<Discard, Void> DISCARD = new Endpoint<>("discard", Discard.class, Void.class);
     Endpoint<Exchange, Void> EXCHANGE = new Endpoint<>("exchange", Exchange.class, Void.class);
@@ -38,25 +39,46 @@ public interface ToWorker {
      * @param assigned the shards that this node should have a replica of
      * @param repairs for those of them that it lacks, a node to copy from
      */
-    record Probe(long term, long generation, CheckpointId checkpoint, EpochId published, long publishedVersion, Retention retention,
-            SortedSet<ShardId> assigned, Map<ShardId, NodeId> repairs) {}
+    record Probe(
+            long term,
+            long generation,
+            CheckpointId checkpoint,
+            EpochId published,
+            long publishedVersion,
+            Retention retention,
+            SortedSet<ShardId> assigned,
+            Map<ShardId, NodeId> repairs) {}
 
     /**
      * @param held the shards that this node can restore to {@code checkpoint}
      * @param brokenGeneration the newest generation that this node cannot go on with, or 0
      * @param staleOrders how many orders of deposed coordinators this process has refused
      */
-    record Report(long incarnation, CheckpointId checkpoint, SortedSet<ShardId> held, SortedSet<ShardId> present, SortedSet<NodeId> silentPeers,
-            long brokenGeneration, Retention retention, ShardReplicas.Pressure pressure, int staleOrders) {}
+    record Report(
+            long incarnation,
+            CheckpointId checkpoint,
+            SortedSet<ShardId> held,
+            SortedSet<ShardId> present,
+            SortedSet<NodeId> silentPeers,
+            long brokenGeneration,
+            Retention retention,
+            ShardReplicas.Pressure pressure,
+            int staleOrders) {}
 
     record StartGeneration(Fence fence, long generation, List<NodeId> leaders, CheckpointId checkpoint) {}
 
     /** {@code dataflow} is compressed, and present only when it differs from the last epoch's. */
-    record RunEpoch(Fence fence, EpochId epoch, Optional<byte[]> dataflow, ChangeBlock changes, long fillRowsPerShard) {}
+    record RunEpoch(
+            Fence fence, EpochId epoch, Optional<byte[]> dataflow, ChangeBlock changes, long fillRowsPerShard) {}
 
     record EpochReport(EpochOutcome outcome, double unsavedPressure) {}
 
-    record CutCheckpoint(Fence fence, EpochId after, CheckpointId parent, CheckpointId checkpoint, Map<ShardId, SortedSet<NodeId>> followers) {}
+    record CutCheckpoint(
+            Fence fence,
+            EpochId after,
+            CheckpointId parent,
+            CheckpointId checkpoint,
+            Map<ShardId, SortedSet<NodeId>> followers) {}
 
     record AwaitCheckpoint(Fence fence, CheckpointId checkpoint) {}
 

@@ -1,9 +1,9 @@
 package dev.shunt.protocol;
-import dev.shunt.transport.Codec;
 
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Partitioner;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.transport.Codec;
 import java.util.Optional;
 
 /**
@@ -12,7 +12,13 @@ import java.util.Optional;
  * @param oldestOpen no transaction of this gateway with a lower sequence number is still being tried
  * @param totalBytes the size of all the pieces, which is reserved when the first is admitted
  */
-public record WritePart(Id transaction, long oldestOpen, int index, long totalBytes, ChangeBlock changes, Optional<Conditions> commitIf) {
+public record WritePart(
+        Id transaction,
+        long oldestOpen,
+        int index,
+        long totalBytes,
+        ChangeBlock changes,
+        Optional<Conditions> commitIf) {
     /** {@code gateway} is drawn at random each time a node starts. */
     public record Id(long gateway, long sequence) {}
 
@@ -33,6 +39,8 @@ public record WritePart(Id transaction, long oldestOpen, int index, long totalBy
     }
 
     public int size() {
-        return changes.bytes().length + commitIf.map(conditions -> 2 * Long.BYTES * conditions.keysRead().length).orElse(0);
+        return changes.bytes().length
+                + commitIf.map(conditions -> 2 * Long.BYTES * conditions.keysRead().length)
+                        .orElse(0);
     }
 }

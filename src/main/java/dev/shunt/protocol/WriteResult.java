@@ -13,5 +13,10 @@ public sealed interface WriteResult {
     /** This attempt had no effect. Start again from the first piece. */
     record NotTaken(Reason reason) implements WriteResult {}
 
-    enum Reason { NOT_COORDINATOR, PIECE_MISSING, BEHIND, DISK_FULL }
+    enum Reason {
+        NOT_COORDINATOR,
+        PIECE_MISSING,
+        BEHIND,
+        DISK_FULL
+    }
 }

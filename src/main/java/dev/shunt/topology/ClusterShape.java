@@ -36,7 +36,9 @@ public record ClusterShape(List<Peer> peers, int shardCount) {
 
     /** How many of {@code others} share a host with {@code node}. */
     public long neighbours(NodeId node, Collection<NodeId> others) {
-        return others.stream().filter(other -> hostOf(other).equals(hostOf(node))).count();
+        return others.stream()
+                .filter(other -> hostOf(other).equals(hostOf(node)))
+                .count();
     }
 
     public SortedSet<NodeId> firstSeats() {

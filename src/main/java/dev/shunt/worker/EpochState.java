@@ -55,6 +55,7 @@ final class EpochState {
     }
 
     static SqlException lost() {
-        return new SqlException(SqlState.SERIALIZATION_FAILURE, "its state has been released, after a failover or for lack of memory");
+        return new SqlException(
+                SqlState.SERIALIZATION_FAILURE, "its state has been released, after a failover or for lack of memory");
     }
 }

@@ -22,7 +22,10 @@ final class EpochStates {
     }
 
     void retain(Retention retention) {
-        states.keySet().stream().filter(epoch -> !retention.keeps(epoch)).toList().forEach(this::release);
+        states.keySet().stream()
+                .filter(epoch -> !retention.keeps(epoch))
+                .toList()
+                .forEach(this::release);
     }
 
     /** A long read is the one to fail when memory runs short. */

@@ -69,7 +69,8 @@ final class ReplicaUpkeep {
 
     private void repair(ShardId shard, NodeId source) {
         LOG.info("copying {} from {}", shard, source);
-        loop.await(replicas.repair(shard, source),
+        loop.await(
+                replicas.repair(shard, source),
                 _ -> {
                     repairing.remove(shard);
                     install();
@@ -81,6 +82,9 @@ final class ReplicaUpkeep {
     }
 
     private void install() {
-        loop.await(replicas.install(recorded), _ -> {}, failure -> LOG.warn("could not install a checkpoint: {}", failure.toString()));
+        loop.await(
+                replicas.install(recorded),
+                _ -> {},
+                failure -> LOG.warn("could not install a checkpoint: {}", failure.toString()));
     }
 }

@@ -1,15 +1,15 @@
 package dev.shunt.worker;
-import dev.shunt.value.RowCodec;
-import dev.shunt.value.ByteWriter;
 
 import dev.shunt.dataflow.Flow;
 import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.OpenScan;
 import dev.shunt.protocol.ToWorker.Page;
 import dev.shunt.protocol.ToWorker.ScanId;
-import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Transport;
+import dev.shunt.value.ByteWriter;
+import dev.shunt.value.RowCodec;
 import dev.shunt.value.RowCursor;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -31,10 +31,16 @@ final class ScanService {
     }
 
     void serve(Transport transport) {
-        transport.serve(ToWorker.OPEN_SCAN, (_, request) -> CompletableFuture.supplyAsync(
-                () -> page(request.epoch(), new ShardByShard(epochs.get(request.epoch()), request)), threads));
-        transport.serve(ToWorker.NEXT_PAGE, (_, scan) -> CompletableFuture.supplyAsync(() -> page(scan.epoch(), resume(scan)), threads));
-        transport.serve(ToWorker.CLOSE_SCAN, (_, scan) -> CompletableFuture.runAsync(() -> resume(scan).close(), threads));
+        transport.serve(
+                ToWorker.OPEN_SCAN,
+                (_, request) -> CompletableFuture.supplyAsync(
+                        () -> page(request.epoch(), new ShardByShard(epochs.get(request.epoch()), request)), threads));
+        transport.serve(
+                ToWorker.NEXT_PAGE,
+                (_, scan) -> CompletableFuture.supplyAsync(() -> page(scan.epoch(), resume(scan)), threads));
+        transport.serve(
+                ToWorker.CLOSE_SCAN,
+                (_, scan) -> CompletableFuture.runAsync(() -> resume(scan).close(), threads));
     }
 
     private RowCursor resume(ScanId scan) {
@@ -49,7 +55,10 @@ final class ScanService {
                 RowCodec.writeRow(rows, row);
                 count++;
                 if (rows.size() >= PAGE_BYTES) {
-                    return new Page(rows.toByteArray(), count, Optional.of(new ScanId(epoch, epochs.get(epoch).pause(scan))));
+                    return new Page(
+                            rows.toByteArray(),
+                            count,
+                            Optional.of(new ScanId(epoch, epochs.get(epoch).pause(scan))));
                 }
             }
             return new Page(rows.toByteArray(), count, Optional.empty());

@@ -1,5 +1,4 @@
 package dev.shunt.worker;
-import dev.shunt.transport.Codec;
 
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.RowChange;
@@ -9,15 +8,16 @@ import dev.shunt.engine.Engine;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.EpochReport;
 import dev.shunt.protocol.ToWorker.Saved;
-import dev.shunt.protocol.ToWorker;
 import dev.shunt.replica.ShardReplicas;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StateSnapshot;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
+import dev.shunt.transport.Codec;
 import dev.shunt.transport.Transport;
 import dev.shunt.value.SqlException;
 import java.util.ArrayList;
@@ -51,17 +51,25 @@ final class Shift {
     private CompletableFuture<Saved> saving = new CompletableFuture<>();
     /** Work on the states that the engine knows nothing of, and that must end before they are closed. */
     private CompletableFuture<?> touchingStates = CompletableFuture.completedFuture(null);
+
     private CompletableFuture<EpochReport> running = CompletableFuture.completedFuture(null);
     private boolean ended;
 
-    Shift(ToWorker.StartGeneration start, Worker.Threads threads, Transport transport, ShardReplicas replicas, EpochStates epochs) {
+    Shift(
+            ToWorker.StartGeneration start,
+            Worker.Threads threads,
+            Transport transport,
+            ShardReplicas replicas,
+            EpochStates epochs) {
         this.start = start;
         this.threads = threads;
         this.transport = transport;
         this.replicas = replicas;
         this.epochs = epochs;
         led = IntStream.range(0, start.leaders().size())
-                .filter(shard -> start.leaders().get(shard).equals(transport.self())).mapToObj(ShardId::new).toList();
+                .filter(shard -> start.leaders().get(shard).equals(transport.self()))
+                .mapToObj(ShardId::new)
+                .toList();
         start.leaders().forEach(node -> brokenConnections.put(node, transport.brokenConnections(node)));
         sealed = new EpochId(start.generation(), 0);
         lastCut = start.checkpoint();
@@ -72,20 +80,26 @@ final class Shift {
     }
 
     CompletableFuture<Void> begin(CompletableFuture<Void> earlierShiftsEnded) {
-        CompletableFuture<Void> opened = earlierShiftsEnded.thenComposeAsync(_ -> CompletableFuture.allOf(led.stream()
-                .map(shard -> replicas.lead(shard, start.checkpoint()).thenAcceptAsync(state -> states.put(shard, state), threads.loop()))
-                .toArray(CompletableFuture[]::new)), threads.loop());
+        CompletableFuture<Void> opened = earlierShiftsEnded.thenComposeAsync(
+                _ -> CompletableFuture.allOf(led.stream()
+                        .map(shard -> replicas.lead(shard, start.checkpoint())
+                                .thenAcceptAsync(state -> states.put(shard, state), threads.loop()))
+                        .toArray(CompletableFuture[]::new)),
+                threads.loop());
         touchingStates = opened;
-        return opened.thenRunAsync(() -> {
-            checkNotEnded();
-            engine = new Engine(transport.self(), start.leaders(), states, this::send, threads.compute());
-        }, threads.loop());
+        return opened.thenRunAsync(
+                () -> {
+                    checkNotEnded();
+                    engine = new Engine(transport.self(), start.leaders(), states, this::send, threads.compute());
+                },
+                threads.loop());
     }
 
     /** Exchanges are not acknowledged, so after a broken connection an epoch might wait for ever. */
     boolean isBroken(CheckpointId recorded) {
         return messageLost
-                || brokenConnections.entrySet().stream().anyMatch(peer -> transport.brokenConnections(peer.getKey()) != peer.getValue())
+                || brokenConnections.entrySet().stream()
+                        .anyMatch(peer -> transport.brokenConnections(peer.getKey()) != peer.getValue())
                 || led.stream().anyMatch(shard -> !replicas.holds(shard, recorded));
     }
 
@@ -100,9 +114,11 @@ final class Shift {
         checkIdle(order.epoch().equals(sealed.next()));
         var result = new CompletableFuture<EpochReport>();
         running = result;
-        Futures.forward(CompletableFuture.supplyAsync(() -> unpack(order), threads.compute())
-                .thenComposeAsync(input -> compute(order, input), threads.loop())
-                .thenComposeAsync(outcome -> seal(order.epoch(), outcome), threads.loop()), result);
+        Futures.forward(
+                CompletableFuture.supplyAsync(() -> unpack(order), threads.compute())
+                        .thenComposeAsync(input -> compute(order, input), threads.loop())
+                        .thenComposeAsync(outcome -> seal(order.epoch(), outcome), threads.loop()),
+                result);
         return result;
     }
 
@@ -110,10 +126,15 @@ final class Shift {
         checkIdle(order.after().equals(sealed) && order.parent().equals(lastCut));
         lastCut = order.checkpoint();
         saving = Futures.all(led.stream()
-                        .map(shard -> replicas.save(shard, order.parent(), order.checkpoint(), order.followers().get(shard))
+                        .map(shard -> replicas.save(
+                                        shard,
+                                        order.parent(),
+                                        order.checkpoint(),
+                                        order.followers().get(shard))
                                 .thenApply(holders -> Map.entry(shard, holders)))
                         .toList())
-                .thenApply(saved -> new Saved(saved.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue))));
+                .thenApply(saved ->
+                        new Saved(saved.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue))));
         return CompletableFuture.completedFuture(null);
     }
 
@@ -129,10 +150,13 @@ final class Shift {
         ended = true;
         running.completeExceptionally(over());
         CompletableFuture<Void> stopped = engine == null ? CompletableFuture.completedFuture(null) : engine.close();
-        return CompletableFuture.allOf(stopped, touchingStates).handleAsync((_, _) -> {
-            states.values().forEach(ShardState::close);
-            return null;
-        }, threads.loop());
+        return CompletableFuture.allOf(stopped, touchingStates)
+                .handleAsync(
+                        (_, _) -> {
+                            states.values().forEach(ShardState::close);
+                            return null;
+                        },
+                        threads.loop());
     }
 
     private record Input(Optional<Dataflow> dataflow, Map<ShardId, List<RowChange>> changes) {}
@@ -140,7 +164,10 @@ final class Shift {
     private Input unpack(ToWorker.RunEpoch order) {
         var changes = new HashMap<ShardId, List<RowChange>>();
         led.forEach(shard -> changes.put(shard, new ArrayList<>()));
-        order.changes().forEach(change -> changes.get(new ShardId(change.shard(start.leaders().size()))).add(change));
+        order.changes()
+                .forEach(change -> changes.get(
+                                new ShardId(change.shard(start.leaders().size())))
+                        .add(change));
         return new Input(order.dataflow().map(bytes -> Codec.decodeCompressed(bytes, Dataflow.class)), changes);
     }
 
@@ -157,21 +184,26 @@ final class Shift {
         checkNotEnded();
         var snapshots = new ConcurrentHashMap<ShardId, StateSnapshot>();
         CompletableFuture<Void> sealing = CompletableFuture.allOf(led.stream()
-                .map(shard -> CompletableFuture.runAsync(() -> snapshots.put(shard, states.get(shard).seal()), threads.compute()))
+                .map(shard -> CompletableFuture.runAsync(
+                        () -> snapshots.put(shard, states.get(shard).seal()), threads.compute()))
                 .toArray(CompletableFuture[]::new));
         touchingStates = sealing;
         return sealing.whenCompleteAsync((_, _) -> epochs.add(epoch, new EpochState(snapshots, stores)), threads.loop())
-                .thenApplyAsync(_ -> {
-                    sealed = epoch;
-                    return new EpochReport(outcome, replicas.pressure().unsaved());
-                }, threads.loop());
+                .thenApplyAsync(
+                        _ -> {
+                            sealed = epoch;
+                            return new EpochReport(outcome, replicas.pressure().unsaved());
+                        },
+                        threads.loop());
     }
 
     private void send(NodeId to, byte[] message) {
-        var _ = transport.send(to, ToWorker.EXCHANGE, new ToWorker.Exchange(generation(), message)).exceptionally(_ -> {
-            messageLost = true;
-            return null;
-        });
+        var _ = transport
+                .send(to, ToWorker.EXCHANGE, new ToWorker.Exchange(generation(), message))
+                .exceptionally(_ -> {
+                    messageLost = true;
+                    return null;
+                });
     }
 
     private void checkIdle(boolean inSequence) {

@@ -2,9 +2,9 @@ package dev.shunt.worker;
 
 import dev.shunt.loop.EventLoop;
 import dev.shunt.protocol.Retention;
+import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.Probe;
 import dev.shunt.protocol.ToWorker.Report;
-import dev.shunt.protocol.ToWorker;
 import dev.shunt.replica.ShardReplicas;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
@@ -54,14 +54,26 @@ public final class Worker {
 
     public void start() {
         EventLoop loop = threads.loop;
-        transport.serve(ToWorker.PROBE, (from, probe) -> loop.submit(() -> CompletableFuture.completedFuture(probed(from, probe))));
+        transport.serve(
+                ToWorker.PROBE,
+                (from, probe) -> loop.submit(() -> CompletableFuture.completedFuture(probed(from, probe))));
         transport.serve(ToWorker.START, (_, order) -> loop.submit(() -> startGeneration(order)));
-        transport.serve(ToWorker.RUN, (_, order) -> loop.submit(() -> shift(order.fence(), order.epoch().generation()).run(order)));
-        transport.serve(ToWorker.CUT, (_, order) -> loop.submit(() -> shift(order.fence(), order.after().generation()).cut(order)));
-        transport.serve(ToWorker.SAVED, (_, order) -> loop.submit(() -> shift(order.fence(), order.checkpoint().generation()).saved(order.checkpoint())));
+        transport.serve(
+                ToWorker.RUN,
+                (_, order) -> loop.submit(
+                        () -> shift(order.fence(), order.epoch().generation()).run(order)));
+        transport.serve(
+                ToWorker.CUT,
+                (_, order) -> loop.submit(
+                        () -> shift(order.fence(), order.after().generation()).cut(order)));
+        transport.serve(
+                ToWorker.SAVED,
+                (_, order) -> loop.submit(() ->
+                        shift(order.fence(), order.checkpoint().generation()).saved(order.checkpoint())));
         transport.serve(ToWorker.DISCARD, (_, order) -> loop.submit(() -> discard(order)));
         transport.serve(ToWorker.EXCHANGE, (from, exchange) -> {
-            shift.filter(current -> current.generation() == exchange.generation()).ifPresent(current -> current.receive(from, exchange.message()));
+            shift.filter(current -> current.generation() == exchange.generation())
+                    .ifPresent(current -> current.receive(from, exchange.message()));
             return CompletableFuture.completedFuture(null);
         });
         new ScanService(epochs, threads.scans).serve(transport);
@@ -80,9 +92,19 @@ public final class Worker {
             epochs.releaseOldestBefore(probe.published());
         }
         SortedSet<ShardId> held = upkeep.held(probe.assigned());
-        long broken = shift.filter(current -> current.isBroken(upkeep.recorded())).map(Shift::generation).orElse(0L);
-        var report = new Report(incarnation, upkeep.recorded(), held, new TreeSet<>(replicas.present()),
-                new TreeSet<>(transport.silentPeers()), broken, readers.retention(), pressure, staleOrders);
+        long broken = shift.filter(current -> current.isBroken(upkeep.recorded()))
+                .map(Shift::generation)
+                .orElse(0L);
+        var report = new Report(
+                incarnation,
+                upkeep.recorded(),
+                held,
+                new TreeSet<>(replicas.present()),
+                new TreeSet<>(transport.silentPeers()),
+                broken,
+                readers.retention(),
+                pressure,
+                staleOrders);
         staleOrders = 0;
         return report;
     }
@@ -112,7 +134,8 @@ public final class Worker {
 
     private Shift shift(ToWorker.Fence fence, long generation) {
         check(fence);
-        return shift.filter(current -> current.generation() == generation).orElseThrow(() -> refusal("generation " + generation + " is over"));
+        return shift.filter(current -> current.generation() == generation)
+                .orElseThrow(() -> refusal("generation " + generation + " is over"));
     }
 
     private void check(ToWorker.Fence fence) {

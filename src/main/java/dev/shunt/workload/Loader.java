@@ -18,9 +18,14 @@ public final class Loader {
         for (long first = 1; first <= table.rows(); first += ROWS_PER_COPY) {
             var lines = new StringBuilder();
             for (long key = first; key <= Math.min(table.rows(), first + ROWS_PER_COPY - 1); key++) {
-                lines.append(table.row(key, 0).stream().map(value -> Objects.requireNonNullElse(value, "\\N")).collect(Collectors.joining("\t", "", "\n")));
+                lines.append(table.row(key, 0).stream()
+                        .map(value -> Objects.requireNonNullElse(value, "\\N"))
+                        .collect(Collectors.joining("\t", "", "\n")));
             }
-            connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY " + table.name() + " FROM STDIN", new StringReader(lines.toString()));
+            connection
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyIn("COPY " + table.name() + " FROM STDIN", new StringReader(lines.toString()));
         }
     }
 }

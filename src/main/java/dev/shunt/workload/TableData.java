@@ -19,14 +19,17 @@ public final class TableData {
         this.seed = new SplittableRandom(seed + name.hashCode()).nextLong();
         this.recipe = recipe;
         rows = rowsOfTable.applyAsLong(name);
-        columns = recipe.get("columns").properties().stream().skip(1)
-                .map(column -> ColumnRecipe.of(column.getValue(), isUpdated(column.getKey()), rowsOfTable)).toList();
+        columns = recipe.get("columns").properties().stream()
+                .skip(1)
+                .map(column -> ColumnRecipe.of(column.getValue(), isUpdated(column.getKey()), rowsOfTable))
+                .toList();
     }
 
     static TableData of(String name, JsonNode recipes, long size, long seed) {
         return new TableData(name, seed, recipes.get(name), table -> {
             JsonNode other = recipes.get(table);
-            return other.path("fixed").asLong(Math.max(other.path("min").asLong(1), (long) (size * other.path("share").asDouble())));
+            return other.path("fixed").asLong(Math.max(other.path("min").asLong(1), (long)
+                    (size * other.path("share").asDouble())));
         });
     }
 
@@ -57,6 +60,9 @@ public final class TableData {
     }
 
     private boolean isUpdated(String column) {
-        return !recipe.has("updates") || recipe.get("updates").valueStream().anyMatch(updated -> updated.asText().equals(column));
+        return !recipe.has("updates")
+                || recipe.get("updates")
+                        .valueStream()
+                        .anyMatch(updated -> updated.asText().equals(column));
     }
 }

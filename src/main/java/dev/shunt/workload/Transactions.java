@@ -11,7 +11,11 @@ import java.util.stream.Collectors;
 public final class Transactions {
     private static final double SKEW_TOWARD_NEW_KEYS = 0.9;
 
-    private enum Verb { INSERT, UPDATE, DELETE }
+    private enum Verb {
+        INSERT,
+        UPDATE,
+        DELETE
+    }
 
     private record Kind(TableData table, Verb verb) {}
 
@@ -44,7 +48,8 @@ public final class Transactions {
         return switch (kind.verb) {
             case INSERT -> upsert(table, table.row(lastKeys.merge(table.name(), 1L, Long::sum), 0));
             case UPDATE -> upsert(table, table.row(recentKey(table), ++drawn));
-            case DELETE -> "DELETE FROM " + table.name() + " WHERE " + table.keyColumn() + " = " + recentKey(table) + ";";
+            case DELETE ->
+                "DELETE FROM " + table.name() + " WHERE " + table.keyColumn() + " = " + recentKey(table) + ";";
         };
     }
 
@@ -54,7 +59,8 @@ public final class Transactions {
     }
 
     private static String upsert(TableData table, List<String> row) {
-        return row.stream().map(value -> value == null ? "NULL" : "'" + value.replace("'", "''") + "'")
+        return row.stream()
+                .map(value -> value == null ? "NULL" : "'" + value.replace("'", "''") + "'")
                 .collect(Collectors.joining(",", "INSERT INTO " + table.name() + " VALUES (", ");"));
     }
 }

@@ -20,7 +20,9 @@ public record Workload(List<SourceFile> graph, List<TableData> tables, List<Chan
 
     public static Workload read(Path folder, long rows, long seed) throws IOException {
         JsonNode recipes = JSON.readTree(folder.resolve("data.json").toFile()).get("tables");
-        List<TableData> tables = recipes.properties().stream().map(table -> TableData.of(table.getKey(), recipes, rows, seed)).toList();
+        List<TableData> tables = recipes.properties().stream()
+                .map(table -> TableData.of(table.getKey(), recipes, rows, seed))
+                .toList();
         var files = new TreeMap<String, SourceFile>();
         overlay(files, folder.resolve("graph"));
         List<SourceFile> first = List.copyOf(files.values());
@@ -30,7 +32,8 @@ public record Workload(List<SourceFile> graph, List<TableData> tables, List<Chan
                 JsonNode about = JSON.readTree(change.resolve("change.json").toFile());
                 about.path("drop").forEach(view -> files.remove(view.asText() + ".sql"));
                 overlay(files, change);
-                changes.add(new Change(change.getFileName().toString(), about.get("title").asText(), List.copyOf(files.values())));
+                changes.add(new Change(
+                        change.getFileName().toString(), about.get("title").asText(), List.copyOf(files.values())));
             }
         }
         return new Workload(first, tables, changes);
@@ -38,13 +41,16 @@ public record Workload(List<SourceFile> graph, List<TableData> tables, List<Chan
 
     /** The graph without its views, to load rows into. */
     public List<SourceFile> baseTables() {
-        return graph.stream().filter(file -> tables.stream().anyMatch(table -> file.path().equals(table.name() + ".sql"))).toList();
+        return graph.stream()
+                .filter(file -> tables.stream().anyMatch(table -> file.path().equals(table.name() + ".sql")))
+                .toList();
     }
 
     /** Each file is named after the one object that it defines. */
     private static void overlay(Map<String, SourceFile> files, Path folder) throws IOException {
         try (var paths = Files.walk(folder)) {
-            for (Path path : paths.filter(file -> file.toString().endsWith(".sql")).toList()) {
+            for (Path path :
+                    paths.filter(file -> file.toString().endsWith(".sql")).toList()) {
                 String name = path.getFileName().toString();
                 files.put(name, new SourceFile(name, Files.readString(path)));
             }

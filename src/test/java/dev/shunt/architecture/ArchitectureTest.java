@@ -1,5 +1,7 @@
 package dev.shunt.architecture;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -14,25 +16,30 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Holds the code to the table of packages in ARCHITECTURE.md, which therefore cannot go stale. */
 class ArchitectureTest {
     private static final String ROOT = "dev.shunt.";
     private static final Pattern NAME = Pattern.compile("`(\\w+)`");
-    private static final JavaClasses CLASSES = new ClassFileImporter().withImportOption(new ImportOption.DoNotIncludeTests()).importPackages("dev.shunt");
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .importPackages("dev.shunt");
 
     @Test
     void packagesUseOnlyThoseBelowThem() throws IOException {
         Map<String, Integer> lines = documentedLines();
-        assertThat(CLASSES.stream().map(ArchitectureTest::partOf).collect(Collectors.toSet())).isEqualTo(lines.keySet());
+        assertThat(CLASSES.stream().map(ArchitectureTest::partOf).collect(Collectors.toSet()))
+                .isEqualTo(lines.keySet());
 
-        List<String> upward = CLASSES.stream().flatMap(type -> type.getDirectDependenciesFromSelf().stream())
+        List<String> upward = CLASSES.stream()
+                .flatMap(type -> type.getDirectDependenciesFromSelf().stream())
                 .filter(use -> use.getTargetClass().getPackageName().startsWith(ROOT))
                 .filter(use -> !partOf(use.getOriginClass()).equals(partOf(use.getTargetClass())))
                 .filter(use -> lines.get(partOf(use.getOriginClass())) >= lines.get(partOf(use.getTargetClass())))
-                .map(use -> use.getOriginClass().getName() + " uses " + use.getTargetClass().getName())
-                .distinct().toList();
+                .map(use -> use.getOriginClass().getName() + " uses "
+                        + use.getTargetClass().getName())
+                .distinct()
+                .toList();
         assertThat(upward).isEmpty();
     }
 
@@ -46,16 +53,22 @@ class ArchitectureTest {
 
     private static Set<String> usersOf(String library) {
         return CLASSES.stream()
-                .filter(type -> type.getDirectDependenciesFromSelf().stream().anyMatch(use -> use.getTargetClass().getPackageName().startsWith(library)))
-                .map(ArchitectureTest::partOf).collect(Collectors.toSet());
+                .filter(type -> type.getDirectDependenciesFromSelf().stream()
+                        .anyMatch(use -> use.getTargetClass().getPackageName().startsWith(library)))
+                .map(ArchitectureTest::partOf)
+                .collect(Collectors.toSet());
     }
 
     private static Map<String, Integer> documentedLines() throws IOException {
         List<String> rows = Files.readAllLines(Path.of("ARCHITECTURE.md")).stream()
-                .dropWhile(line -> !line.equals("## Packages")).filter(line -> line.startsWith("| `")).toList();
+                .dropWhile(line -> !line.equals("## Packages"))
+                .filter(line -> line.startsWith("| `"))
+                .toList();
         var lines = new HashMap<String, Integer>();
         for (String row : rows) {
-            NAME.matcher(row.substring(0, row.indexOf('|', 1))).results().forEach(name -> lines.put(name.group(1), rows.indexOf(row)));
+            NAME.matcher(row.substring(0, row.indexOf('|', 1)))
+                    .results()
+                    .forEach(name -> lines.put(name.group(1), rows.indexOf(row)));
         }
         return lines;
     }

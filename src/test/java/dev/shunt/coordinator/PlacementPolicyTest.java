@@ -1,5 +1,7 @@
 package dev.shunt.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.shunt.ledger.Placement;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
@@ -10,7 +12,6 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class PlacementPolicyTest {
     @ParameterizedTest
@@ -24,12 +25,15 @@ class PlacementPolicyTest {
             assertThat(replicas.stream().map(shape::hostOf).distinct()).hasSize(Math.min(3, hosts));
         }
         List<NodeId> leaders = placement.replicas().stream().map(List::getFirst).toList();
-        List<NodeId> copies = placement.replicas().stream().flatMap(List::stream).toList();
+        List<NodeId> copies =
+                placement.replicas().stream().flatMap(List::stream).toList();
         for (NodeId node : shape.nodes()) {
             assertThat(Collections.frequency(leaders, node)).isEqualTo(shards / nodes);
-            assertThat(Collections.frequency(copies, node) - copies.size() / nodes).isBetween(-1, 1);
+            assertThat(Collections.frequency(copies, node) - copies.size() / nodes)
+                    .isBetween(-1, 1);
         }
-        assertThat(PlacementPolicy.place(shape, placement, new TreeSet<>(shape.nodes()))).isEqualTo(placement);
+        assertThat(PlacementPolicy.place(shape, placement, new TreeSet<>(shape.nodes())))
+                .isEqualTo(placement);
     }
 
     @ParameterizedTest
@@ -41,12 +45,21 @@ class PlacementPolicyTest {
         NodeId lost = eligible.removeFirst();
         Placement after = PlacementPolicy.place(shape, before, eligible);
 
-        long moved = shape.shards().stream().mapToLong(shard -> after.of(shard).stream().filter(node -> !before.of(shard).contains(node)).count()).sum();
-        assertThat(after.replicas()).allSatisfy(replicas -> assertThat(replicas).hasSize(3).doesNotContain(lost));
+        long moved = shape.shards().stream()
+                .mapToLong(shard -> after.of(shard).stream()
+                        .filter(node -> !before.of(shard).contains(node))
+                        .count())
+                .sum();
+        assertThat(after.replicas())
+                .allSatisfy(replicas -> assertThat(replicas).hasSize(3).doesNotContain(lost));
         assertThat(moved).isLessThanOrEqualTo(3L * shards / nodes + 2);
     }
 
     private static ClusterShape shape(int nodes, int hosts, int shards) {
-        return new ClusterShape(IntStream.range(0, nodes).mapToObj(node -> new Peer(new NodeId(node), "host-" + node % hosts, "127.0.0.1", node)).toList(), shards);
+        return new ClusterShape(
+                IntStream.range(0, nodes)
+                        .mapToObj(node -> new Peer(new NodeId(node), "host-" + node % hosts, "127.0.0.1", node))
+                        .toList(),
+                shards);
     }
 }

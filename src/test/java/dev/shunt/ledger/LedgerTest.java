@@ -1,5 +1,7 @@
 package dev.shunt.ledger;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.shunt.admin.PlanOptions;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.coordinator.CoordinatorService;
@@ -26,14 +28,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class LedgerTest {
     private static final long TERM = 3;
     private static final StoreId TABLE = new StoreId(1);
     private static final WritePart.Conditions BLIND = new WritePart.Conditions(new long[0], new long[0], new long[0]);
     private static final String ORDERS = "CREATE TABLE orders (id BIGINT PRIMARY KEY, amount INT);";
-    private static final String TOTALS = "CREATE MATERIALIZED VIEW totals AS SELECT amount, count(*) FROM orders GROUP BY amount;";
+    private static final String TOTALS =
+            "CREATE MATERIALIZED VIEW totals AS SELECT amount, count(*) FROM orders GROUP BY amount;";
 
     private Ledger ledger = newLedger();
 
@@ -42,7 +44,8 @@ class LedgerTest {
         begin(ORDERS);
         assertThat(apply(TERM + 1, new Step.Swap(1)).applied()).isFalse();
         assertThat(ledger.state().journal().live().number()).isZero();
-        assertThat(ledger.state().journal().running().orElseThrow().refusedSteps()).isOne();
+        assertThat(ledger.state().journal().running().orElseThrow().refusedSteps())
+                .isOne();
     }
 
     @Test
@@ -70,8 +73,14 @@ class LedgerTest {
         write(part(1, 0, "a", Optional.empty()));
         write(part(1, 1, "b", Optional.empty()));
         write(part(1, 2, "c", Optional.of(BLIND)));
-        assertThat(ledger.workAfter(CommitPoint.START, 2, Long.MAX_VALUE).orElseThrow().writes().endsTransaction()).isFalse();
-        Stretch whole = ledger.workAfter(CommitPoint.START, 9, Long.MAX_VALUE).orElseThrow().writes();
+        assertThat(ledger.workAfter(CommitPoint.START, 2, Long.MAX_VALUE)
+                        .orElseThrow()
+                        .writes()
+                        .endsTransaction())
+                .isFalse();
+        Stretch whole = ledger.workAfter(CommitPoint.START, 9, Long.MAX_VALUE)
+                .orElseThrow()
+                .writes();
         assertThat(whole.rows()).isEqualTo(3);
         assertThat(whole.endsTransaction()).isTrue();
     }
@@ -81,13 +90,15 @@ class LedgerTest {
         write(part(1, 0, "a", Optional.of(BLIND)));
         write(part(2, 0, "b", Optional.of(BLIND)));
         assertThat(write(part(3, 0, "x", read("b", 1)))).isEqualTo(new WriteResult.Decided(new Outcome.Conflict()));
-        assertThat(write(part(4, 0, "x", read("a", 1)))).isEqualTo(new WriteResult.Decided(new Outcome.Committed(new CommitPoint(3))));
+        assertThat(write(part(4, 0, "x", read("a", 1))))
+                .isEqualTo(new WriteResult.Decided(new Outcome.Committed(new CommitPoint(3))));
     }
 
     @Test
     void rowsCheckedAgainstAnotherDefinitionAreRefused() {
         var conditions = new WritePart.Conditions(new long[] {42}, new long[0], new long[0]);
-        assertThat(write(part(1, 0, "a", Optional.of(conditions)))).isEqualTo(new WriteResult.Decided(new Outcome.StaleCatalog()));
+        assertThat(write(part(1, 0, "a", Optional.of(conditions))))
+                .isEqualTo(new WriteResult.Decided(new Outcome.StaleCatalog()));
     }
 
     @Test
@@ -127,22 +138,38 @@ class LedgerTest {
     }
 
     private Verdict checkpoint(CheckpointId id, boolean filled) {
-        return apply(TERM, new Step.RecordCheckpoint(new Checkpoint(id, CommitPoint.START), Optional.of(new FillProgress(1, filled, Map.of(), Map.of()))));
+        return apply(
+                TERM,
+                new Step.RecordCheckpoint(
+                        new Checkpoint(id, CommitPoint.START),
+                        Optional.of(new FillProgress(1, filled, Map.of(), Map.of()))));
     }
 
     private void startGeneration() {
         ClusterState state = ledger.state();
-        apply(TERM, new Step.StartGeneration(new Generation(state.generation().number() + 1, List.of(new NodeId(0))), state.checkpoint().id()));
+        apply(
+                TERM,
+                new Step.StartGeneration(
+                        new Generation(state.generation().number() + 1, List.of(new NodeId(0))),
+                        state.checkpoint().id()));
     }
 
     private void begin(String sql) {
         Journal journal = ledger.state().journal();
-        Plan plan = new Planner().plan(journal.live(), List.of(new SourceFile("graph.sql", sql)), new PlanOptions(false, false, false, Optional.empty()), journal.firstFreeNumber());
+        Plan plan = new Planner()
+                .plan(
+                        journal.live(),
+                        List.of(new SourceFile("graph.sql", sql)),
+                        new PlanOptions(false, false, false, Optional.empty()),
+                        journal.firstFreeNumber());
         apply(TERM, new Step.BeginMigration(new Migration(1, "token", "ann", plan, 0, 0), journal.firstFreeNumber()));
     }
 
     private static Optional<WritePart.Conditions> read(String key, long point) {
-        return Optional.of(new WritePart.Conditions(new long[0], new long[] {WritePart.keyHash(TABLE, key.getBytes(StandardCharsets.UTF_8))}, new long[] {point}));
+        return Optional.of(new WritePart.Conditions(
+                new long[0],
+                new long[] {WritePart.keyHash(TABLE, key.getBytes(StandardCharsets.UTF_8))},
+                new long[] {point}));
     }
 
     private static WritePart part(long sequence, int index, String key, Optional<WritePart.Conditions> commitIf) {

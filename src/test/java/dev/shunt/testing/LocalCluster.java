@@ -55,7 +55,14 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts the nodes that are down. */
     public void up() {
-        var command = new ArrayList<>(List.of("up", "--dir", data().toString(), "--nodes", Integer.toString(nodes), "--port", Integer.toString(port)));
+        var command = new ArrayList<>(List.of(
+                "up",
+                "--dir",
+                data().toString(),
+                "--nodes",
+                Integer.toString(nodes),
+                "--port",
+                Integer.toString(port)));
         command.addAll(options);
         require(launch(command));
     }
@@ -73,7 +80,9 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public String url() {
-        return IntStream.range(0, nodes).mapToObj(node -> "127.0.0.1:" + port(node)).collect(Collectors.joining(",", "postgresql://shunt@", "/shunt"));
+        return IntStream.range(0, nodes)
+                .mapToObj(node -> "127.0.0.1:" + port(node))
+                .collect(Collectors.joining(",", "postgresql://shunt@", "/shunt"));
     }
 
     public String jdbcUrl(int node) {
@@ -115,7 +124,8 @@ public final class LocalCluster implements AutoCloseable {
 
     public long pid(int node) {
         try {
-            return Long.parseLong(Files.readString(folderOf(node).resolve("pid")).strip());
+            return Long.parseLong(
+                    Files.readString(folderOf(node).resolve("pid")).strip());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -146,7 +156,10 @@ public final class LocalCluster implements AutoCloseable {
             Files.createDirectories(folder);
             Path out = Files.createTempFile(folder, "command", ".out");
             Path err = Files.createTempFile(folder, "command", ".err");
-            Process process = new ProcessBuilder(command).redirectOutput(out.toFile()).redirectError(err.toFile()).start();
+            Process process = new ProcessBuilder(command)
+                    .redirectOutput(out.toFile())
+                    .redirectError(err.toFile())
+                    .start();
             process.getOutputStream().close();
             if (!process.waitFor(10, TimeUnit.MINUTES)) {
                 process.destroyForcibly();
@@ -169,7 +182,8 @@ public final class LocalCluster implements AutoCloseable {
     private static int freePorts(int count) {
         while (true) {
             int first = ThreadLocalRandom.current().nextInt(27_000, 32_000);
-            if (IntStream.range(first, first + count).allMatch(port -> isFree(port) && isFree(port + TRANSPORT_OFFSET))) {
+            if (IntStream.range(first, first + count)
+                    .allMatch(port -> isFree(port) && isFree(port + TRANSPORT_OFFSET))) {
                 return first;
             }
         }
