@@ -13,6 +13,7 @@ import java.math.RoundingMode;
  */
 public final class Transcendentals {
     private static final int GUARD_DIGITS = 25;
+    private static final int ESTIMATE_DIGITS = 8;
     private static final double LARGEST_EXPONENT = 6000;
     private static final double LOG10_E = 0.434294481903252;
     private static final BigDecimal TENTH = new BigDecimal("0.1");
@@ -28,7 +29,7 @@ public final class Transcendentals {
     }
 
     public static BigDecimal exp(BigDecimal value) {
-        return exp(value, value.scale());
+        return exp(value, value.doubleValue(), value.scale());
     }
 
     public static BigDecimal ln(BigDecimal value) {
@@ -58,10 +59,7 @@ public final class Transcendentals {
         if (small) {
             return wholePower(base, exponent.intValue());
         }
-        int leastScale = Math.max(base.scale(), exponent.scale());
-        double magnitude = Math.clamp(log10(base) * exponent.doubleValue(), 0, LARGEST_EXPONENT);
-        BigDecimal logarithm = ln(base.abs(), digits((int) magnitude, scale(0, leastScale)));
-        BigDecimal result = exp(logarithm.multiply(exponent), leastScale);
+        BigDecimal result = positivePower(base.abs(), exponent);
         return base.signum() < 0 && exponent.toBigInteger().testBit(0) ? result.negate() : result;
     }
 
@@ -104,8 +102,17 @@ public final class Transcendentals {
         return Numerics.round(most.multiply(base.pow(exponent % 4, digits)), scale);
     }
 
-    private static BigDecimal exp(BigDecimal value, int leastScale) {
-        double estimate = value.doubleValue();
+    private static BigDecimal positivePower(BigDecimal base, BigDecimal exponent) {
+        int leastScale = Math.max(base.scale(), exponent.scale());
+        double magnitude = Math.clamp(log10(base) * exponent.doubleValue(), 0, LARGEST_EXPONENT);
+        BigDecimal logarithm = ln(base, digits((int) magnitude, scale(0, leastScale)));
+        // At an exact power of ten, the error of the rough logarithm decides the scale.
+        int roughScale = Math.max(ESTIMATE_DIGITS - logarithmMagnitude(base), 0);
+        BigDecimal rough = Numerics.round(Numerics.round(logarithm, roughScale).multiply(exponent), roughScale);
+        return exp(logarithm.multiply(exponent), rough.doubleValue(), leastScale);
+    }
+
+    private static BigDecimal exp(BigDecimal value, double estimate, int leastScale) {
         if (estimate >= LARGEST_EXPONENT) {
             throw overflow();
         }

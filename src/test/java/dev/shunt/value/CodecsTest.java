@@ -1,0 +1,137 @@
+package dev.shunt.value;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.value.Type.Kind;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CodecsTest {
+    private static final int[] CHARACTERS = {0, 1, 2, 'a', 'b', 0x7F, 0xE9, 0xFB01, 0x1F600};
+    private static final double[] SPECIAL_DOUBLES = {0.0, -0.0, Double.NaN, Double.NEGATIVE_INFINITY, Double.MIN_VALUE};
+
+    private final Random random = new Random(1);
+
+    static Stream<Kind> kinds() {
+        return Stream.of(
+                Kind.BOOLEAN,
+                Kind.BIGINT,
+                Kind.NUMERIC,
+                Kind.DOUBLE,
+                Kind.TEXT,
+                Kind.DATE,
+                Kind.TIMESTAMP,
+                Kind.INTERVAL);
+    }
+
+    @ParameterizedTest
+    @MethodSource("kinds")
+    void rowsComeBackExactly(Kind kind) {
+        for (int i = 0; i < 5000; i++) {
+            Object[] row = {value(kind), null, value(kind)};
+            byte[] bytes = RowCodec.encode(row);
+            assertThat(RowCodec.decode(bytes)).isEqualTo(row);
+            var in = new ByteReader(bytes);
+            assertThat(in.readVarInt()).isEqualTo(row.length);
+            RowCodec.skip(in);
+            RowCodec.skip(in);
+            assertThat(RowCodec.read(in)).isEqualTo(row[2]);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("kinds")
+    void keysSortAsTheirValuesWhateverFollows(Kind kind) {
+        for (int i = 0; i < 20_000; i++) {
+            Object left = value(kind);
+            Object right = random.nextInt(8) == 0 ? KeyCodec.canonical(left) : value(kind);
+            boolean descending = random.nextBoolean();
+            int order = Integer.signum(Values.compare(left, right)) * (descending ? -1 : 1);
+            int byBytes = Arrays.compareUnsigned(key(left, descending, 0xFF), key(right, descending, 0));
+            assertThat(Integer.signum(byBytes)).as("%s and %s", left, right).isEqualTo(order == 0 ? 1 : order);
+            assertThat(KeyCodec.canonical(left).equals(KeyCodec.canonical(right)))
+                    .isEqualTo(order == 0);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("kinds")
+    void keysComeBackCanonical(Kind kind) {
+        for (int i = 0; i < 5000; i++) {
+            Object value = value(kind);
+            byte[] key = key(value, random.nextBoolean(), 0);
+            var reading = new ByteReader(key);
+            var skipping = new ByteReader(key);
+            assertThat(KeyCodec.read(reading)).isEqualTo(KeyCodec.canonical(value));
+            KeyCodec.skip(skipping);
+            assertThat(List.of(reading.remaining(), skipping.remaining())).containsOnly(1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nullGoesWhereItIsAskedTo(boolean nullsFirst) {
+        var out = new ByteWriter();
+        KeyCodec.write(out, null, /* descending= */ true, nullsFirst);
+        assertThat(KeyCodec.read(new ByteReader(out.toByteArray()))).isNull();
+        assertThat(kinds())
+                .allMatch(kind ->
+                        (Arrays.compareUnsigned(out.toByteArray(), key(value(kind), true, 0)) < 0) == nullsFirst);
+    }
+
+    @ParameterizedTest
+    @MethodSource("kinds")
+    void textReadsBackAsTheSameValue(Kind kind) {
+        for (int i = 0; i < 5000; i++) {
+            Object value = value(kind);
+            Object storable = value instanceof String text ? text.replace("\0", "") : value;
+            assertThat(ValueText.parse(ValueText.format(storable), Type.of(kind)))
+                    .isEqualTo(storable);
+        }
+    }
+
+    private static byte[] key(Object value, boolean descending, int next) {
+        var out = new ByteWriter(0);
+        KeyCodec.write(out, value, descending, /* nullsFirst= */ false);
+        out.writeByte(next);
+        return out.toByteArray();
+    }
+
+    private Object value(Kind kind) {
+        return switch (kind) {
+            case BOOLEAN -> random.nextBoolean();
+            case NUMERIC ->
+                new BigDecimal(
+                        BigInteger.valueOf(integer())
+                                .multiply(BigInteger.TEN.pow(random.nextInt(4) * random.nextInt(9)))
+                                .add(BigInteger.valueOf(random.nextInt(2))),
+                        random.nextInt(6) * random.nextInt(9));
+            case DOUBLE ->
+                random.nextInt(4) == 0
+                        ? SPECIAL_DOUBLES[random.nextInt(SPECIAL_DOUBLES.length)]
+                        : Math.scalb((double) integer(), random.nextInt(-1100, 950));
+            case TEXT -> {
+                var text = new StringBuilder(random.nextInt(4) == 0 ? "x".repeat(random.nextInt(55, 70)) : "");
+                random.ints(random.nextInt(4), 0, CHARACTERS.length)
+                        .forEach(index -> text.appendCodePoint(CHARACTERS[index]));
+                yield text.toString();
+            }
+            case DATE -> new Date((int) (integer() % 2_000_000));
+            case TIMESTAMP -> new Timestamp(integer() / 64);
+            case INTERVAL -> new Interval((int) integer(), (int) integer(), integer());
+            default -> integer();
+        };
+    }
+
+    /** Every length is as likely as any other. */
+    private long integer() {
+        return random.nextLong() >> random.nextInt(Long.SIZE);
+    }
+}
