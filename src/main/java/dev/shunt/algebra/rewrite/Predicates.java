@@ -7,6 +7,7 @@ import dev.shunt.expression.Expression.Constant;
 import dev.shunt.expression.Expression.Parameter;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
+import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -40,7 +41,7 @@ final class Predicates {
 
     /** Whether the predicate cannot be true of a row in which all the given columns are NULL. */
     static boolean rejectsNulls(Expression predicate, IntPredicate nullColumns) {
-        if (!(predicate instanceof Call(Function function, List<Expression> arguments, var _))) {
+        if (!(predicate instanceof Call(Function function, List<Expression> arguments, Type _))) {
             return isNull(predicate, nullColumns);
         }
         if (function == Function.AND) {

@@ -1,0 +1,30 @@
+package dev.shunt.differential.model;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** One kind of change to a graph. It may break a reader of the view, which PostgreSQL is asked to tell. */
+public sealed interface Edit permits HarmlessEdit, RuleEdit, TrapEdit {
+    List<Edit> ALL = Stream.of(HarmlessEdit.values(), RuleEdit.values(), TrapEdit.values())
+            .<Edit>flatMap(Arrays::stream)
+            .toList();
+
+    String name();
+
+    Optional<Schema> applyAt(Site site);
+
+    /** Makes the change to one of the views where it fits. */
+    default Optional<Schema> apply(Dice dice, Schema schema) {
+        for (View view : dice.shuffled(schema.views())) {
+            Optional<Schema> edited = applyAt(
+                            new Site(dice, schema, schema.views().indexOf(view)))
+                    .filter(result -> !result.statements().equals(schema.statements()));
+            if (edited.isPresent()) {
+                return edited;
+            }
+        }
+        return Optional.empty();
+    }
+}

@@ -1,0 +1,107 @@
+package dev.shunt.differential.model;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** One version of a graph. Each view comes after those that it reads. */
+public record Schema(List<Table> tables, List<View> views) {
+    static final int TABLE_SIZE = 10;
+
+    private static final Pattern NAME = Pattern.compile("\\b[a-z]+_\\d+\\b");
+
+    public static Schema drawTables(Dice dice) {
+        return new Schema(dice.several(2, 3, () -> Table.draw(dice)), List.of());
+    }
+
+    public Schema withRandomView(Dice dice) {
+        return inserting(views.size(), new QueryGenerator(dice, this).view());
+    }
+
+    /** A read of one table or view by the values of some columns, which are likely to be its key. */
+    public String drawLookup(Dice dice, String name) {
+        var conditions = new ArrayList<String>();
+        for (String column : columns(name).stream().limit(dice.between(1, 2)).toList()) {
+            Domain domain = Domain.of(column);
+            conditions.add(
+                    dice.percent(50)
+                            ? "%s = %s".formatted(column, domain.literal(dice))
+                            : "%s IN (%s)"
+                                    .formatted(
+                                            column, String.join(", ", dice.several(2, 4, () -> domain.literal(dice)))));
+        }
+        return "SELECT * FROM %s WHERE %s".formatted(name, String.join(" AND ", conditions));
+    }
+
+    /** The tables, then the views. */
+    public List<String> names() {
+        return Stream.concat(tables.stream().map(Table::name), views.stream().map(View::name))
+                .toList();
+    }
+
+    public List<String> statements() {
+        return Stream.concat(tables.stream().map(Table::sql), views.stream().map(View::sql))
+                .toList();
+    }
+
+    /** Just this table or view and whatever it depends on. */
+    public Schema neededFor(String name) {
+        var needed = new HashSet<>(List.of(name));
+        for (View view : views.reversed()) {
+            if (needed.contains(view.name())) {
+                names().stream().filter(view::reads).forEach(needed::add);
+            }
+        }
+        return new Schema(
+                tables.stream().filter(table -> needed.contains(table.name())).toList(),
+                views.stream().filter(view -> needed.contains(view.name())).toList());
+    }
+
+    public List<String> columns(String name) {
+        int position = names().indexOf(name);
+        return position < tables.size()
+                ? tables.get(position).columnNames()
+                : views.get(position - tables.size()).query().columns(this);
+    }
+
+    int size(String name) {
+        int position = names().indexOf(name);
+        return position < tables.size()
+                ? TABLE_SIZE
+                : views.get(position - tables.size()).size();
+    }
+
+    /** What the view at this position may read. */
+    Schema before(int position) {
+        return new Schema(tables, views.subList(0, position));
+    }
+
+    Schema inserting(int position, View view) {
+        var longer = new ArrayList<>(views);
+        longer.add(position, view);
+        return new Schema(tables, longer);
+    }
+
+    Schema replacing(int position, View view) {
+        return new Schema(tables, Lists.replaced(views, position, view));
+    }
+
+    /** Changes names throughout the views. */
+    Schema renaming(Map<String, String> newNames) {
+        UnaryOperator<String> rename = renamer(newNames);
+        return new Schema(
+                tables,
+                views.stream()
+                        .map(view -> new View(
+                                rename.apply(view.name()), view.query().mapText(rename), view.mayFail(), view.size()))
+                        .toList());
+    }
+
+    static UnaryOperator<String> renamer(Map<String, String> newNames) {
+        return text -> NAME.matcher(text).replaceAll(name -> newNames.getOrDefault(name.group(), name.group()));
+    }
+}

@@ -1,0 +1,204 @@
+package dev.shunt.differential.model;
+
+import static dev.shunt.differential.model.Domain.BOOLEAN;
+import static dev.shunt.differential.model.Domain.DATE;
+import static dev.shunt.differential.model.Domain.DOUBLE;
+import static dev.shunt.differential.model.Domain.INTEGER;
+import static dev.shunt.differential.model.Domain.MIXED;
+import static dev.shunt.differential.model.Domain.MONEY;
+import static dev.shunt.differential.model.Domain.PICKED;
+import static dev.shunt.differential.model.Domain.TEXT;
+import static dev.shunt.differential.model.Domain.TIMESTAMP;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** Draws expressions that never fail, over the columns of a FROM clause or over keys and aggregates. */
+final class Scope {
+    /** In a template, a hole names the domain of an operand. A '#' asks for a literal, and '*' is any one domain. */
+    private static final Pattern HOLE = Pattern.compile("\\{(#?)([A-Z]+|\\*)}");
+
+    private static final List<String> OF_ANY_DOMAIN = List.of(
+            "COALESCE({*}, {*})",
+            "CASE WHEN {BOOLEAN} THEN {*} ELSE {*} END",
+            "CASE WHEN {BOOLEAN} THEN {*} END",
+            "CASE {INTEGER} WHEN 1 THEN {*} WHEN 2 THEN {*} ELSE {#*} END",
+            "NULLIF({*}, {#*})");
+
+    private static final Map<Domain, List<String>> TEMPLATES = Map.of(
+            INTEGER,
+            templates("""
+                    ({INTEGER} + {INTEGER}); ({INTEGER} - {INTEGER}); ({INTEGER} * 2); ({INTEGER} / 2); ({INTEGER} % 3)
+                    ABS({INTEGER}); (- {INTEGER}); LENGTH({TEXT}); GREATEST({INTEGER}, {INTEGER}); {MONEY}::BIGINT
+                    CAST(EXTRACT(MONTH FROM {DATE}) AS INT); ({DATE} - {DATE}); ({INTEGER} / NULLIF({INTEGER}, 0))"""),
+            MONEY,
+            templates("""
+                    ({MONEY} + {MONEY}); ({MONEY} - {INTEGER}); ({MONEY} * {INTEGER}); ROUND({PICKED}::NUMERIC, 2)
+                    CAST({MIXED} AS NUMERIC(30,2)); ABS({MONEY}); LEAST({MONEY}, {MONEY})"""),
+            MIXED,
+            templates("""
+                    ({MIXED} + {MIXED}); ({MIXED} * {MONEY}); ({MONEY} / 3); ({MIXED} / NULLIF({MONEY}, 0))
+                    ({INTEGER} * 0.5); ROUND({MONEY}, 1); FLOOR({MONEY}); EXTRACT(DAY FROM {TIMESTAMP})"""),
+            DOUBLE,
+            templates("({DOUBLE} + {DOUBLE}); ({DOUBLE} - {INTEGER}); ABS({DOUBLE}); {INTEGER}::FLOAT8"),
+            TEXT,
+            templates("""
+                    ({TEXT}::TEXT || {TEXT}); UPPER({TEXT}); SUBSTRING({TEXT}::TEXT FROM 1 FOR 1); CAST({INTEGER} AS TEXT)
+                    REPLACE({TEXT}, 'a', 'b'); CAST({MIXED} AS TEXT); LEFT({TEXT}, 1); TRIM({TEXT})"""),
+            BOOLEAN,
+            templates("""
+                    ({*} = {*}); ({*} = {#*}); ({*} <> {#*}); ({*} < {*}); ({*} >= {#*}); ({*} <= {#*}); ({*} > {#*})
+                    ({*} IS NULL); ({*} IS NOT NULL); ({*} IS DISTINCT FROM {*}); ({*} IS NOT DISTINCT FROM {#*})
+                    ({*} IN ({#*}, {#*}, {#*})); ({*} NOT IN ({#*}, {*})); ({*} BETWEEN {#*} AND {*})
+                    ({BOOLEAN} OR {BOOLEAN}); ({BOOLEAN} OR {BOOLEAN}); ({BOOLEAN} AND {BOOLEAN}); (NOT {BOOLEAN})
+                    ({BOOLEAN} IS NOT TRUE); ({TEXT} LIKE 'a%'); ({TEXT} NOT LIKE '_'); ({INTEGER} <= {MONEY})"""),
+            DATE,
+            templates("({DATE} + 1); {TIMESTAMP}::DATE; CAST(date_trunc('month', {DATE}::TIMESTAMP) AS DATE)"),
+            TIMESTAMP,
+            templates("""
+                    date_trunc('day', {TIMESTAMP}); date_trunc('month', {TIMESTAMP}); date_trunc('hour', {TIMESTAMP})
+                    ({TIMESTAMP} + {INTERVAL}); ({DATE} - {INTERVAL})"""),
+            Domain.INTERVAL,
+            templates("({TIMESTAMP} - {TIMESTAMP})"));
+
+    private static final Map<Domain, List<String>> AGGREGATES = Map.of(
+            INTEGER, templates("COUNT(*); COUNT(*); COUNT({*}); COUNT(DISTINCT {*}); MIN({INTEGER}); MAX({INTEGER})"),
+            MONEY, templates("SUM({MONEY}); SUM({MONEY}); SUM(DISTINCT {MONEY}); MIN({MONEY}); MAX({MONEY})"),
+            MIXED, templates("""
+                    SUM({MIXED}); SUM({INTEGER}); SUM({INTEGER}); AVG({INTEGER}); AVG({MIXED}); AVG({MONEY})
+                    AVG(DISTINCT {INTEGER}); SUM(DISTINCT {VARIED})"""),
+            PICKED, templates("MIN({PICKED}); MAX({PICKED}); SUM(DISTINCT {PICKED}); SUM({PICKED})"),
+            DOUBLE, templates("SUM({DOUBLE}); MIN({DOUBLE}); MAX({DOUBLE})"),
+            BOOLEAN, templates("BOOL_AND({BOOLEAN}); BOOL_OR({BOOLEAN})"));
+
+    record Term(String sql, Domain domain) {}
+
+    private final Dice dice;
+    private final List<Term> terms;
+    private final Optional<Scope> aggregated;
+
+    private Scope(Dice dice, List<Term> terms, Optional<Scope> aggregated) {
+        this.dice = dice;
+        this.terms = terms;
+        this.aggregated = aggregated;
+    }
+
+    static Scope of(Dice dice, List<String> references) {
+        List<Term> terms = references.stream()
+                .map(reference -> new Term(reference, Domain.of(reference)))
+                .toList();
+        return new Scope(dice, terms, Optional.empty());
+    }
+
+    /** What can be said of the groups of this scope's rows. */
+    Scope groupedBy(List<String> keys) {
+        List<Term> keyTerms =
+                keys.stream().map(key -> new Term(key, domainOfKey(key))).toList();
+        return new Scope(dice, keyTerms, Optional.of(this));
+    }
+
+    /** A key has the domain of the one column in it, or else is an integer constant. */
+    static Domain domainOfKey(String key) {
+        int column = key.indexOf("r_");
+        return column < 0 ? INTEGER : Domain.of(key.substring(column)).merged();
+    }
+
+    /** A key that tells fewer rows apart, if its domain has one. */
+    static String coarser(String key, Dice dice) {
+        String template = switch (domainOfKey(key)) {
+            case INTEGER -> dice.oneOf("(%s %% 2)", "COALESCE(%s, 0)");
+            case TEXT -> "LEFT(%s, 1)";
+            case TIMESTAMP -> dice.oneOf("date_trunc('day', %s)", "date_trunc('month', %s)");
+            case DATE -> "CAST(date_trunc('month', %s::TIMESTAMP) AS DATE)";
+            default -> "%s";
+        };
+        return template.formatted(key);
+    }
+
+    List<Term> terms() {
+        return terms;
+    }
+
+    String groupingKey() {
+        String column = dice.pick(terms).sql();
+        return dice.percent(25) ? coarser(column, dice) : column;
+    }
+
+    /** Mostly a domain of which there is a column. */
+    Domain likelyDomain() {
+        if (aggregated.isPresent()) {
+            return dice.percent(60)
+                    ? dice.oneOf(INTEGER, INTEGER, MIXED)
+                    : aggregated.get().likelyDomain();
+        }
+        return dice.percent(90) ? dice.pick(terms).domain() : Domain.draw(dice);
+    }
+
+    String expression(Domain domain) {
+        return expression(domain, dice.oneOf(0, 0, 0, 1, 1, 2));
+    }
+
+    String predicate() {
+        return fill(dice.pick(TEMPLATES.get(BOOLEAN)), likelyDomain(), dice.oneOf(0, 0, 0, 1));
+    }
+
+    /** A comparison that is sure to hold an aggregate. */
+    String aggregatePredicate() {
+        Domain domain = dice.oneOf(INTEGER, INTEGER, MIXED, MONEY);
+        return "(%s %s %s)".formatted(aggregate(domain), dice.oneOf(">", ">=", "<", "<>"), domain.literal(dice));
+    }
+
+    String aggregate(Domain domain) {
+        Scope rows = aggregated.orElseThrow();
+        if (domain == MONEY && dice.percent(10) && rows.column(DOUBLE).isPresent()) {
+            return "ROUND(AVG(%s)::NUMERIC, 2)".formatted(rows.expression(DOUBLE));
+        }
+        List<String> templates =
+                AGGREGATES.getOrDefault(domain, List.of("MIN({%s})".formatted(domain), "MAX({%s})".formatted(domain)));
+        String call = rows.fill(dice.pick(templates), rows.likelyDomain(), dice.oneOf(0, 0, 0, 1));
+        return dice.percent(15) ? "%s FILTER (WHERE %s)".formatted(call, rows.predicate()) : call;
+    }
+
+    Optional<String> column(Domain domain) {
+        return dice.any(
+                terms.stream().filter(term -> domain.includes(term.domain())).map(Term::sql));
+    }
+
+    private String expression(Domain domain, int depth) {
+        if (depth <= 0) {
+            return leaf(domain, depth);
+        }
+        List<String> own = TEMPLATES.getOrDefault(domain == PICKED ? MIXED : domain, OF_ANY_DOMAIN);
+        return dice.percent(25)
+                ? fill(dice.pick(OF_ANY_DOMAIN), domain, depth - 1)
+                : fill(dice.pick(own), domain == BOOLEAN ? likelyDomain() : domain, depth - 1);
+    }
+
+    private String leaf(Domain domain, int depth) {
+        Optional<String> column = column(domain);
+        if (aggregated.isPresent() && (column.isEmpty() || dice.percent(75))) {
+            return aggregate(domain);
+        }
+        if (column.isPresent() && dice.percent(95)) {
+            return column.get();
+        }
+        if (depth == 0 && TEMPLATES.containsKey(domain) && dice.percent(domain == BOOLEAN ? 95 : 50)) {
+            return fill(dice.pick(TEMPLATES.get(domain)), likelyDomain(), -1);
+        }
+        String literal = domain.literal(dice);
+        return dice.percent(10) ? domain.nullLiteral() : literal + (domain == TEXT ? "::TEXT" : "");
+    }
+
+    private String fill(String template, Domain any, int depth) {
+        return HOLE.matcher(template).replaceAll(hole -> {
+            Domain domain = hole.group(2).equals("*") ? any : Domain.valueOf(hole.group(2));
+            return hole.group(1).isEmpty() ? expression(domain, depth) : domain.literal(dice);
+        });
+    }
+
+    private static List<String> templates(String text) {
+        return List.of(text.split("; |\n"));
+    }
+}
