@@ -52,7 +52,7 @@ public final class WireValues {
             case FLOAT4 -> (double) ((Double) ValueText.parse(text, Type.DOUBLE)).floatValue();
             case BPCHAR -> withoutPadding(text);
             case TIMESTAMPTZ -> ZonedTimes.parse(text, timeZone);
-            default -> ValueText.parse(text, WireType.of(type.type()).type());
+            default -> ValueText.parse(text, type.type());
         };
     }
 

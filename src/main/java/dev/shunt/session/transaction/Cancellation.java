@@ -1,36 +1,84 @@
 package dev.shunt.session.transaction;
 
+import java.time.Duration;
+import java.util.concurrent.Future;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
-import java.time.Duration;
+import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ForkJoinPool;
 
 /**
- * Lets another thread, or a time limit, stop a statement at its next row. The statement's thread is not interrupted,
- * as that would close its socket, or leave the outcome of a commit unknown.
+ * Lets another thread, or a time limit, stop a statement. Its thread is interrupted only while it reads from the
+ * cluster or computes rows: elsewhere that would close its socket, or leave the outcome of a commit unknown.
  */
 public final class Cancellation {
-    private volatile boolean requested;
-    private volatile boolean timed;
-    private volatile long deadlineNanos;
+    /** Why the statement must stop, or null. */
+    private volatile String reason;
+
+    private Thread interruptible;
+    private long statementNumber;
+    private Future<?> timer;
 
     /** Forgets earlier requests. A limit of zero is no limit. */
-    public void restart(Duration limit) {
-        requested = false;
-        timed = !limit.isZero();
-        if (timed) {
-            deadlineNanos = System.nanoTime() + limit.toNanos();
+    public synchronized void restart(Duration limit) {
+        reason = null;
+        long statement = ++statementNumber;
+        if (timer != null) {
+            timer.cancel(false);
         }
+        timer = limit.isZero()
+                ? null
+                : ForkJoinPool.commonPool().schedule(() -> expire(statement), limit.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     public void request() {
-        requested = true;
+        stop("user request");
     }
 
-    public void check() {
-        if (requested) {
-            throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
-        } else if (timed && System.nanoTime() - deadlineNanos > 0) {
-            throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
+    void check() {
+        String cause = reason;
+        if (cause != null) {
+            throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to " + cause);
+        }
+    }
+
+    /** The work must touch no socket of the client's, and commit nothing. */
+    <T> T interruptibly(Supplier<T> work) {
+        enter();
+        try {
+            return work.get();
+        } catch (RuntimeException e) {
+            // However the interrupt was reported, the client is told why it came.
+            check();
+            throw e;
+        } finally {
+            leave();
+        }
+    }
+
+    private synchronized void enter() {
+        check();
+        interruptible = Thread.currentThread();
+    }
+
+    private synchronized void leave() {
+        interruptible = null;
+        if (reason != null) {
+            Thread.interrupted();
+        }
+    }
+
+    private synchronized void expire(long statement) {
+        if (statement == statementNumber) {
+            stop("statement timeout");
+        }
+    }
+
+    private synchronized void stop(String cause) {
+        reason = cause;
+        if (interruptible != null) {
+            interruptible.interrupt();
         }
     }
 }

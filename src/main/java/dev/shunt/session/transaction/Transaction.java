@@ -15,10 +15,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A connection's current transaction. The same object serves each in turn; {@link #discard} lies between them. */
 public final class Transaction {
-    private final Database database;
+    private static final Logger LOG = LoggerFactory.getLogger(Transaction.class);
+
+private final Database database;
     private final Cancellation cancellation;
     private final WriteMemory.Account memory;
     private final Set<OpenCursor> cursors = new HashSet<>();
@@ -75,23 +79,23 @@ public final class Transaction {
         if (holdsSnapshot()) {
             return held().catalog();
         }
-        try (Snapshot snapshot = database.snapshot(lastCommit)) {
+        try (Snapshot snapshot = pinPublished()) {
             return snapshot.catalog();
         }
     }
 
     public Snapshot snapshotForQuery() {
-        return forStatement(holdsSnapshot() ? held() : database.snapshot(lastCommit));
+        return forStatement(holdsSnapshot() ? new BorrowedSnapshot(held()) : pinPublished());
     }
 
     /** Covers all acknowledged writes, as one that it missed would be a certain conflict. */
     public Snapshot snapshotForWrite() {
-        return forStatement(holdsSnapshot() ? held() : database.flushedSnapshot());
+        return forStatement(holdsSnapshot() ? new BorrowedSnapshot(held()) : pinFlushed());
     }
 
     /** Makes later statements see every write that has been acknowledged by now, unless a snapshot is already held. */
     public void flush() {
-        try (Snapshot flushed = database.flushedSnapshot()) {
+        try (Snapshot flushed = pinFlushed()) {
             lastCommit = Collections.max(List.of(lastCommit, flushed.point()));
         }
     }
@@ -103,7 +107,12 @@ public final class Transaction {
         return cursor;
     }
 
-    public void requireWritable() {
+    /** Pulls a row in a way that cancelling the statement can stop. */
+public Object[] nextRow(RowCursor rows) {
+return cancellation.interruptibly(rows::next);
+}
+
+public void requireWritable() {
         if (readOnly) {
             throw new SqlException(SqlState.READ_ONLY_TRANSACTION, "cannot write in a read-only transaction");
         } else if (isolation == Isolation.SERIALIZABLE) {
@@ -151,7 +160,7 @@ public final class Transaction {
             if (buffer.isEmpty()) {
                 return Optional.empty();
             }
-            Database.Outcome outcome = database.commit(buffer.toWrite());
+            Database.Outcome outcome = send(buffer.toWrite());
             lastCommitWasStale = outcome instanceof Database.Outcome.StaleCatalog;
             return switch (outcome) {
                 case Database.Outcome.Committed(CommitPoint point) -> {
@@ -196,13 +205,32 @@ public final class Transaction {
     private Snapshot held() {
         if (held == null) {
             boolean mayWrite = !readOnly && isolation == Isolation.REPEATABLE_READ;
-            held = mayWrite ? database.flushedSnapshot() : database.snapshot(lastCommit);
+            held = mayWrite ? pinFlushed() : pinPublished();
         }
         return held;
     }
 
-    private Snapshot forStatement(Snapshot committed) {
-        var snapshot = new StatementSnapshot(committed, cancellation, !holdsSnapshot());
+    private Snapshot pinPublished() {
+return cancellation.interruptibly(() -> database.snapshot(lastCommit));
+}
+
+private Snapshot pinFlushed() {
+return cancellation.interruptibly(database::flushedSnapshot);
+}
+
+private Database.Outcome send(Write write) {
+try {
+return database.commit(write);
+} catch (SqlException e) {
+throw e;
+} catch (RuntimeException e) {
+// Any other error would tell the client that nothing was committed.
+LOG.error("A commit failed unexpectedly", e);
+throw new SqlException(SqlState.OUTCOME_UNKNOWN, "the transaction may or may not be committed: " + e);
+}
+}
+
+private Snapshot forStatement(Snapshot snapshot) {
         try {
             return buffer.isEmpty() ? snapshot : buffer.over(snapshot);
         } catch (RuntimeException e) {
@@ -226,8 +254,7 @@ public final class Transaction {
             if (closed) {
                 throw new SqlException(SqlState.UNDEFINED_PORTAL, "the portal was closed when its transaction ended");
             }
-            cancellation.check();
-            return rows.next();
+            return nextRow(rows);
         }
 
         @Override

@@ -17,7 +17,7 @@ final class NamedKeys {
     /** Beyond this many combinations of values, reading the table is the safer way. */
     private static final int MAX_COMBINATIONS = 100_000;
 
-    private static final List<Type.Kind> INTEGERS = List.of(Type.Kind.SMALLINT, Type.Kind.INT, Type.Kind.BIGINT);
+    
 
     /** Alternatives that each give a value to just these columns. Each is as wide as the table. */
     private record Choices(Set<Integer> columns, List<Object[]> rows) {}
@@ -54,7 +54,7 @@ final class NamedKeys {
 
     /** Takes a column, then its values. */
     private Optional<Choices> among(List<Expression> arguments) {
-        if (!(withoutWidening(arguments.getFirst()) instanceof Expression.Column(int column, Type _))) {
+        if (!(arguments.getFirst() instanceof Expression.Column(int column, Type _))) {
             return Optional.empty();
         }
         var rows = new ArrayList<Object[]>();
@@ -101,19 +101,5 @@ final class NamedKeys {
         return first;
     }
 
-    /** Looks through the casts that leave every value, and so its bytes in a key, as it is. */
-    private static Expression withoutWidening(Expression expression) {
-        if (expression instanceof Expression.Call call && call.function() == Function.CAST) {
-            Expression operand = call.arguments().getFirst();
-            int from = INTEGERS.indexOf(operand.type().kind());
-            boolean widerInteger =
-                    from >= 0 && from <= INTEGERS.indexOf(call.type().kind());
-            boolean longerText =
-                    operand.type().kind() == Type.Kind.VARCHAR && call.type().equals(Type.TEXT);
-            boolean anyScale =
-                    operand.type().kind() == Type.Kind.NUMERIC && call.type().equals(Type.NUMERIC);
-            return widerInteger || longerText || anyScale ? operand : expression;
-        }
-        return expression;
-    }
+    
 }

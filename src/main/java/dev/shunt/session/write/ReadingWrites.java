@@ -101,7 +101,7 @@ public final class ReadingWrites {
 
     private void forEach(Relation relation, Consumer<Object[]> action) {
         try (RowCursor rows = runner.run(relation, parameters, snapshot)) {
-            for (Object[] row = rows.next(); row != null; row = rows.next()) {
+            for (Object[] row = transaction.nextRow(rows); row != null; row = transaction.nextRow(rows)) {
                 action.accept(row);
             }
         }

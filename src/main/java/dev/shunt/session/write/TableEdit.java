@@ -120,7 +120,7 @@ final class TableEdit {
                 .flows()
                 .getFirst();
         try (RowCursor rows = snapshot.scan(wholeTable, key)) {
-            return Optional.ofNullable(rows.next());
+            return Optional.ofNullable(transaction.nextRow(rows));
         }
     }
 

@@ -1,0 +1,41 @@
+package dev.shunt.session.transaction;
+
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.dataflow.Flow;
+import java.util.List;
+import dev.shunt.value.RowCursor;
+import dev.shunt.dataflow.RowFailure;
+import dev.shunt.database.Snapshot;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+/** One statement's use of the snapshot that its transaction holds, and will close. */
+record BorrowedSnapshot(Snapshot snapshot) implements Snapshot {
+    @Override
+    public CommitPoint point() {
+        return snapshot.point();
+    }
+
+    @Override
+    public Catalog catalog() {
+        return snapshot.catalog();
+    }
+
+    @Override
+    public Store store(StoreId id) {
+        return snapshot.store(id);
+    }
+
+    @Override
+    public List<RowFailure> failures() {
+        return snapshot.failures();
+    }
+
+    @Override
+    public RowCursor scan(Flow flow, List<Object> keyPrefix) {
+        return snapshot.scan(flow, keyPrefix);
+    }
+
+    @Override
+    public void close() {}
+}

@@ -1,0 +1,113 @@
+-- Defaults and NOT NULL. Each line is one message, and a blank line starts again with empty tables.
+INSERT INTO item VALUES (1, 'it''s', 2), (2, NULL, DEFAULT), (-3, '', -0)
+insert into public."item" (NAME, id) /* a /* nested */ ; comment */ values ('a;b', 4), (E'\'\n', 5), ($x$;$$'$x$, 6)
+INSERT INTO item VALUES (7)
+INSERT INTO item (id, qty) VALUES (8, 1), (9, NULL)
+INSERT INTO item (name) VALUES ('no key')
+INSERT INTO item (id, id) VALUES (1, 1)
+INSERT INTO item (id, nope) VALUES (1, 1)
+INSERT INTO item (id) VALUES (1, 1)
+INSERT INTO nothing VALUES (1)
+
+-- Literals are converted as assignments.
+INSERT INTO every VALUES (1, true, 1, 9223372036854775807, 1.500, 1.005, 1e3, 'x', 'abcd', '2020-02-29', '2020-02-29 01:02:03.5', '1 day')
+INSERT INTO every VALUES (2, 'no', -32768, -9223372036854775808, -1e-3, -.5, -0.0, 12, 1.50, DATE '2020-01-01', DATE '2020-01-01', NULL)
+INSERT INTO every (id, small, big, exact, approx, code) VALUES (3, 2.5, '  7 ', 99999999999999999999, -0, 'ab      ')
+INSERT INTO every (id, body, price, due) VALUES (('4'::int4), ('1.0'::numeric), ('2.345'::double precision), ('2020-01-01 10:00'::timestamp))
+INSERT INTO every (id, small, body) VALUES (5, '1' ::int, true)
+INSERT INTO every (id, small) VALUES (9, 32768)
+INSERT INTO every (id, small) VALUES (9, '2.5')
+INSERT INTO every (id, price) VALUES (9, 10000)
+INSERT INTO every (id, code) VALUES (9, 'abcde')
+INSERT INTO every (id, yes) VALUES (9, 1)
+INSERT INTO every (id, due) VALUES (9, '2021-02-29')
+INSERT INTO every (id, due) VALUES (9, 20210101)
+
+-- ON CONFLICT
+INSERT INTO item VALUES (1, 'a', 1), (2, 'b', 2)
+INSERT INTO item VALUES (1, 'c', 3), (3, 'd', 4) ON CONFLICT (id) DO UPDATE SET name = EXCLUDED.name, qty = EXCLUDED.qty
+INSERT INTO item VALUES (1, 'e', 5), (4, 'f', 6) ON CONFLICT (id) DO UPDATE SET name = EXCLUDED.name
+INSERT INTO item VALUES (1, 'g', 5), (2, 'h', 1) ON CONFLICT (id) DO UPDATE SET qty = item.qty + EXCLUDED.qty WHERE item.qty > 2 RETURNING *
+INSERT INTO item VALUES (1, 'i', 0), (5, 'j', 0), (5, 'k', 0) ON CONFLICT DO NOTHING RETURNING name
+INSERT INTO item VALUES (1, 'l', NULL) ON CONFLICT DO NOTHING
+INSERT INTO item VALUES (6, 'm', 0), (6, 'n', 0) ON CONFLICT (id) DO UPDATE SET name = EXCLUDED.name, qty = EXCLUDED.qty
+INSERT INTO item VALUES (1, 'o', 0), (1, 'p', 0) ON CONFLICT (id) DO UPDATE SET qty = 0
+INSERT INTO item (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 2
+INSERT INTO item (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 10
+
+-- UPDATE, also of keys
+INSERT INTO item VALUES (1, 'a', 1), (2, 'b', 2), (3, 'c', 3)
+INSERT INTO pair VALUES (1, 'x', 'p'), (1, 'x', 'q')
+UPDATE item SET qty = qty * 10 WHERE id > 1 RETURNING id, qty + 1 AS more
+UPDATE item SET qty = qty + 1 FROM pair WHERE pair.a = item.id
+UPDATE item SET qty = NULL WHERE id = 3
+UPDATE item SET qty = 1 / (id - 3)
+UPDATE item SET id = 2 WHERE id = 1
+UPDATE item SET id = 2 WHERE id <= 2
+UPDATE item SET id = 9
+UPDATE item SET id = id + 10 WHERE id < 3
+UPDATE item SET name = 'none' WHERE id = 99
+UPDATE pair SET b = 'r' WHERE b = 'p' AND a = 1
+WITH old AS (SELECT max(id) AS id FROM item) UPDATE item SET name = 'last' WHERE id IN (SELECT id FROM old)
+
+-- DELETE
+INSERT INTO pair VALUES (1, 'x', 'p'), (1, 'x', 'q'), (2, 'y', 'p'), (2, 'y', 'q'), (3, 'z', 'p'), (4, 'z', 'p'), (5, 'z', 'p')
+DELETE FROM pair WHERE b = 'p' AND a IN (1, 2)
+DELETE FROM pair WHERE a = 1
+DELETE FROM pair WHERE a = 2 AND b = 'q' AND note = 'other'
+DELETE FROM pair WHERE a = 2 AND b = 'q' AND a = 3
+DELETE FROM pair WHERE a = 2.5 AND b = 'q'
+DELETE FROM pair WHERE a = 3.0 AND b = 'p'
+DELETE FROM pair WHERE a = 2 AND b = NULL
+DELETE FROM pair WHERE a IN (4, 9) AND b = 'p' RETURNING note
+DELETE FROM pair WHERE a = 'x' AND b = 'p'
+
+-- A transaction sees its own writes.
+INSERT INTO item VALUES (1, 'a', 1), (2, 'b', 2), (3, 'c', 3)
+BEGIN
+INSERT INTO item VALUES (4, 'd', 4), (5, 'e', 5)
+DELETE FROM item WHERE id IN (2, 5)
+UPDATE item SET qty = qty + 10
+UPDATE item SET qty = qty + 100 WHERE id = 4
+INSERT INTO item (id) VALUES (2), (4) ON CONFLICT DO NOTHING
+INSERT INTO item SELECT id + 10, name, qty FROM item
+INSERT INTO pair SELECT qty, name, 'p' FROM item WHERE id < 10
+SELECT * FROM item
+SELECT name FROM item WHERE qty = 1
+SELECT count(*) FROM item WHERE id = 5
+SELECT * FROM pair JOIN item ON a = qty WHERE b = 'p'
+COMMIT
+
+-- Errors end transactions.
+INSERT INTO item (id) VALUES (1); SELECT 1 / 0; INSERT INTO item (id) VALUES (2)
+INSERT INTO item (id) VALUES (3); COMMIT; INSERT INTO item (id) VALUES (4); SELECT nope
+INSERT INTO item (id) VALUES (5); BEGIN; INSERT INTO item (id) VALUES (6)
+BEGIN
+ROLLBACK
+START TRANSACTION
+INSERT INTO item (id) VALUES (7)
+SELEKT
+SELECT 1
+END
+BEGIN WORK; INSERT INTO item (id) VALUES (8); COMMIT WORK; BEGIN; INSERT INTO item (id) VALUES (9); ABORT
+COMMIT
+
+-- Modes and settings
+BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY
+SHOW transaction_isolation
+DELETE FROM item
+ROLLBACK
+BEGIN; SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT 1
+SET TRANSACTION ISOLATION LEVEL READ COMMITTED
+ROLLBACK
+SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY
+INSERT INTO item (id) VALUES (1)
+BEGIN READ WRITE; INSERT INTO item (id) VALUES (2); COMMIT
+SET application_name TO 'kept'
+BEGIN; SET application_name = undone; SHOW application_name; ROLLBACK
+BEGIN; SET LOCAL application_name = brief; SELECT current_setting('application_name') AS name; COMMIT
+SHOW application_name
+RESET default_transaction_read_only
+SHOW default_transaction_read_only
+SET nonsense = 1
+SET server_version = 1
