@@ -35,6 +35,11 @@ final class DataStatements {
     private static final int MAX_ATTEMPTS = 8;
     private static final Duration FIRST_BACKOFF = Duration.ofMillis(5);
 
+    private static final int LARGE_STATEMENT_CHARACTERS = 256 << 10;
+
+    /** A literal of a few characters becomes two or three objects when it is bound. */
+    private static final int BOUND_BYTES_PER_CHARACTER = 8;
+
     private final Binder binder;
     private final QueryRunner runner;
     private final Transaction transaction;
@@ -139,6 +144,10 @@ final class DataStatements {
 
     /** The recent catalog if the statement fits it. If not, it may only be that a migration has just finished. */
     private Catalog catalogFor(Prepared statement) {
+        if (statement.sql().length() > LARGE_STATEMENT_CHARACTERS) {
+            transaction.makeRoom(
+                    (long) BOUND_BYTES_PER_CHARACTER * statement.sql().length());
+        }
         Catalog recent = transaction.recentCatalog();
         try {
             statement.bind(binder, recent);

@@ -89,7 +89,7 @@ public final class Prepared {
         return fields;
     }
 
-    private Span sql() {
+    Span sql() {
         return ((Command.Data) command).sql();
     }
 }

@@ -62,7 +62,7 @@ public final class Session implements AutoCloseable {
 
     /** Finds the errors that do not depend on rows, and settles the types of the parameters. */
     public void check(Prepared statement) {
-        block.admit(statement.command());
+        admit(statement);
         if (statement.command() instanceof Command.Data) {
             data.bindRecent(statement);
         }
@@ -70,7 +70,7 @@ public final class Session implements AutoCloseable {
 
     /** The columns, if the statement gives rows. Running it fails if they have changed since. */
     public Optional<List<Field>> describe(Prepared statement) {
-        block.admit(statement.command());
+        admit(statement);
         return switch (statement.command()) {
             case Command.Query _, Command.Modify _ -> statement.promise(data.bindRecent(statement));
             case Command.Show show -> Optional.of(fieldsOf(show));
@@ -82,8 +82,7 @@ public final class Session implements AutoCloseable {
 
     /** A write that is a transaction by itself, as it {@code endsBatch}, is committed here, and retried if need be. */
     public Result execute(Prepared statement, List<Object> parameters, boolean endsBatch) {
-        block.admit(statement.command());
-        resume();
+        admit(statement);
         return switch (statement.command()) {
             case Command.Empty _ -> new Result.Empty();
             case Command.Query _ -> data.query(statement, parameters);
@@ -130,6 +129,11 @@ public final class Session implements AutoCloseable {
     @Override
     public void close() {
         block.fail();
+    }
+
+    private void admit(Prepared statement) {
+        block.admit(statement.command());
+        resume();
     }
 
     private void discardAll() {

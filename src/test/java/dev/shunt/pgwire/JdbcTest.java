@@ -1,36 +1,37 @@
 package dev.shunt.pgwire;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
-import org.junit.jupiter.api.AfterEach;
-import java.math.BigDecimal;
-import java.util.concurrent.CompletableFuture;
-import java.sql.Connection;
-import java.util.concurrent.Future;
-import java.util.List;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.OffsetDateTime;
-import java.util.Optional;
-import org.postgresql.util.PGInterval;
-import org.postgresql.util.PSQLException;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.sql.Statement;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.shunt.pgwire.ServerRig.outcome;
 import static dev.shunt.pgwire.ServerRig.rows;
 import static dev.shunt.testing.Eventually.eventually;
 import static dev.shunt.testing.Postgres.execute;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import java.math.BigDecimal;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.sql.Types;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.util.PGInterval;
+import org.postgresql.util.PSQLException;
 
 class JdbcTest {
-    private static final String ENDLESS = "SELECT count(*) FROM item a, item b, item c, item d, item e WHERE a.id + b.id + c.id + d.id + e.id > 0";
+    private static final String ENDLESS =
+            "SELECT count(*) FROM item a, item b, item c, item d, item e WHERE a.id + b.id + c.id + d.id + e.id > 0";
 
     private final ServerRig rig = new ServerRig();
 
@@ -43,10 +44,21 @@ class JdbcTest {
     @ValueSource(strings = {"preferQueryMode=simple", "binaryTransfer=false", "prepareThreshold=-1"})
     void everyTypeSurvivesARoundTrip(String mode) throws SQLException {
         List<Object> values = List.of(
-                1, true, (short) -2, Long.MIN_VALUE, new BigDecimal("-12345678.000090"), new BigDecimal("10.50"), 0.1, "é'\\😀", "abcd",
-                LocalDate.of(1969, 12, 31), LocalDateTime.of(2031, 2, 3, 4, 5, 6, 7000), new PGInterval("1 year 2 days 00:00:03"));
+                1,
+                true,
+                (short) -2,
+                Long.MIN_VALUE,
+                new BigDecimal("-12345678.000090"),
+                new BigDecimal("10.50"),
+                0.1,
+                "é'\\😀",
+                "abcd",
+                LocalDate.of(1969, 12, 31),
+                LocalDateTime.of(2031, 2, 3, 4, 5, 6, 7000),
+                new PGInterval("1 year 2 days 00:00:03"));
         try (Connection connection = rig.connect(mode);
-                PreparedStatement insert = connection.prepareStatement("INSERT INTO every VALUES (?,?,?,?,?,?,?,?,?,?,?,?)");
+                PreparedStatement insert =
+                        connection.prepareStatement("INSERT INTO every VALUES (?,?,?,?,?,?,?,?,?,?,?,?)");
                 PreparedStatement select = connection.prepareStatement("SELECT * FROM every WHERE id = ? LIMIT ?")) {
             for (int i = 0; i < values.size(); i++) {
                 insert.setObject(i + 1, values.get(i));
@@ -59,12 +71,23 @@ class JdbcTest {
             for (int i = 0; i < values.size(); i++) {
                 assertThat(row.getObject(i + 1, values.get(i).getClass())).isEqualTo(values.get(i));
             }
-            assertThat(List.of(row.getMetaData().getPrecision(6), row.getMetaData().getScale(6))).containsExactly(6, 2);
+            assertThat(List.of(
+                            row.getMetaData().getPrecision(6), row.getMetaData().getScale(6)))
+                    .containsExactly(6, 2);
         }
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0", "0.00", "10000", "0.00001", "-9999.9999", "100000000.10", "123456789012345678901234567890.123"})
+    @ValueSource(
+            strings = {
+                "0",
+                "0.00",
+                "10000",
+                "0.00001",
+                "-9999.9999",
+                "100000000.10",
+                "123456789012345678901234567890.123"
+            })
     void numericsKeepTheirScaleInBinary(String text) throws SQLException {
         try (Connection connection = rig.connect("prepareThreshold=-1");
                 PreparedStatement echo = connection.prepareStatement("SELECT ?::text, " + text + "::numeric")) {
@@ -80,7 +103,8 @@ class JdbcTest {
     @ValueSource(strings = {"preferQueryMode=simple", "binaryTransfer=false", "prepareThreshold=-1"})
     void parametersOfOtherTypesAreConverted(String mode) throws SQLException {
         try (Connection connection = rig.connect(mode);
-                PreparedStatement insert = connection.prepareStatement("INSERT INTO every (id, approx, due, seen, body, big) VALUES (?,?,?,?,?,?)")) {
+                PreparedStatement insert = connection.prepareStatement(
+                        "INSERT INTO every (id, approx, due, seen, body, big) VALUES (?,?,?,?,?,?)")) {
             insert.setObject(1, "1", Types.OTHER);
             insert.setFloat(2, 1.5f);
             insert.setDate(3, java.sql.Date.valueOf("2020-02-29"));
@@ -174,7 +198,8 @@ class JdbcTest {
         try (Connection connection = rig.connect()) {
             assertThat(connection.isValid(30)).isTrue();
             assertThat(connection.getSchema()).isEqualTo("public");
-            assertThat(rows(connection, "SELECT pg_catalog.version(), current_user")).isEqualTo("PostgreSQL 15.0 (Shunt),shunt");
+            assertThat(rows(connection, "SELECT pg_catalog.version(), current_user"))
+                    .isEqualTo("PostgreSQL 15.0 (Shunt),shunt");
             assertThat(rows(connection, "SHOW TABLES")).contains("item,table,id, name, qty;item_view,view");
         }
     }
@@ -182,9 +207,13 @@ class JdbcTest {
     @Test
     void aPasswordMustBeProved() {
         try (var guarded = new ServerRig(Optional.of("pässword"), 50)) {
-            assertThat(outcome(() -> guarded.connect("password=p%C3%A4ssword").close())).isEqualTo("ok");
-            assertThat(outcome(() -> guarded.connect("password=password").close())).isEqualTo("28P01");
-            assertThat(outcome(() -> guarded.connect("password=p%C3%A4ssword", "user=root").close())).isEqualTo("28000");
+            assertThat(outcome(() -> guarded.connect("password=p%C3%A4ssword").close()))
+                    .isEqualTo("ok");
+            assertThat(outcome(() -> guarded.connect("password=password").close()))
+                    .isEqualTo("28P01");
+            assertThat(outcome(() -> guarded.connect("password=p%C3%A4ssword", "user=root")
+                            .close()))
+                    .isEqualTo("28000");
         }
     }
 

@@ -1,12 +1,14 @@
 package dev.shunt.pgwire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
+
 /** Speaks the protocol byte by byte, for what no driver would send. */
 final class RawClient implements AutoCloseable {
     private final Socket socket;

@@ -1,15 +1,16 @@
 package dev.shunt.pgwire;
 
+import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.stream.Collectors;
+
+import dev.shunt.session.FakeDatabase;
+import dev.shunt.testing.Postgres;
+import java.net.InetSocketAddress;
 import java.sql.Connection;
 import java.sql.DriverManager;
-import dev.shunt.session.FakeDatabase;
-import java.net.InetSocketAddress;
-import java.util.Optional;
-import dev.shunt.testing.Postgres;
 import java.sql.SQLException;
-import static dev.shunt.testing.Eventually.eventually;
+import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** A server over a {@link FakeDatabase}. Closing it checks that every snapshot was released once. */
 public final class ServerRig implements AutoCloseable {
@@ -43,7 +44,8 @@ public final class ServerRig implements AutoCloseable {
 
     /** Takes the driver's options as {@code name=value}. */
     public Connection connect(String... options) throws SQLException {
-        return DriverManager.getConnection("jdbc:postgresql://127.0.0.1:%d/shunt?user=shunt&%s".formatted(port(), String.join("&", options)));
+        return DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:%d/shunt?user=shunt&%s".formatted(port(), String.join("&", options)));
     }
 
     /** The SQLSTATE with which the work fails, or "ok". */
@@ -62,13 +64,16 @@ public final class ServerRig implements AutoCloseable {
 
     /** Rows as "a,b;c,d". */
     public static String rows(Connection connection, String sql) throws SQLException {
-        return Postgres.query(connection, sql).stream().map(row -> String.join(",", row)).collect(Collectors.joining(";"));
+        return Postgres.query(connection, sql).stream()
+                .map(row -> String.join(",", row))
+                .collect(Collectors.joining(";"));
     }
 
     @Override
     public void close() {
         server.close();
-        eventually(() -> assertThat(database.openSnapshots()).as("open snapshots").isZero());
+        eventually(
+                () -> assertThat(database.openSnapshots()).as("open snapshots").isZero());
     }
 
     public interface Work {

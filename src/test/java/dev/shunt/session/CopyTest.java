@@ -1,35 +1,38 @@
 package dev.shunt.session;
 
+import static dev.shunt.pgwire.ServerRig.rows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import dev.shunt.pgwire.ServerRig;
+import dev.shunt.testing.Postgres;
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
-import java.sql.Connection;
-import java.io.IOException;
-import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.postgresql.PGConnection;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.shunt.testing.Postgres;
-import java.sql.SQLException;
-import dev.shunt.pgwire.ServerRig;
-import java.util.stream.Stream;
-import java.io.StringReader;
-import java.io.StringWriter;
-import org.junit.jupiter.api.Test;
-import static dev.shunt.pgwire.ServerRig.rows;
-import static org.junit.jupiter.params.provider.Arguments.arguments;
-
-import org.junit.jupiter.params.provider.Arguments;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyManager;
 
 class CopyTest {
     private static final List<String> OUTPUT_OPTIONS = List.of(
-            "", "(HEADER, DELIMITER '|', NULL 'nil')", "CSV HEADER", "(FORMAT csv, FORCE_QUOTE *, QUOTE '''', ESCAPE '\\')");
+            "",
+            "(HEADER, DELIMITER '|', NULL 'nil')",
+            "CSV HEADER",
+            "(FORMAT csv, FORCE_QUOTE *, QUOTE '''', ESCAPE '\\')");
 
     private static Connection postgres;
 
@@ -68,7 +71,9 @@ class CopyTest {
                 arguments("FROM STDIN", "1\t" + "long".repeat(100_000) + "\t1\n2\tb\t2\n"),
                 arguments("(name, id) FROM STDIN (DELIMITER '|', NULL 'nil', HEADER)", "name|id\nnil|1\n\\N|2\n"),
                 arguments("FROM STDIN WITH DELIMITER AS E'\\t' NULL AS ''", "1\t\t1\n"),
-                arguments("FROM STDIN CSV HEADER", "id,name,qty\n1,,1\n2,\"\",2\n3,\"a,\"\"b\"\"\nc\",3\n4,a\"b,\"c\\n,4\n"),
+                arguments(
+                        "FROM STDIN CSV HEADER",
+                        "id,name,qty\n1,,1\n2,\"\",2\n3,\"a,\"\"b\"\"\nc\",3\n4,a\"b,\"c\\n,4\n"),
                 arguments("FROM STDIN (FORMAT csv)", "1,\"a\r\nb\",1\r\n2, b ,2\r\n"),
                 arguments("FROM STDIN (FORMAT csv, QUOTE '''', ESCAPE '\\')", "1,'a\\'b\\\\c\\d',1\n"),
                 arguments("FROM STDIN (FORMAT csv, FORCE_NULL (name))", "1,\"\",1\n"),
@@ -102,8 +107,10 @@ class CopyTest {
     @Test
     void aBadLineIsNamedAndChangesNothing() throws Exception {
         String good = "1\ta\t1\n".repeat(40_000);
-        assertThatThrownBy(() -> copies(shunt).copyIn("COPY item FROM STDIN", new StringReader(good + "2\tb\tmany\n" + good)))
-                .hasMessageContaining("COPY item, line 40001, column qty: invalid input syntax for type integer: \"many\"");
+        assertThatThrownBy(() ->
+                        copies(shunt).copyIn("COPY item FROM STDIN", new StringReader(good + "2\tb\tmany\n" + good)))
+                .hasMessageContaining(
+                        "COPY item, line 40001, column qty: invalid input syntax for type integer: \"many\"");
         assertThat(rows(shunt, "SELECT count(*) FROM item")).isEqualTo("0");
     }
 

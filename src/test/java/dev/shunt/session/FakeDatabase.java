@@ -1,36 +1,36 @@
 package dev.shunt.session;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.nio.ByteBuffer;
-import dev.shunt.dataflow.Catalog;
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.algebra.TableDefinition;
+import dev.shunt.algebra.TableDefinition.ColumnDefinition;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
-import dev.shunt.expression.Evaluator;
-import dev.shunt.expression.Expression;
-import dev.shunt.dataflow.Flow;
-import dev.shunt.sql.GraphReader;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.Iterator;
-import dev.shunt.value.KeyCodec;
-import java.util.List;
-import java.util.Map;
-import dev.shunt.dataflow.RowChange;
-import dev.shunt.value.RowCodec;
-import dev.shunt.value.RowCursor;
-import dev.shunt.dataflow.RowFailure;
 import dev.shunt.database.Snapshot;
+import dev.shunt.database.Write;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.Source;
-import dev.shunt.algebra.SourceFile;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.algebra.TableDefinition;
+import dev.shunt.expression.Evaluator;
+import dev.shunt.expression.Expression;
+import dev.shunt.sql.GraphReader;
+import dev.shunt.value.KeyCodec;
+import dev.shunt.value.RowCodec;
+import dev.shunt.value.RowCursor;
 import dev.shunt.value.Type;
-import dev.shunt.database.Write;
-import dev.shunt.algebra.TableDefinition.ColumnDefinition;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
 /**
  * Base tables in memory, as awkward as the interface allows: a commit is published only when a reader insists, every
@@ -65,13 +65,20 @@ public final class FakeDatabase implements Database {
     public synchronized void define(String sql) {
         var tables = new HashMap<String, Catalog.Writable>();
         var relations = new HashMap<String, Catalog.Readable>();
-        for (TableDefinition table : new GraphReader().read(List.of(new SourceFile("tables.sql", sql))).tables()) {
+        for (TableDefinition table : new GraphReader()
+                .read(List.of(new SourceFile("tables.sql", sql)))
+                .tables()) {
             StoreId id = storeIds.computeIfAbsent(table.name(), _ -> new StoreId(storeIds.size()));
-            List<Integer> slots = IntStream.rangeClosed(1, table.columns().size()).boxed().toList();
+            List<Integer> slots =
+                    IntStream.rangeClosed(1, table.columns().size()).boxed().toList();
             var missing = new ArrayList<>(List.of(new Expression.Constant(null, Type.INT)));
             table.columns().stream().map(ColumnDefinition::defaultValue).forEach(missing::add);
-            var store = new Store.Table(id, table.primaryKey().stream().map(slots::get).toList(), missing);
-            List<Expression> columns = slots.stream().<Expression>map(slot -> new Expression.Column(slot, missing.get(slot).type())).toList();
+            var store = new Store.Table(
+                    id, table.primaryKey().stream().map(slots::get).toList(), missing);
+            List<Expression> columns = slots.stream()
+                    .<Expression>map(slot ->
+                            new Expression.Column(slot, missing.get(slot).type()))
+                    .toList();
             var flow = new Flow(new Source.Stored(id), Expression.TRUE, columns, Expression.ONE);
             var readable = new Catalog.Readable(table.fields(), List.of(flow), List.of());
             tables.put(table.name(), new Catalog.Writable(table, store, slots));
@@ -172,7 +179,11 @@ public final class FakeDatabase implements Database {
 
         @Override
         public Store.Table store(StoreId id) {
-            return version.tables().values().stream().map(Catalog.Writable::store).filter(store -> store.id().equals(id)).findAny().orElseThrow();
+            return version.tables().values().stream()
+                    .map(Catalog.Writable::store)
+                    .filter(store -> store.id().equals(id))
+                    .findAny()
+                    .orElseThrow();
         }
 
         @Override
@@ -184,13 +195,18 @@ public final class FakeDatabase implements Database {
         public RowCursor scan(Flow flow, List<Object> keyPrefix) {
             Store.Table store = store(((Source.Stored) flow.source()).store());
             byte[] prefix = KeyCodec.encode(keyPrefix);
-            List<Evaluator> columns = flow.columns().stream().map(Evaluator::lenient).toList();
+            List<Evaluator> columns =
+                    flow.columns().stream().map(Evaluator::lenient).toList();
             Iterator<Object[]> found = rows.entrySet().stream()
-                    .filter(row -> row.getKey().table().equals(store.id()) && row.getValue().slots().length > 0)
-                    .filter(row -> Arrays.equals(Arrays.copyOf(row.getKey().bytes().array(), prefix.length), prefix))
+                    .filter(row -> row.getKey().table().equals(store.id())
+                            && row.getValue().slots().length > 0)
+                    .filter(row ->
+                            Arrays.equals(Arrays.copyOf(row.getKey().bytes().array(), prefix.length), prefix))
                     .map(row -> padded(RowCodec.decode(row.getValue().slots()), store))
                     .filter(Evaluator.lenient(flow.filter())::test)
-                    .map(slots -> columns.stream().map(column -> column.evaluate(slots)).toArray())
+                    .map(slots -> columns.stream()
+                            .map(column -> column.evaluate(slots))
+                            .toArray())
                     .iterator();
             return new RowCursor() {
                 @Override
@@ -211,7 +227,11 @@ public final class FakeDatabase implements Database {
 
         private static Object[] padded(Object[] slots, Store.Table store) {
             var all = new Object[store.missingValues().size()];
-            Arrays.setAll(all, slot -> slot < slots.length ? slots[slot] : store.missingValues().get(slot).value());
+            Arrays.setAll(
+                    all,
+                    slot -> slot < slots.length
+                            ? slots[slot]
+                            : store.missingValues().get(slot).value());
             return all;
         }
     }

@@ -2,23 +2,25 @@ package dev.shunt.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.AfterAll;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeAll;
-import java.sql.Connection;
-import java.sql.DriverManager;
+
+import dev.shunt.pgwire.ServerRig;
+import dev.shunt.testing.Postgres;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.List;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.shunt.testing.Postgres;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import dev.shunt.pgwire.ServerRig;
 import java.sql.Statement;
-import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /** Runs each script of like-postgres.sql here and on PostgreSQL, and compares counts, rows, warnings and errors. */
 class LikePostgresTest {
     private static Connection postgres;
@@ -64,10 +66,15 @@ class LikePostgresTest {
     private static String answer(Connection connection, String sql) {
         try (Statement statement = connection.createStatement()) {
             var results = new ArrayList<String>();
-            for (boolean rows = statement.execute(sql); rows || statement.getUpdateCount() >= 0; rows = statement.getMoreResults()) {
+            for (boolean rows = statement.execute(sql);
+                    rows || statement.getUpdateCount() >= 0;
+                    rows = statement.getMoreResults()) {
                 results.add(rows ? sorted(statement.getResultSet()) : "count " + statement.getUpdateCount());
             }
-            return results + (statement.getWarnings() == null ? "" : " warning " + statement.getWarnings().getSQLState());
+            return results
+                    + (statement.getWarnings() == null
+                            ? ""
+                            : " warning " + statement.getWarnings().getSQLState());
         } catch (SQLException e) {
             return "error " + e.getSQLState();
         }

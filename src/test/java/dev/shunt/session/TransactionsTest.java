@@ -1,32 +1,33 @@
 package dev.shunt.session;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.concurrent.Callable;
-import java.util.Collections;
-import java.sql.Connection;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import dev.shunt.pgwire.ServerRig;
-import dev.shunt.value.SqlException;
-import dev.shunt.value.SqlState;
-import java.sql.Statement;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.shunt.pgwire.ServerRig.outcome;
 import static dev.shunt.pgwire.ServerRig.rows;
 import static dev.shunt.testing.Eventually.eventually;
 import static dev.shunt.testing.Postgres.execute;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunt.pgwire.ServerRig;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What differs from PostgreSQL, or takes two connections or a migration to see. */
 class TransactionsTest {
@@ -64,7 +65,8 @@ class TransactionsTest {
     @Test
     void deleteByKeyCountsTheKeysNamed() throws SQLException {
         try (Statement statement = one.createStatement()) {
-            assertThat(statement.executeUpdate("DELETE FROM item WHERE id IN (1, 1, 9, NULL)")).isEqualTo(2);
+            assertThat(statement.executeUpdate("DELETE FROM item WHERE id IN (1, 1, 9, NULL)"))
+                    .isEqualTo(2);
         }
     }
 
@@ -87,21 +89,22 @@ class TransactionsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "BEGIN; UPDATE item SET qty = qty + 1",
-        "BEGIN; DELETE FROM item WHERE qty = 0",
-        "BEGIN; INSERT INTO item SELECT id, name, qty + 1 FROM item",
-        "BEGIN; INSERT INTO item (id) VALUES (2) ON CONFLICT DO NOTHING",
-        "BEGIN; INSERT INTO item (id) VALUES (3), (1) ON CONFLICT DO NOTHING",
-        "BEGIN; INSERT INTO item (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET qty = item.qty + 1",
-        "BEGIN; INSERT INTO item (id) VALUES (5); UPDATE item SET id = 2 WHERE id = 5",
-        "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT qty FROM item; INSERT INTO item VALUES (1, 'a', 1)"
-    })
+    @ValueSource(
+            strings = {
+                "BEGIN; UPDATE item SET qty = qty + 1",
+                "BEGIN; DELETE FROM item WHERE qty = 0",
+                "BEGIN; INSERT INTO item SELECT id, name, qty + 1 FROM item",
+                "BEGIN; INSERT INTO item (id) VALUES (2) ON CONFLICT DO NOTHING",
+                "BEGIN; INSERT INTO item (id) VALUES (3), (1) ON CONFLICT DO NOTHING",
+                "BEGIN; INSERT INTO item (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET qty = item.qty + 1",
+                "BEGIN; INSERT INTO item (id) VALUES (5); UPDATE item SET id = 2 WHERE id = 5",
+                "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT qty FROM item; INSERT INTO item VALUES (1, 'a', 1)"
+            })
     void aWriteFailsIfWhatItReadHasChanged(String reading) throws SQLException {
         execute(one, reading);
         execute(two, "INSERT INTO item VALUES (1, 'won', 10), (2, 'won', 20)");
         assertThat(outcome(one, "COMMIT")).isEqualTo("40001");
-        
+
         execute(one, "FLUSH");
         assertThat(rows(one, "SELECT * FROM item ORDER BY id")).isEqualTo("1,won,10;2,won,20");
     }
@@ -139,7 +142,8 @@ class TransactionsTest {
     void aViewWarnsThatItLacksUncommittedWrites() throws SQLException {
         execute(one, "BEGIN; INSERT INTO item VALUES (2, 'b', 2)");
         try (Statement statement = one.createStatement();
-                ResultSet counts = statement.executeQuery("SELECT (SELECT count(*) FROM item), (SELECT count(*) FROM item_view)")) {
+                ResultSet counts = statement.executeQuery(
+                        "SELECT (SELECT count(*) FROM item), (SELECT count(*) FROM item_view)")) {
             counts.next();
             assertThat(List.of(counts.getInt(1), counts.getInt(2))).containsExactly(2, 1);
             assertThat(statement.getWarnings().getMessage()).contains("item_view", "uncommitted");
@@ -172,7 +176,8 @@ class TransactionsTest {
     @Test
     void aNewColumnCanBeWrittenAtOnce() throws SQLException {
         rig.database().define(WIDER);
-        assertThat(outcome(two, "BEGIN; INSERT INTO item (id, extra) VALUES (2, 3); COMMIT")).isEqualTo("ok");
+        assertThat(outcome(two, "BEGIN; INSERT INTO item (id, extra) VALUES (2, 3); COMMIT"))
+                .isEqualTo("ok");
     }
 
     @Test
@@ -218,7 +223,10 @@ class TransactionsTest {
     @Test
     void aTransactionOverTheLimitChangesNothing() throws SQLException {
         String row = ", '" + "x".repeat(3 << 20) + "', 0);";
-        assertThat(outcome(two, "INSERT INTO item VALUES (2" + row + "INSERT INTO item VALUES (3" + row + "INSERT INTO item VALUES (4" + row))
+        assertThat(outcome(
+                        two,
+                        "INSERT INTO item VALUES (2" + row + "INSERT INTO item VALUES (3" + row
+                                + "INSERT INTO item VALUES (4" + row))
                 .isEqualTo("54000");
         assertThat(rows(one, "SELECT count(*) FROM item")).isEqualTo("1");
     }
@@ -241,6 +249,7 @@ class TransactionsTest {
 
     @Test
     void definitionsAreSentToApply() {
-        assertThatThrownBy(() -> execute(one, "CREATE TABLE t (id INT PRIMARY KEY)")).hasMessageContaining("shunt apply");
+        assertThatThrownBy(() -> execute(one, "CREATE TABLE t (id INT PRIMARY KEY)"))
+                .hasMessageContaining("shunt apply");
     }
 }

@@ -10,6 +10,10 @@ public record Span(String script, int start, int end) {
         return new Span(script, 0, script.length());
     }
 
+    public int length() {
+        return end - start;
+    }
+
     public String text() {
         return script.substring(start, end);
     }

@@ -1,14 +1,15 @@
 package dev.shunt.session.transaction;
 
-import dev.shunt.dataflow.Catalog;
 import dev.shunt.database.CommitPoint;
-import dev.shunt.dataflow.Flow;
-import java.util.List;
-import dev.shunt.value.RowCursor;
-import dev.shunt.dataflow.RowFailure;
 import dev.shunt.database.Snapshot;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.value.RowCursor;
+import java.util.List;
+
 /** One statement's use of the snapshot that its transaction holds, and will close. */
 record BorrowedSnapshot(Snapshot snapshot) implements Snapshot {
     @Override

@@ -1,12 +1,12 @@
 package dev.shunt.session.transaction;
 
-import java.time.Duration;
-import java.util.concurrent.Future;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Lets another thread, or a time limit, stop a statement. Its thread is interrupted only while it reads from the

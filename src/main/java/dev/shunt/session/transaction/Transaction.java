@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 public final class Transaction {
     private static final Logger LOG = LoggerFactory.getLogger(Transaction.class);
 
-private final Database database;
+    private final Database database;
     private final Cancellation cancellation;
     private final WriteMemory.Account memory;
     private final Set<OpenCursor> cursors = new HashSet<>();
@@ -108,11 +108,11 @@ private final Database database;
     }
 
     /** Pulls a row in a way that cancelling the statement can stop. */
-public Object[] nextRow(RowCursor rows) {
-return cancellation.interruptibly(rows::next);
-}
+    public Object[] nextRow(RowCursor rows) {
+        return cancellation.interruptibly(rows::next);
+    }
 
-public void requireWritable() {
+    public void requireWritable() {
         if (readOnly) {
             throw new SqlException(SqlState.READ_ONLY_TRANSACTION, "cannot write in a read-only transaction");
         } else if (isolation == Isolation.SERIALIZABLE) {
@@ -151,6 +151,11 @@ public void requireWritable() {
     /** Counts other memory that a write holds until the transaction ends. */
     public void charge(long bytes) {
         memory.charge(bytes);
+    }
+
+    /** Waits until there is room for memory that only the current statement needs. */
+    public void makeRoom(long bytes) {
+        memory.borrow(bytes);
     }
 
     /** Ends the transaction, whatever the outcome. If it was refused, so that it may be run again, gives the reason. */
@@ -211,26 +216,26 @@ public void requireWritable() {
     }
 
     private Snapshot pinPublished() {
-return cancellation.interruptibly(() -> database.snapshot(lastCommit));
-}
+        return cancellation.interruptibly(() -> database.snapshot(lastCommit));
+    }
 
-private Snapshot pinFlushed() {
-return cancellation.interruptibly(database::flushedSnapshot);
-}
+    private Snapshot pinFlushed() {
+        return cancellation.interruptibly(database::flushedSnapshot);
+    }
 
-private Database.Outcome send(Write write) {
-try {
-return database.commit(write);
-} catch (SqlException e) {
-throw e;
-} catch (RuntimeException e) {
-// Any other error would tell the client that nothing was committed.
-LOG.error("A commit failed unexpectedly", e);
-throw new SqlException(SqlState.OUTCOME_UNKNOWN, "the transaction may or may not be committed: " + e);
-}
-}
+    private Database.Outcome send(Write write) {
+        try {
+            return database.commit(write);
+        } catch (SqlException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            // Any other error would tell the client that nothing was committed.
+            LOG.error("A commit failed unexpectedly", e);
+            throw new SqlException(SqlState.OUTCOME_UNKNOWN, "the transaction may or may not be committed: " + e);
+        }
+    }
 
-private Snapshot forStatement(Snapshot snapshot) {
+    private Snapshot forStatement(Snapshot snapshot) {
         try {
             return buffer.isEmpty() ? snapshot : buffer.over(snapshot);
         } catch (RuntimeException e) {

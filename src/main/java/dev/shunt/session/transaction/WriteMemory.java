@@ -94,6 +94,12 @@ public final class WriteMemory {
             heldBytes += step;
         }
 
+        /** Sets room aside that later charges may use again. */
+        void borrow(long bytes) {
+            charge(bytes);
+            usedBytes -= bytes;
+        }
+
         void releaseAll() {
             if (heldBytes > 0) {
                 release(this, heldBytes);

@@ -17,8 +17,6 @@ final class NamedKeys {
     /** Beyond this many combinations of values, reading the table is the safer way. */
     private static final int MAX_COMBINATIONS = 100_000;
 
-    
-
     /** Alternatives that each give a value to just these columns. Each is as wide as the table. */
     private record Choices(Set<Integer> columns, List<Object[]> rows) {}
 
@@ -100,6 +98,4 @@ final class NamedKeys {
         first.get().rows().addAll(second.get().rows());
         return first;
     }
-
-    
 }

@@ -2,16 +2,18 @@ package dev.shunt.session.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.Callable;
-import java.util.Collections;
+
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import dev.shunt.value.SqlException;
-import dev.shunt.value.SqlState;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+
 class WriteMemoryTest {
     private static final long BUDGET = 4 << 20;
     private static final long STEP = 64 << 10;
@@ -50,12 +52,16 @@ class WriteMemoryTest {
 
         WriteMemory.Account late = memory.open(new Cancellation());
         late.charge(WriteMemory.ALLOWANCE_BYTES);
-        assertThat(catchThrowableOfType(SqlException.class, () -> late.charge(1)).state()).isEqualTo(SqlState.OUT_OF_MEMORY);
+        assertThat(catchThrowableOfType(SqlException.class, () -> late.charge(1))
+                        .state())
+                .isEqualTo(SqlState.OUT_OF_MEMORY);
     }
 
     @Test
     void noTransactionMayHoldMoreThanTheBudget() {
         WriteMemory.Account account = new WriteMemory(BUDGET, Duration.ZERO).open(new Cancellation());
-        assertThat(catchThrowableOfType(SqlException.class, () -> account.charge(BUDGET + 1)).state()).isEqualTo(SqlState.LIMIT_EXCEEDED);
+        assertThat(catchThrowableOfType(SqlException.class, () -> account.charge(BUDGET + 1))
+                        .state())
+                .isEqualTo(SqlState.LIMIT_EXCEEDED);
     }
 }
