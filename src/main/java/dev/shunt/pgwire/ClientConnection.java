@@ -52,8 +52,7 @@ final class ClientConnection implements Client {
             if (settings.isPresent()) {
                 socket.setSoTimeout(0);
                 try (Session session = sessions.open(this, settings.get())) {
-                    Roster.CancelKey key = roster.admit(socket, session);
-                    backend.begin('K').int32(key.process()).int32(key.secret()).end();
+                    replies.welcome(session, roster.admit(socket, session));
                     converse(session);
                 }
             }
@@ -83,7 +82,7 @@ final class ClientConnection implements Client {
 
     private void converse(Session session) {
         var extended = new ExtendedProtocol(session, statements, backend, replies);
-        replies.ready(session);
+
         // After an error in the extended protocol, the rest of the batch is ignored.
         boolean skippingToSync = false;
         for (Message next = frontend.read(); next.type() != 'X'; next = frontend.read()) {

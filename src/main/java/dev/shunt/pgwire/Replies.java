@@ -28,10 +28,14 @@ final class Replies {
         this.backend = backend;
     }
 
+    void welcome(Session session, Roster.CancelKey key) {
+        changedSettings(session);
+        backend.begin('K').int32(key.process()).int32(key.secret()).end();
+        ready(session);
+    }
+
     void ready(Session session) {
-        session.settings()
-                .reportChanges((name, value) ->
-                        backend.begin('S').string(name).string(value).end());
+        changedSettings(session);
         char status = switch (session.status()) {
             case IDLE -> 'I';
             case IN_TRANSACTION -> 'T';
@@ -119,6 +123,12 @@ final class Replies {
     void fatal(SqlState state, String message) {
         report('E', "FATAL", state, message).letter('\0').end();
         backend.flush();
+    }
+
+    private void changedSettings(Session session) {
+        session.settings()
+                .reportChanges((name, value) ->
+                        backend.begin('S').string(name).string(value).end());
     }
 
     private Backend report(char type, String severity, SqlState state, String message) {

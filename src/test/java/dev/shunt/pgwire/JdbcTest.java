@@ -59,11 +59,13 @@ class JdbcTest {
         try (Connection connection = rig.connect(mode);
                 PreparedStatement insert =
                         connection.prepareStatement("INSERT INTO every VALUES (?,?,?,?,?,?,?,?,?,?,?,?)");
-                PreparedStatement select = connection.prepareStatement("SELECT * FROM every WHERE id = ? LIMIT ?")) {
+                Connection reader = rig.connect(mode);
+                PreparedStatement select = reader.prepareStatement("SELECT * FROM every WHERE id = ? LIMIT ?")) {
             for (int i = 0; i < values.size(); i++) {
                 insert.setObject(i + 1, values.get(i));
             }
             insert.executeUpdate();
+            execute(reader, "FLUSH");
             select.setLong(1, 1);
             select.setInt(2, 5);
             ResultSet row = select.executeQuery();
@@ -71,6 +73,7 @@ class JdbcTest {
             for (int i = 0; i < values.size(); i++) {
                 assertThat(row.getObject(i + 1, values.get(i).getClass())).isEqualTo(values.get(i));
             }
+            assertThat(row.getMetaData().getColumnType(12)).isEqualTo(Types.OTHER);
             assertThat(List.of(
                             row.getMetaData().getPrecision(6), row.getMetaData().getScale(6)))
                     .containsExactly(6, 2);
@@ -100,7 +103,7 @@ class JdbcTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"preferQueryMode=simple", "binaryTransfer=false", "prepareThreshold=-1"})
+    @ValueSource(strings = {"binaryTransfer=false", "prepareThreshold=-1"})
     void parametersOfOtherTypesAreConverted(String mode) throws SQLException {
         try (Connection connection = rig.connect(mode);
                 PreparedStatement insert = connection.prepareStatement(

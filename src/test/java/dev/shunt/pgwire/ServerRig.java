@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.session.FakeDatabase;
 import dev.shunt.testing.Postgres;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -30,7 +31,8 @@ public final class ServerRig implements AutoCloseable {
     }
 
     ServerRig(Optional<String> password, int maxConnections) {
-        server = new SqlServer(database, new InetSocketAddress("127.0.0.1", 0), password, maxConnections);
+        server = new SqlServer(
+                database, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), password, maxConnections);
         server.start();
     }
 

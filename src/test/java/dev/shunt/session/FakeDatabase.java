@@ -42,7 +42,7 @@ public final class FakeDatabase implements Database {
 
     private record Key(StoreId table, ByteBuffer bytes) {}
 
-    private record Row(byte[] slots, long writtenAt) {}
+    private record Row(RowChange change, long writtenAt) {}
 
     private final AtomicInteger openSnapshots = new AtomicInteger();
     private final AtomicInteger snapshotsTaken = new AtomicInteger();
@@ -141,7 +141,7 @@ public final class FakeDatabase implements Database {
         position++;
         committed = new HashMap<>(committed);
         for (RowChange change : write.changes()) {
-            committed.put(new Key(change.table(), ByteBuffer.wrap(change.key())), new Row(change.row(), position));
+            committed.put(new Key(change.table(), ByteBuffer.wrap(change.key())), new Row(change, position));
         }
         return new Outcome.Committed(new CommitPoint(position));
     }
@@ -199,10 +199,10 @@ public final class FakeDatabase implements Database {
                     flow.columns().stream().map(Evaluator::lenient).toList();
             Iterator<Object[]> found = rows.entrySet().stream()
                     .filter(row -> row.getKey().table().equals(store.id())
-                            && row.getValue().slots().length > 0)
+                            && !row.getValue().change().deletes())
                     .filter(row ->
                             Arrays.equals(Arrays.copyOf(row.getKey().bytes().array(), prefix.length), prefix))
-                    .map(row -> padded(RowCodec.decode(row.getValue().slots()), store))
+                    .map(row -> padded(RowCodec.decode(row.getValue().change().row()), store))
                     .filter(Evaluator.lenient(flow.filter())::test)
                     .map(slots -> columns.stream()
                             .map(column -> column.evaluate(slots))

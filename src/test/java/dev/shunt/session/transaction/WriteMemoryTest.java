@@ -29,7 +29,7 @@ class WriteMemoryTest {
             for (long used = 0; used < BUDGET; used += STEP) {
                 account.charge(STEP);
                 peak.accumulateAndGet(held.addAndGet(STEP), Math::max);
-                Thread.yield();
+                Thread.sleep(Duration.ofNanos(10_000));
             }
             held.addAndGet(-BUDGET);
             account.releaseAll();
