@@ -115,8 +115,8 @@ public final class Block {
     }
 
     Optional<Deferred> deferred(Expression expression) {
-        return expression instanceof Column(int index, _) && index >= sourceWidth
-                ? Optional.of(deferred.get(index - sourceWidth))
+        return expression instanceof Column column && column.index() >= sourceWidth
+                ? Optional.of(deferred.get(column.index() - sourceWidth))
                 : Optional.empty();
     }
 
@@ -142,12 +142,13 @@ public final class Block {
         if (deferred.isEmpty()) {
             return;
         }
-        Relations.leaves(expression).forEach(leaf -> deferred(leaf).ifPresent(value -> {
-            clause.check(value, offsetOf(leaf));
-            if (value instanceof Deferred.Nested) {
-                value.inputs().forEach(input -> check(input, clause));
-            }
-        }));
+        Relations.leaves(expression)
+                .forEach(leaf -> deferred(leaf).ifPresent(value -> {
+                    clause.check(value, offsetOf(leaf));
+                    if (value instanceof Deferred.Nested) {
+                        value.inputs().forEach(input -> check(input, clause));
+                    }
+                }));
     }
 
     int offsetOf(Expression column) {
@@ -156,7 +157,9 @@ public final class Block {
 
     private List<Block> visibleBlocks() {
         var blocks = new ArrayList<Block>();
-        for (Optional<Block> next = Optional.of(this); next.isPresent(); next = next.get().environment.enclosing()) {
+        for (Optional<Block> next = Optional.of(this);
+                next.isPresent();
+                next = next.get().environment.enclosing()) {
             blocks.add(next.get());
         }
         return blocks;
@@ -189,8 +192,9 @@ public final class Block {
     }
 
     private SourceError noSuchRange(String name, int offset) {
-        List<String> candidates =
-                source.names().ranges().stream().map(range -> range.name().text()).toList();
+        List<String> candidates = source.names().ranges().stream()
+                .map(range -> range.name().text())
+                .toList();
         return new SourceError(
                 offset,
                 SqlState.UNDEFINED_TABLE,

@@ -43,8 +43,8 @@ final class SubqueryBinder {
         Query query = exists.query();
         // The habitual LIMIT 1 cannot change whether there is a row.
         if (query.skip().isEmpty()
-                && query.limit().orElse(null) instanceof Term.Numeral(_, String digits)
-                && digits.matches("[1-9][0-9]{0,9}")) {
+                && query.limit().orElse(null) instanceof Term.Numeral count
+                && count.digits().matches("[1-9][0-9]{0,9}")) {
             query = new Query(query.with(), query.body(), query.order(), Optional.empty(), Optional.empty());
         }
         Relation relation = bind(query).relation();

@@ -34,11 +34,11 @@ record Keyed(List<Key> keys, List<Expression> guards) {
     }
 
     private static Optional<Key> key(Expression condition, int innerSide, Correlation correlation) {
-        if (condition instanceof Expression.Call(Function function, List<Expression> sides, _)
-                && (function == Function.EQUAL || function == Function.NOT_DISTINCT)
-                && !correlation.isUsedBy(sides.get(innerSide))
-                && Expressions.columns(sides.get(1 - innerSide)).isEmpty()) {
-            return Optional.of(new Key(function, sides.get(innerSide), sides.get(1 - innerSide)));
+        if (condition instanceof Expression.Call call
+                && (call.function() == Function.EQUAL || call.function() == Function.NOT_DISTINCT)
+                && !correlation.isUsedBy(call.argument(innerSide))
+                && Expressions.columns(call.argument(1 - innerSide)).isEmpty()) {
+            return Optional.of(new Key(call.function(), call.argument(innerSide), call.argument(1 - innerSide)));
         }
         return Optional.empty();
     }

@@ -96,34 +96,35 @@ public final class Subquery {
     }
 
     private Expression exists(Relation relation) {
-        Expression found =
-                attach(relation, call(Kind.BOOL_OR, Expression.TRUE, Type.BOOLEAN)).getFirst();
+        Expression found = attach(relation, call(Kind.BOOL_OR, Expression.TRUE, Type.BOOLEAN))
+                .getFirst();
         return Logic.coalesce(found, Expression.FALSE);
     }
 
     /** A value is below some row's if it is below the greatest, so an inequality needs no join on it. */
     private Optional<Expression> extremeMatches(Expression test) {
-        if (!(test instanceof Call(Function comparison, List<Expression> sides, _))) {
+        if (!(test instanceof Call call)) {
             return Optional.empty();
         }
+        Function comparison = call.function();
         boolean below = comparison == Function.LESS || comparison == Function.LESS_OR_EQUAL;
         if (!below && comparison != Function.GREATER && comparison != Function.GREATER_OR_EQUAL) {
             return Optional.empty();
         }
-        Expression extreme = attach(query, extreme(below, sides.getLast())).getFirst();
-        Expression matches = Logic.test(comparison, overEnclosingRow(sides.getFirst()), extreme);
+        Expression extreme = attach(query, extreme(below, call.argument(1))).getFirst();
+        Expression matches = Logic.test(comparison, overEnclosingRow(call.argument(0)), extreme);
         return Optional.of(Logic.coalesce(matches, Expression.FALSE));
     }
 
     /** Whether the test is NULL for some row. Asking this apart leaves NOT IN a join on plain equality. */
     private Expression undecided(Expression test) {
-        if (!(test instanceof Call(Function function, List<Expression> sides, _)) || !function.comparison()) {
+        if (!(test instanceof Call call) || !call.function().comparison()) {
             return exists(new Relation.Filter(query, Logic.isNull(test)));
         }
         // Over no rows this is itself NULL.
-        Expression holdsNull = attach(query, call(Kind.BOOL_OR, Logic.isNull(sides.getLast()), Type.BOOLEAN))
+        Expression holdsNull = attach(query, call(Kind.BOOL_OR, Logic.isNull(call.argument(1)), Type.BOOLEAN))
                 .getFirst();
-        Expression eitherNull = Expressions.or(List.of(holdsNull, Logic.isNull(overEnclosingRow(sides.getFirst()))));
+        Expression eitherNull = Expressions.or(List.of(holdsNull, Logic.isNull(overEnclosingRow(call.argument(0)))));
         return Expressions.and(List.of(Expressions.not(Logic.isNull(holdsNull)), eitherNull));
     }
 
@@ -171,7 +172,8 @@ public final class Subquery {
 
     private Expression overEnclosingRow(Expression expression) {
         return Expressions.replaceLeaves(
-                expression, leaf -> leaf instanceof Parameter reference ? meanings.getOrDefault(reference, leaf) : leaf);
+                expression,
+                leaf -> leaf instanceof Parameter reference ? meanings.getOrDefault(reference, leaf) : leaf);
     }
 
     private static AggregateCall extreme(boolean greatest, Expression value) {

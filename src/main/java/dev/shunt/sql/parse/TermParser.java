@@ -53,7 +53,8 @@ final class TermParser {
             String sign = tokens.next().text();
             Term operand = term(Precedence.SIGN);
             // The sign joins the numeral, as -2147483648 is an INT although 2147483648 is not.
-            if (sign.equals("-") && operand instanceof Term.Numeral(_, String digits)) {
+            if (sign.equals("-") && operand instanceof Term.Numeral numeral) {
+                String digits = numeral.digits();
                 return new Term.Numeral(offset, digits.startsWith("-") ? digits.substring(1) : "-" + digits);
             }
             return new Term.Operation(offset, sign, List.of(operand));
@@ -124,7 +125,9 @@ final class TermParser {
             return negatedIf(!negated, new Term.NotDistinct(offset, left, term(Precedence.COMPARISON)));
         }
         if (tokens.sees("true") || tokens.sees("false")) {
-            return negatedIf(negated, new Term.IsTruth(offset, left, Optional.of(tokens.next().is("true"))));
+            return negatedIf(
+                    negated,
+                    new Term.IsTruth(offset, left, Optional.of(tokens.next().is("true"))));
         }
         tokens.expect("unknown");
         return negatedIf(negated, new Term.IsTruth(offset, left, Optional.empty()));
