@@ -59,6 +59,10 @@ final class Oracle {
         return expand(weighted(flow));
     }
 
+    static Map<List<Object>, Long> counted(List<List<Object>> rows) {
+        return rows.stream().collect(Collectors.groupingBy(row -> row, Collectors.counting()));
+    }
+
     private static List<Object> pad(Store.Table table, List<Object> row) {
         List<Object> padded = new ArrayList<>(row);
         table.missingValues().stream().skip(row.size()).forEach(missing -> padded.add(missing.value()));

@@ -1,5 +1,6 @@
 package dev.shunt.engine;
 
+import static dev.shunt.engine.Oracle.counted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.dataflow.Dataflow;
@@ -203,9 +204,5 @@ class RandomDataflowTest {
 
     private List<List<Object>> read(Flow flow, Object... keyPrefix) {
         return rig.read(flow, keyPrefix).stream().map(Arrays::asList).toList();
-    }
-
-    private static Map<List<Object>, Long> counted(List<List<Object>> rows) {
-        return rows.stream().collect(Collectors.groupingBy(row -> row, Collectors.counting()));
     }
 }
