@@ -5,14 +5,10 @@ import static dev.shunt.engine.Flows.OTHERS;
 import static dev.shunt.engine.Flows.assertMatchesOracle;
 import static dev.shunt.engine.Flows.byGroup;
 import static dev.shunt.engine.Flows.column;
-import static dev.shunt.engine.Flows.columns;
-import static dev.shunt.engine.Flows.constant;
 import static dev.shunt.engine.Flows.dataflow;
 import static dev.shunt.engine.Flows.each;
 import static dev.shunt.engine.Flows.flow;
-import static dev.shunt.engine.Flows.groups;
 import static dev.shunt.engine.Flows.index;
-import static dev.shunt.engine.Flows.joined;
 import static dev.shunt.engine.Flows.row;
 import static dev.shunt.engine.Flows.rows;
 import static dev.shunt.engine.Flows.stored;
@@ -20,16 +16,10 @@ import static dev.shunt.engine.Flows.sums;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shunt.algebra.JoinKind;
-import dev.shunt.algebra.RankKind;
-import dev.shunt.algebra.SortKey;
-import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Feed;
 import dev.shunt.dataflow.Flow;
-import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.RowFailure;
-import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Calls;
@@ -49,18 +39,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.OptionalLong;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class EngineTest {
     private static final Store.Index FIRST = byGroup(3, FACTS);
@@ -157,7 +142,8 @@ class EngineTest {
     @Test
     void aShipmentOfManyPartsArrivesWholeInAnyOrder() {
         Expression padding = new Expression.Constant("x".repeat(2000), Type.TEXT);
-        Dataflow wide = dataflow(FACTS, index(3, flow(stored(FACTS), List.of(column(1), column(0), column(2), padding))));
+        Dataflow wide =
+                dataflow(FACTS, index(3, flow(stored(FACTS), List.of(column(1), column(0), column(2), padding))));
         EngineRig rig = EngineRig.inMemory(2, 4, 1);
         rig.fill(wide, 1);
 
@@ -191,7 +177,8 @@ class EngineTest {
         RowFailure expected = new RowFailure(check.id(), SqlState.DIVISION_BY_ZERO, "division by zero", "(8, 0)");
         EngineRig rig = EngineRig.inMemory(2, 3, 1);
 
-        assertThat(rig.write(checked, List.of(row(FACTS, 8, 1, 0), row(FACTS, 9, 1, 1))).failures())
+        assertThat(rig.write(checked, List.of(row(FACTS, 8, 1, 0), row(FACTS, 9, 1, 1)))
+                        .failures())
                 .containsExactly(expected);
         rig.restart(rig.checkpoint());
         assertThat(rig.write(checked, List.of()).failures()).containsExactly(expected);

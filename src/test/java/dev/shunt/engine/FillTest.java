@@ -1,7 +1,6 @@
 package dev.shunt.engine;
 
 import static dev.shunt.engine.Flows.FACTS;
-import static dev.shunt.engine.Flows.OTHERS;
 import static dev.shunt.engine.Flows.assertMatchesOracle;
 import static dev.shunt.engine.Flows.byGroup;
 import static dev.shunt.engine.Flows.column;
@@ -12,7 +11,6 @@ import static dev.shunt.engine.Flows.each;
 import static dev.shunt.engine.Flows.flow;
 import static dev.shunt.engine.Flows.groups;
 import static dev.shunt.engine.Flows.index;
-import static dev.shunt.engine.Flows.joined;
 import static dev.shunt.engine.Flows.row;
 import static dev.shunt.engine.Flows.rows;
 import static dev.shunt.engine.Flows.stored;
@@ -20,46 +18,22 @@ import static dev.shunt.engine.Flows.sums;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shunt.algebra.JoinKind;
-import dev.shunt.algebra.RankKind;
-import dev.shunt.algebra.SortKey;
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Feed;
 import dev.shunt.dataflow.Flow;
-import dev.shunt.dataflow.RowChange;
-import dev.shunt.dataflow.RowFailure;
-import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
-import dev.shunt.expression.Expressions;
-import dev.shunt.expression.Function;
-import dev.shunt.storage.ShardState;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.testing.MemoryState;
-import dev.shunt.topology.NodeId;
-import dev.shunt.topology.ShardId;
-import dev.shunt.value.SqlState;
-import dev.shunt.value.Type;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.OptionalLong;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The boundary between a scan and live changes, with the mistakes that other systems have made there. */
@@ -204,8 +178,8 @@ class FillTest {
     @Test
     void aForkMayReplaceItsOriginInOneStepAndKeepsItsOverflow() {
         Store.Groups least = groups(4, stored(FACTS), constant(0), Accumulator.Kind.MINIMUM, column(2));
-        Store fork = new Store.Groups(
-                new StoreId(5), 1, 1, least.accumulators(), least.feeds(), Optional.of(least.id()));
+        Store fork =
+                new Store.Groups(new StoreId(5), 1, 1, least.accumulators(), least.feeds(), Optional.of(least.id()));
         load(100);
         rig.fill(dataflow(FACTS, least), 100);
 

@@ -6,7 +6,6 @@ import static dev.shunt.engine.Flows.assertMatchesOracle;
 import static dev.shunt.engine.Flows.byGroup;
 import static dev.shunt.engine.Flows.column;
 import static dev.shunt.engine.Flows.columns;
-import static dev.shunt.engine.Flows.constant;
 import static dev.shunt.engine.Flows.dataflow;
 import static dev.shunt.engine.Flows.each;
 import static dev.shunt.engine.Flows.flow;
@@ -18,7 +17,6 @@ import static dev.shunt.engine.Flows.rows;
 import static dev.shunt.engine.Flows.stored;
 import static dev.shunt.engine.Flows.sums;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.algebra.RankKind;
@@ -26,41 +24,18 @@ import dev.shunt.algebra.SortKey;
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Feed;
-import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.RowChange;
-import dev.shunt.dataflow.RowFailure;
-import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.expression.Calls;
-import dev.shunt.expression.Expression;
-import dev.shunt.expression.Expressions;
-import dev.shunt.expression.Function;
 import dev.shunt.storage.ShardState;
 import dev.shunt.testing.EngineRig;
-import dev.shunt.testing.MemoryState;
-import dev.shunt.topology.NodeId;
-import dev.shunt.topology.ShardId;
-import dev.shunt.value.SqlState;
-import dev.shunt.value.Type;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
-import java.util.Queue;
-import java.util.Set;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Counts the entries that an epoch reads and writes, over stores that are far larger than its changes. */
 class WorkFollowsChangesTest {
@@ -94,7 +69,9 @@ class WorkFollowsChangesTest {
     void anUpdateStopsAtAFeedThatDoesNotReadItsColumn() {
         load(FACTS, sums(3, stored(FACTS), column(1), column(0)));
 
-        assertThat(entriesTouchedBy(row(FACTS, 5, 7, -1))).as("the table's get and put").isEqualTo(2);
+        assertThat(entriesTouchedBy(row(FACTS, 5, 7, -1)))
+                .as("the table's get and put")
+                .isEqualTo(2);
     }
 
     @Test

@@ -116,7 +116,9 @@ public final class EngineRig implements AutoCloseable {
             });
         }
         scheduler.await(done);
-        states.forEach(state -> state.seal().close());
+        scheduler.await(CompletableFuture.allOf(states.stream()
+                .map(state -> CompletableFuture.runAsync(() -> state.seal().close(), scheduler))
+                .toArray(CompletableFuture[]::new)));
         EpochOutcome sum = sum(outcomes.stream().map(CompletableFuture::join).toList());
         dataflow = next;
         failures = sum.failures();

@@ -129,11 +129,11 @@ public final class MemoryState implements ShardState {
     }
 
     private static final class Space {
-        private final TreeMap<byte[], byte[]> entries;
+        private final NavigableMap<byte[], byte[]> entries;
         private final AtomicInteger snapshots = new AtomicInteger();
         private int openScans;
 
-        Space(TreeMap<byte[], byte[]> entries) {
+        Space(NavigableMap<byte[], byte[]> entries) {
             this.entries = entries;
         }
 

@@ -33,6 +33,7 @@ public final class Shard {
         this.checks = new Checks(state);
     }
 
+    @SuppressWarnings("ReferenceEquality") // A dataflow is compiled once, so another program is another object.
     public ShardEpoch begin(Program next, long fillRows) {
         if (next != program) {
             adopt(next);
