@@ -218,7 +218,8 @@ final class Member {
         LogDisk.Contents contents = resting.orElseThrow();
         try {
             restore(contents.snapshot());
-            var opened = new Seat(host, contents, floor.orElseThrow(), contents.intact() ? firstSeats : Set.of());
+            boolean founder = contents.intact() && firstSeats.contains(self);
+            var opened = new Seat(host, contents, floor.orElseThrow(), founder ? firstSeats : Set.of());
             resting = Optional.empty();
             seat = Optional.of(opened);
             opened.start();

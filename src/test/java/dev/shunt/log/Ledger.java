@@ -14,7 +14,7 @@ final class Ledger implements LogApplier {
 
     private final List<Long> numbers = new ArrayList<>();
     private volatile boolean leads;
-    private volatile boolean everLed;
+    private volatile long term;
 
     static byte[] entry(long number, int bytes) {
         return ByteBuffer.allocate(bytes).putLong(number).array();
@@ -33,7 +33,11 @@ final class Ledger implements LogApplier {
     }
 
     boolean everLed() {
-        return everLed;
+        return term > 0;
+    }
+
+    long term() {
+        return term;
     }
 
     @Override
@@ -73,8 +77,8 @@ final class Ledger implements LogApplier {
         if (leads) {
             throw new IllegalStateException("elected twice");
         }
+        this.term = term;
         leads = true;
-        everLed = true;
     }
 
     @Override

@@ -49,6 +49,7 @@ final class Replicator extends LogAppenderBase {
     /** Until the follower's log is known to match, requests carry no entries. */
     private boolean probing = true;
 
+    private CompletableFuture<Void> keepAlive = CompletableFuture.completedFuture(null);
     private long commitSent = RaftLog.INVALID_LOG_INDEX;
     private volatile Timestamp lastCaughtUp = Timestamp.currentTime().addTimeMs(-RECENT_MILLIS);
     private volatile long oldestNeeded = Long.MAX_VALUE;
@@ -193,10 +194,10 @@ final class Replicator extends LogAppenderBase {
     private <Q, R> R call(Endpoint<Q, R> endpoint, Q request) throws InterruptedException, ExecutionException {
         CompletableFuture<R> reply = host.transport().call(node, endpoint, request);
         while (true) {
-            if (millisSinceHeartbeat() >= HEARTBEAT_MILLIS) {
-                byte[] keepAlive = request(getRaftLog().getLastEntryTermIndex(), List.of(), RaftLog.INVALID_LOG_INDEX);
-                var _ = host.transport()
-                        .call(node, Wire.KEEP_ALIVE, keepAlive)
+            if (keepAlive.isDone() && millisSinceHeartbeat() >= HEARTBEAT_MILLIS) {
+                byte[] empty = request(getRaftLog().getLastEntryTermIndex(), List.of(), RaftLog.INVALID_LOG_INDEX);
+                keepAlive = host.transport()
+                        .call(node, Wire.KEEP_ALIVE, empty)
                         .thenRun(getFollower()::updateLastRpcResponseTime);
             }
             try {

@@ -58,7 +58,7 @@ public final class Seat implements AutoCloseable {
     /**
      * The applier must hold the state of the disk's snapshot.
      *
-     * @param firstSeats who votes for as long as the log is empty
+     * @param firstSeats who votes for as long as the log is empty: none, or some that include this node
      */
     public Seat(Host host, LogDisk.Contents contents, Floor floor, Collection<NodeId> firstSeats) throws IOException {
         this.host = host;

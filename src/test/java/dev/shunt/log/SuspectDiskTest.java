@@ -1,0 +1,159 @@
+package dev.shunt.log;
+
+import static dev.shunt.log.LogRig.nodes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SuspectDiskTest {
+    @TempDir
+    Path folder;
+
+    @TempDir
+    Path oldCopy;
+
+    @Test
+    void anOldDiskAndAStaleSeatDoNotServeWithoutTheWriteThatBothLack() throws Exception {
+        try (var rig = new LogRig(folder, 3, 3)) {
+            rig.writeLittle();
+            rig.assertHealthy(0, 1, 2);
+            int a = rig.leader();
+            int b = (a + 1) % 3;
+            int c = (a + 2) % 3;
+            rig.stop(c);
+            Disks.copy(rig.diskOf(b), oldCopy);
+            rig.writeLittle();
+            rig.stop(a, b);
+            Disks.copy(oldCopy, rig.diskOf(b));
+
+            rig.start(b, c);
+            rig.assertNobodyServes();
+
+            rig.start(a);
+            rig.assertHealthy(0, 1, 2);
+        }
+    }
+
+    @Test
+    void anOldDiskDoesNotHelpAStaleSeatThatNeverRestarted() throws Exception {
+        try (var rig = new LogRig(folder, 3, 3)) {
+            rig.writeLittle();
+            rig.assertHealthy(0, 1, 2);
+            int a = rig.leader();
+            int b = (a + 1) % 3;
+            int c = (a + 2) % 3;
+            rig.network.isolate(nodes(c).first());
+            Disks.copy(rig.diskOf(b), oldCopy);
+            rig.writeLittle();
+            rig.stop(b);
+            Disks.copy(oldCopy, rig.diskOf(b));
+            // Cutting the link before it heals keeps back what was sent to the stale seat meanwhile.
+            rig.stop(a);
+            rig.network.heal();
+            rig.network.cut(nodes(a).first(), nodes(c).first());
+
+            rig.start(b);
+            rig.assertNobodyServes();
+
+            rig.network.heal();
+            rig.start(a);
+            rig.assertHealthy(0, 1, 2);
+        }
+    }
+
+    @Test
+    void aFollowerCatchesUpFromAnEmptyOrOldDiskWithoutNewWrites() throws IOException {
+        try (var rig = new LogRig(folder, 3, 3)) {
+            rig.writeLittle();
+            rig.assertHealthy(0, 1, 2);
+            int follower = (rig.leader() + 1) % 3;
+            Disks.copy(rig.diskOf(follower), oldCopy);
+            rig.writeLittle();
+
+            rig.stop(follower);
+            Disks.wipe(rig.diskOf(follower));
+            rig.start(follower);
+            rig.assertHealthy(0, 1, 2);
+
+            rig.stop(follower);
+            Disks.copy(oldCopy, rig.diskOf(follower));
+            rig.start(follower);
+            rig.assertHealthy(0, 1, 2);
+        }
+    }
+
+    @Test
+    void allComeBackThoughOneIsEmptyButNotIfTwoAre() throws Exception {
+        try (var rig = new LogRig(folder, 3, 3)) {
+            rig.writePastSnapshots();
+            int leader = rig.leader();
+            rig.stop(0, 1, 2);
+            Disks.wipe(rig.diskOf(leader));
+            rig.start(0, 1, 2);
+            rig.writeLittle();
+            rig.assertHealthy(0, 1, 2);
+
+            rig.stop(0, 1, 2);
+            Disks.wipe(rig.diskOf(0));
+            Disks.wipe(rig.diskOf(1));
+            rig.start(0, 1, 2);
+            rig.assertNobodyServes();
+        }
+    }
+
+    @Test
+    void damagedFilesAreFoundAndReplaced() throws IOException {
+        try (var rig = new LogRig(folder, 3, 3)) {
+            int follower = (rig.leader() + 1) % 3;
+            for (String pattern : new String[] {"log_\\d+-\\d+", "log_inprogress.*", "snapshot-.*", "raft-meta"}) {
+                rig.writePastSnapshots();
+                rig.write(40, 1_000);
+                rig.assertHealthy(0, 1, 2);
+                rig.stop(follower);
+                Disks.wipe(rig.diskOf(follower).resolve("damaged"));
+                for (Path file : Disks.files(rig.diskOf(follower), pattern)) {
+                    Files.writeString(file, "not what was written, and too long for a torn header");
+                }
+
+                rig.start(follower);
+                rig.assertHealthy(0, 1, 2);
+                assertThat(rig.diskOf(follower).resolve("damaged")).exists();
+            }
+        }
+    }
+
+    @Test
+    void aDamagedSoleSeatDoesNotServeWhatIsLeft() throws Exception {
+        try (var rig = new LogRig(folder, 1, 1)) {
+            rig.write(30, 10_000);
+            rig.stop(0);
+            Disks.flipMiddleByte(Disks.files(folder, "log_\\d+-\\d+").getLast());
+
+            rig.start(0);
+            rig.assertNobodyServes();
+        }
+    }
+
+    @Test
+    void aDiskFromWhenThereWasOneSeatDoesNotLeadAlone() throws IOException {
+        try (var rig = new LogRig(folder, 3, 1)) {
+            rig.writeLittle();
+            Disks.copy(rig.diskOf(0), oldCopy);
+            rig.log(0).reseat(nodes(0, 1, 2)).join();
+            rig.writeLittle();
+            rig.assertHealthy(0, 1, 2);
+
+            rig.stop(0, 1, 2);
+            Disks.copy(oldCopy, rig.diskOf(0));
+            rig.start(1, 2, 0);
+            rig.writeLittle();
+            rig.assertHealthy(0, 1, 2);
+        }
+    }
+}
