@@ -54,6 +54,7 @@ public final class FakeDatabase implements Database {
     private long publishedPosition;
     private Catalog catalog = Catalog.EMPTY;
     private Catalog recent;
+private Write lastWrite;
     private Runnable beforeCommit = () -> {};
 
     public FakeDatabase(String tables) {
@@ -92,7 +93,11 @@ public final class FakeDatabase implements Database {
         beforeCommit = action;
     }
 
-    public int openSnapshots() {
+    public synchronized Write lastWrite() {
+return lastWrite;
+}
+
+public int openSnapshots() {
         return openSnapshots.get();
     }
 
@@ -139,6 +144,7 @@ public final class FakeDatabase implements Database {
             }
         }
         position++;
+lastWrite = write;
         committed = new HashMap<>(committed);
         for (RowChange change : write.changes()) {
             committed.put(new Key(change.table(), ByteBuffer.wrap(change.key())), new Row(change, position));
