@@ -5,7 +5,6 @@ import dev.shunt.algebra.Relation;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.query.QueryRunner;
-import dev.shunt.session.bind.Binder;
 import dev.shunt.session.copy.CopyFormatter;
 import dev.shunt.session.copy.CopyLoader;
 import dev.shunt.session.syntax.Command;
@@ -40,27 +39,25 @@ final class DataStatements {
     /** A literal of a few characters becomes two or three objects when it is bound. */
     private static final int BOUND_BYTES_PER_CHARACTER = 8;
 
-    private final Binder binder;
     private final QueryRunner runner;
     private final Transaction transaction;
     private final Client client;
 
-    DataStatements(Binder binder, QueryRunner runner, Transaction transaction, Client client) {
-        this.binder = binder;
+    DataStatements(QueryRunner runner, Transaction transaction, Client client) {
         this.runner = runner;
         this.transaction = transaction;
         this.client = client;
     }
 
     BoundStatement bindRecent(Prepared statement) {
-        return statement.bind(binder, catalogFor(statement));
+        return statement.bind(catalogFor(statement));
     }
 
     Result.Rows query(Prepared statement, List<Object> parameters) {
         Snapshot snapshot = transaction.snapshotForQuery();
         boolean kept = false;
         try {
-            if (!(statement.bind(binder, snapshot.catalog(), parameters) instanceof BoundStatement.Query query)) {
+            if (!(statement.bind(snapshot.catalog(), parameters) instanceof BoundStatement.Query query)) {
                 throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "only a SELECT can be used here");
             }
             warnOfViews(query.rows(), snapshot.catalog());
@@ -78,7 +75,7 @@ final class DataStatements {
         transaction.requireWritable();
         Catalog catalog = catalogFor(statement);
         Affected affected = new BlindWrites(transaction, catalog, parameters)
-                .attempt(statement.bind(binder, catalog, parameters))
+                .attempt(statement.bind(catalog, parameters))
                 .orElseGet(() -> readAndModify(statement, parameters));
         return affected.fields()
                 .<Result>map(fields -> Result.Rows.of(fields, affected.returnedRows(), affected.tag()))
@@ -136,7 +133,7 @@ final class DataStatements {
 
     private Affected readAndModify(Prepared statement, List<Object> parameters) {
         try (Snapshot snapshot = transaction.snapshotForWrite()) {
-            BoundStatement bound = statement.bind(binder, snapshot.catalog(), parameters);
+            BoundStatement bound = statement.bind(snapshot.catalog(), parameters);
             warnOfViews(rowsOf(bound), snapshot.catalog());
             return new ReadingWrites(transaction, runner, snapshot, parameters).run(bound);
         }
@@ -150,7 +147,7 @@ final class DataStatements {
         }
         Catalog recent = transaction.recentCatalog();
         try {
-            statement.bind(binder, recent);
+            statement.bind(recent);
             return recent;
         } catch (SqlException e) {
             Catalog current = transaction.currentCatalog();

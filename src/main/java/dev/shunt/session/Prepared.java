@@ -55,9 +55,9 @@ public final class Prepared {
         return command;
     }
 
-    BoundStatement bind(Binder binder, Catalog catalog) {
+    BoundStatement bind(Catalog catalog) {
         if (!catalog.equals(boundAgainst)) {
-            bound = binder.bind(sql(), catalog, parameterTypes);
+            bound = Binder.bind(sql(), catalog, parameterTypes);
             parameterTypes = bound.parameterTypes();
             boundAgainst = catalog;
         }
@@ -65,13 +65,13 @@ public final class Prepared {
     }
 
     /** Binds it for running with these values. */
-    BoundStatement bind(Binder binder, Catalog catalog, List<Object> values) {
-        BoundStatement general = bind(binder, catalog);
+    BoundStatement bind(Catalog catalog, List<Object> values) {
+        BoundStatement general = bind(catalog);
         if (values.size() < parameterTypes.size()) {
             throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + parameterTypes.size());
         }
         promise(general);
-        return general.needsValues() ? binder.bindValues(sql(), catalog, parameterTypes, values) : general;
+        return general.needsValues() ? Binder.bindValues(sql(), catalog, parameterTypes, values) : general;
     }
 
     /** The statement's columns, if it gives rows. They must be the same each time that they are asked for. */

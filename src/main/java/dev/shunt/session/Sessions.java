@@ -2,7 +2,6 @@ package dev.shunt.session;
 
 import dev.shunt.database.Database;
 import dev.shunt.query.QueryRunner;
-import dev.shunt.session.bind.Binder;
 import dev.shunt.session.transaction.Cancellation;
 import dev.shunt.session.transaction.Transaction;
 import dev.shunt.session.transaction.WriteMemory;
@@ -16,7 +15,6 @@ public final class Sessions {
     private static final Duration MEMORY_PATIENCE = Duration.ofSeconds(30);
 
     private final Database database;
-    private final Binder binder = new Binder();
     private final QueryRunner runner = new QueryRunner();
     private final WriteMemory memory =
             new WriteMemory(Runtime.getRuntime().maxMemory() / HEAP_SHARE_DIVISOR, MEMORY_PATIENCE);
@@ -32,7 +30,7 @@ public final class Sessions {
                 database,
                 client,
                 new TransactionBlock(transaction, settings, client),
-                new DataStatements(binder, runner, transaction, client),
+                new DataStatements(runner, transaction, client),
                 settings,
                 cancellation);
     }

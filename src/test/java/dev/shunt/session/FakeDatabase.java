@@ -54,7 +54,7 @@ public final class FakeDatabase implements Database {
     private long publishedPosition;
     private Catalog catalog = Catalog.EMPTY;
     private Catalog recent;
-private Write lastWrite;
+    private Write lastWrite;
     private Runnable beforeCommit = () -> {};
 
     public FakeDatabase(String tables) {
@@ -94,10 +94,10 @@ private Write lastWrite;
     }
 
     public synchronized Write lastWrite() {
-return lastWrite;
-}
+        return lastWrite;
+    }
 
-public int openSnapshots() {
+    public int openSnapshots() {
         return openSnapshots.get();
     }
 
@@ -144,7 +144,7 @@ public int openSnapshots() {
             }
         }
         position++;
-lastWrite = write;
+        lastWrite = write;
         committed = new HashMap<>(committed);
         for (RowChange change : write.changes()) {
             committed.put(new Key(change.table(), ByteBuffer.wrap(change.key())), new Row(change, position));

@@ -1,2 +1,2 @@
-/** Turns queries and writes into bound statements, while keeping the slow general parser off the hot paths. */
+/** Turns queries and writes into bound statements, with a short cut for the statements that ingest consists of. */
 package dev.shunt.session.bind;
