@@ -1,5 +1,7 @@
 package dev.shunt.storage.memory;
 
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -7,7 +9,7 @@ import java.util.Arrays;
 
 /**
  * Entries packed into pages, and known by their positive addresses. An entry is four integers, its key, and room for its
- * value. Nothing is freed. An entry that outgrows its room moves, and leaves behind its key and its new address.
+ * value. Pages are freed whole, oldest first. An entry that outgrows its room moves, and leaves behind its key and its new address.
  */
 final class EntryPages {
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
@@ -21,23 +23,28 @@ final class EntryPages {
     private static final int HEADER_BYTES = 16;
     private static final int ABSENT = -1;
 
-    /** Pages double up to 256 KiB, which no collector treats as huge. An address counts in units of four bytes. */
+    /** Pages grow up to 256 KiB, which no collector treats as huge. An address counts in units of four bytes. */
     private static final int OFFSET_BITS = 16;
 
     private static final int LARGEST_PAGE_BYTES = Integer.BYTES << OFFSET_BITS;
     private static final int FIRST_PAGE_BYTES = 256;
     private static final int MOST_PAGES = 1 << (Integer.SIZE - 1 - OFFSET_BITS);
 
-    private final CacheAccount account;
-    /** The first page is empty, so that no address is 0 or 1. */
+    private final ShardCache cache;
+    private final EntryTable owner;
+    private final IntArrayFIFOQueue oldestFirst = new IntArrayFIFOQueue();
+    private final IntArrayList freeNumbers = new IntArrayList();
+    /** Page 0 has no room, so that no address is 0 or 1. */
     private byte[][] pages = {new byte[0]};
+    /** How much of each page is filled. */
+    private int[] used = {0};
 
     private int lastPage;
-    private int used;
     private long heapBytes;
 
-    EntryPages(CacheAccount account) {
-        this.account = account;
+    EntryPages(ShardCache cache, EntryTable owner) {
+        this.cache = cache;
+        this.owner = owner;
     }
 
     long heapBytes() {
@@ -47,43 +54,74 @@ final class EntryPages {
     /** Adds an entry that has no value yet. */
     int add(byte[] key, int keyFrom, int keyLength, int leastRoom) {
         int size = (HEADER_BYTES + keyLength + leastRoom + 3) & ~3;
-        if (size > pages[lastPage].length - used) {
+        if (size > pages[lastPage].length - used[lastPage]) {
             addPage(size);
         }
-        byte[] page = pages[lastPage];
-        INT.set(page, used + KEY_LENGTH, keyLength);
-        INT.set(page, used + ROOM, size - HEADER_BYTES - keyLength);
-        INT.set(page, used + VALUE_LENGTH, ABSENT);
-        System.arraycopy(key, keyFrom, page, used + HEADER_BYTES, keyLength);
-        int address = lastPage << OFFSET_BITS | used >> 2;
-        used += size;
+        int address = lastPage << OFFSET_BITS | used[lastPage] >> 2;
+        used[lastPage] += size;
+        setField(address, KEY_LENGTH, keyLength);
+        setField(address, ROOM, size - HEADER_BYTES - keyLength);
+        setField(address, VALUE_LENGTH, ABSENT);
+        System.arraycopy(key, keyFrom, pages[lastPage], keyFrom(address), keyLength);
         return address;
     }
 
-    /** Adds a copy of an entry from other pages, without its mark. */
-    int copy(EntryPages source, int address) {
-        int valueLength = source.field(address, VALUE_LENGTH);
-        int keyLength = source.keyLength(address);
-        int room = Math.max(0, valueLength);
-        int copy = add(source.page(address), keyFrom(address), keyLength, room);
-        System.arraycopy(
-                source.page(address), keyFrom(address) + keyLength, page(copy), keyFrom(copy) + keyLength, room);
-        setField(copy, VALUE_LENGTH, valueLength);
+    /** Adds a copy of an entry, without its mark. */
+    int copy(int address) {
+        int keyLength = keyLength(address);
+        int room = valueLength(address);
+        int copy = add(page(address), keyFrom(address), keyLength, room);
+        System.arraycopy(page(address), keyFrom(address) + keyLength, page(copy), keyFrom(copy) + keyLength, room);
+        setField(copy, VALUE_LENGTH, field(address, VALUE_LENGTH));
         return copy;
     }
 
     private void addPage(int leastBytes) {
-        if (lastPage + 1 == MOST_PAGES) {
-            throw new IllegalStateException("One epoch wrote more to one space than a table can hold");
+        lastPage = freeNumbers.isEmpty() ? oldestFirst.size() + 1 : freeNumbers.popInt();
+        if (lastPage == MOST_PAGES) {
+            throw new IllegalStateException("One space has more in memory than a table can hold");
         }
-        int size = Math.max(leastBytes, Math.clamp(heapBytes / 2, FIRST_PAGE_BYTES, LARGEST_PAGE_BYTES));
-        if (++lastPage == pages.length) {
-            pages = Arrays.copyOf(pages, 2 * pages.length);
+        if (lastPage == pages.length) {
+            pages = Arrays.copyOf(pages, 2 * lastPage);
+            used = Arrays.copyOf(used, 2 * lastPage);
         }
+        int size = Math.max(leastBytes, Math.clamp(heapBytes / 4, FIRST_PAGE_BYTES, LARGEST_PAGE_BYTES));
         pages[lastPage] = new byte[size];
-        used = 0;
+        used[lastPage] = 0;
+        oldestFirst.enqueue(lastPage);
         heapBytes += size;
-        account.add(size);
+        cache.charge(size);
+        cache.pageAdded(owner);
+    }
+
+    /** Adds nothing more to the oldest page, and returns those of its entries that have not moved. */
+    int[] closeOldestPage() {
+        int number = oldestFirst.firstInt();
+        if (number == lastPage) {
+            lastPage = 0;
+        }
+        IntArrayList entries = new IntArrayList();
+        int offset = 0;
+        while (offset < used[number]) {
+            int address = number << OFFSET_BITS | offset >> 2;
+            if (field(address, VALUE_LENGTH) >= ABSENT) {
+                entries.add(address);
+            }
+            offset += size(address);
+        }
+        return entries.toIntArray();
+    }
+
+    void freeOldestPage() {
+        int number = oldestFirst.dequeueInt();
+        heapBytes -= pages[number].length;
+        cache.charge(-pages[number].length);
+        pages[number] = null;
+        freeNumbers.add(number);
+    }
+
+    int size(int address) {
+        return HEADER_BYTES + keyLength(address) + field(address, ROOM);
     }
 
     /** Sets the value, or an absence for null, and returns the address that the entry has afterwards. */

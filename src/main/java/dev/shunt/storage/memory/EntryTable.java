@@ -4,45 +4,91 @@ import dev.shunt.storage.run.Cursor;
 import dev.shunt.storage.run.KeyRange;
 import dev.shunt.storage.run.Run;
 import dev.shunt.storage.run.RunBuilder;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.List;
 
 /**
- * One layer's newest values and known absences, by key. It holds every write since it last {@linkplain #evict evicted},
- * and whatever reads were {@linkplain #remember remembered}. For one thread.
+ * One layer's newest values and known absences, by key: the open epoch's writes, and as many earlier writes and {@linkplain
+ * #remember remembered} reads as its cache has room for. For one thread.
  */
 public final class EntryTable {
     /** What {@link #find} returns for a key that the table knows nothing of. */
     public static final int UNKNOWN = 0;
 
-    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
-    private static final long[] NO_SLOTS = new long[1];
+    private static final int LOOKAHEAD = 32;
+    private static final int RECENT_INSERTS = 1 << 16;
+    private static final int FEWEST_INSERTS_JUDGED = 1 << 12;
+    private static final int INSERTS_FOR_EACH_REUSE = 16;
 
     // An entry's mark is two flags under the low bits of the epoch that last used it.
     private static final int WRITTEN = 1;
+    /** It was used again in a later epoch. That earns it a second chance, which a read and a write in one do not. */
     private static final int REUSED = 2;
+
     private static final int FLAG_BITS = 2;
 
-    private final CacheAccount account;
-    private EntryPages pages;
-    /** Linear probing. A slot is a hash above an address, or 0. */
-    private long[] slots = NO_SLOTS;
-
-    private int size;
+    private final ShardCache cache;
+    private final EntryPages pages;
+    private final HashSlots slots;
     /** Null while the open epoch has written nothing. */
     private OpenWrites writes;
 
-    public EntryTable(CacheAccount account) {
-        this.account = account;
-        this.pages = new EntryPages(account);
+    private boolean complete;
+    private long forgottenUpTo;
+    private boolean dropped;
+    private int recentInserts;
+    private long recentReuses;
+
+    @SuppressWarnings("UnusedVariable") // Storing it keeps the compiler from removing loads that only warm the cache.
+    private int warmed;
+
+    /** {@code empty} says that the layer has no entries so far. */
+    public EntryTable(ShardCache cache, boolean empty) {
+        this.cache = cache;
+        this.complete = empty;
+        this.pages = new EntryPages(cache, this);
+        this.slots = new HashSlots(pages, cache);
+    }
+
+    /** Whether the table has all the layer's entries, so that any other key is absent. */
+    public boolean isComplete() {
+        return complete;
+    }
+
+    /** The table knows every key that was written after this epoch. */
+    public long forgottenUpTo() {
+        return forgottenUpTo;
     }
 
     /** A handle for {@link #read} that is valid until the next change, or {@link #UNKNOWN}. */
     public int find(byte[] key) {
-        return (int) slots[slotOf(key, hash(key))];
+        return slots.address(slots.slotOf(key, HashSlots.hash(key)));
+    }
+
+    /**
+     * Like {@link #find} for each key. A search waits for main memory twice, for the slot and for the entry. Short loops
+     * that do nothing else let the processor overlap those waits.
+     */
+    public int[] findAll(List<byte[]> keys) {
+        int[] entries = new int[keys.size()];
+        int[] hashes = new int[Math.min(LOOKAHEAD, entries.length)];
+        int touched = 0;
+        for (int first = 0; first < entries.length; first += LOOKAHEAD) {
+            int count = Math.min(LOOKAHEAD, entries.length - first);
+            for (int i = 0; i < count; i++) {
+                hashes[i] = HashSlots.hash(keys.get(first + i));
+            }
+            for (int i = 0; i < count; i++) {
+                entries[first + i] = slots.firstCandidate(hashes[i]);
+            }
+            for (int i = first; i < first + count; i++) {
+                touched += entries[i] == UNKNOWN ? 0 : pages.keyLength(entries[i]);
+            }
+            for (int i = 0; i < count; i++) {
+                entries[first + i] = slots.address(slots.slotOf(keys.get(first + i), hashes[i]));
+            }
+        }
+        warmed = touched;
+        return entries;
     }
 
     /** The value, or null if the key is known to be absent. */
@@ -51,27 +97,27 @@ public final class EntryTable {
         return pages.value(entry);
     }
 
-    /** Caches what was read from below, null for an absence. */
+    /** Caches what was read from below, null for an absence, if there is room. */
     public void remember(byte[] key, byte[] value, long epoch) {
-        int hash = hash(key);
-        int slot = slotOf(key, hash);
-        if (slots[slot] == 0) {
-            insert(slot, hash, key, value, epoch);
+        int hash = HashSlots.hash(key);
+        if (cache.admits() && slots.address(slots.slotOf(key, hash)) == UNKNOWN) {
+            insert(hash, key, value, epoch);
         }
     }
 
     /** Sets a value, or deletes it for null. */
     public void write(byte[] key, byte[] value, long epoch) {
-        int hash = hash(key);
-        int slot = slotOf(key, hash);
-        int entry = (int) slots[slot];
-        if (entry == UNKNOWN) {
-            entry = insert(slot, hash, key, value, epoch);
-        } else if (value == null && pages.isAbsent(entry)) {
+        int hash = HashSlots.hash(key);
+        int slot = slots.slotOf(key, hash);
+        int entry = slots.address(slot);
+        if (value == null && (entry == UNKNOWN ? complete : pages.isAbsent(entry))) {
             return;
+        }
+        if (entry == UNKNOWN) {
+            entry = insert(hash, key, value, epoch);
         } else {
             entry = pages.setValue(entry, value);
-            slots[slot] = (long) hash << Integer.SIZE | entry;
+            slots.move(slot, entry);
             touch(entry, epoch);
         }
         int mark = pages.mark(entry);
@@ -113,114 +159,66 @@ public final class EntryTable {
         return run.build(epoch, epoch);
     }
 
-    /**
-     * Between epochs, keeps only the entries that have proved useful within the last {@code epochs}: those used in more
-     * than one epoch, and those too young to tell. Returns whether any was let go.
-     */
-    public boolean evict(long epoch, long epochs) {
+    /** Gives the table's memory back. It must not be used again. */
+    public void drop() {
+        dropped = true;
+        cache.charge(-pages.heapBytes() - slots.heapBytes());
+        cache.tableDropped();
+    }
+
+    boolean isDropped() {
+        return dropped;
+    }
+
+    boolean isRarelyReused() {
+        return recentInserts > FEWEST_INSERTS_JUDGED && recentReuses * INSERTS_FOR_EACH_REUSE < recentInserts;
+    }
+
+    /** Frees a page, and returns how many bytes of it were moved to the newest instead of being forgotten. */
+    long evictOldestPage(long epoch, boolean spareReused) {
         if (writes != null) {
             throw new IllegalStateException("Open writes cannot be evicted");
         }
-        EntryPages kept = new EntryPages(account);
-        int sizeBefore = size;
-        for (int slot = 0; slot < slots.length; slot++) {
-            int entry = (int) slots[slot];
-            if (entry == UNKNOWN) {
-                continue;
-            }
+        long spared = 0;
+        for (int entry : pages.closeOldestPage()) {
+            int slot = slots.slotOf(entry);
             int mark = pages.mark(entry);
-            int age = (stamp(epoch) - (mark >>> FLAG_BITS << FLAG_BITS)) >>> FLAG_BITS;
-            if (age < ((mark & REUSED) != 0 ? epochs : epochs / 4)) {
-                int copy = kept.copy(pages, entry);
-                kept.setMark(copy, mark);
-                slots[slot] += (long) copy - entry;
+            if (spareReused && (mark & REUSED) != 0) {
+                int copy = pages.copy(entry);
+                pages.setMark(copy, mark & ~REUSED);
+                slots.move(slot, copy);
+                spared += pages.size(copy);
             } else {
-                slots[slot] = 0;
-                size--;
+                slots.remove(slot);
+                complete &= pages.isAbsent(entry);
+                int age = (stamp(epoch) - (mark & ~REUSED)) >>> FLAG_BITS;
+                forgottenUpTo = Math.max(forgottenUpTo, epoch - age);
             }
         }
-        account.add(-pages.heapBytes());
-        pages = kept;
-        resize(size == 0 ? 0 : Integer.highestOneBit(size + size / 2) << 1);
-        return size < sizeBefore;
+        pages.freeOldestPage();
+        return spared;
     }
 
-    public long heapBytes() {
-        return pages.heapBytes() + slotBytes();
-    }
-
-    private long slotBytes() {
-        return slots.length == 1 ? 0 : (long) Long.BYTES * slots.length;
-    }
-
-    private int insert(int freeSlot, int hash, byte[] key, byte[] value, long epoch) {
-        int slot = freeSlot;
-        if (++size > slots.length * 3L / 4) {
-            resize(Math.max(8, 2 * slots.length));
-            slot = slotOf(key, hash);
+    private int insert(int hash, byte[] key, byte[] value, long epoch) {
+        if (++recentInserts == RECENT_INSERTS) {
+            recentInserts /= 2;
+            recentReuses /= 2;
         }
         int entry = pages.setValue(pages.add(key, 0, key.length, value == null ? 0 : value.length), value);
         pages.setMark(entry, stamp(epoch));
-        slots[slot] = (long) hash << Integer.SIZE | entry;
+        slots.add(hash, entry);
         return entry;
-    }
-
-    private void resize(int length) {
-        long[] old = slots;
-        long bytesBefore = slotBytes();
-        slots = length == 0 ? NO_SLOTS : new long[length];
-        for (long content : old) {
-            if (content != 0) {
-                int slot = (int) (content >>> Integer.SIZE) & (length - 1);
-                while (slots[slot] != 0) {
-                    slot = (slot + 1) & (length - 1);
-                }
-                slots[slot] = content;
-            }
-        }
-        account.add(slotBytes() - bytesBefore);
     }
 
     private void touch(int entry, long epoch) {
         int mark = pages.mark(entry);
         if ((mark ^ stamp(epoch)) >>> FLAG_BITS != 0) {
+            recentReuses++;
             pages.setMark(entry, stamp(epoch) | REUSED | (mark & WRITTEN));
         }
     }
 
     private static int stamp(long epoch) {
         return (int) epoch << FLAG_BITS;
-    }
-
-    /** The slot that holds the key, or else the free one that would. */
-    private int slotOf(byte[] key, int hash) {
-        int mask = slots.length - 1;
-        for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
-            long content = slots[slot];
-            if (content == 0 || ((int) (content >>> Integer.SIZE) == hash && pages.hasKey((int) content, key))) {
-                return slot;
-            }
-        }
-    }
-
-    private static int hash(byte[] key) {
-        long hash = key.length;
-        long tail = 0;
-        if (key.length >= Long.BYTES) {
-            for (int at = 0; at + Long.BYTES < key.length; at += Long.BYTES) {
-                hash = mix(hash ^ (long) LONG.get(key, at));
-            }
-            tail = (long) LONG.get(key, key.length - Long.BYTES);
-        } else {
-            for (byte part : key) {
-                tail = tail << Byte.SIZE | (part & 0xFF);
-            }
-        }
-        return (int) mix(mix(hash) ^ tail);
-    }
-
-    private static long mix(long bits) {
-        long folded = (bits ^ bits >>> 32) * MULTIPLIER;
-        return folded ^ folded >>> 32;
     }
 }

@@ -7,13 +7,16 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class MemoryBudget {
     private final Pool unsaved;
     private final Pool pinned;
+    private final Pool mirrors;
     private final Pool cache;
-    private final AtomicInteger cacheAccounts = new AtomicInteger();
+    private final AtomicInteger caches = new AtomicInteger();
 
     public MemoryBudget(long bytes) {
         unsaved = new Pool(bytes * 30 / 100);
         pinned = new Pool(bytes * 20 / 100);
-        cache = new Pool(bytes * 50 / 100);
+        // Mirrors take twice this for a moment, while an install makes new ones.
+        mirrors = new Pool(bytes * 6 / 100);
+        cache = new Pool(bytes * 44 / 100);
     }
 
     /** Sealed changes that no installed checkpoint holds. Only whoever schedules work can keep this in bounds. */
@@ -26,13 +29,13 @@ public final class MemoryBudget {
         return pinned;
     }
 
-    /** The hash tables, which keep themselves in bounds. */
-    public Pool cache() {
-        return cache;
+    /** Copies of small layers that are read often. They keep themselves in bounds, as the caches do. */
+    public Pool mirrors() {
+        return mirrors;
     }
 
-    public CacheAccount openCacheAccount() {
-        return new CacheAccount(cache, cacheAccounts);
+    public ShardCache openShardCache() {
+        return new ShardCache(cache, caches);
     }
 
     /** Bytes in use for one purpose. Nothing is ever refused, so they can pass the limit. */

@@ -30,6 +30,11 @@ public final class RunBuilder {
         dataUsed = end;
     }
 
+    /** About what the run would take if it were built now. */
+    public long heapBytes() {
+        return dataUsed + (long) Integer.BYTES * boundsUsed;
+    }
+
     public Run build(long firstEpoch, long lastEpoch) {
         bounds[boundsUsed] = dataUsed;
         boolean tight = data.length - dataUsed <= dataUsed / 8;

@@ -5,7 +5,6 @@ import dev.shunt.storage.StateSnapshot;
 import dev.shunt.storage.StorageException;
 import dev.shunt.storage.disk.DiskVersion;
 import dev.shunt.storage.disk.Layout;
-import dev.shunt.storage.memory.MemoryBudget;
 import dev.shunt.storage.run.Run;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -26,6 +25,7 @@ final class History implements AutoCloseable {
     private static final long LARGEST_MERGE_BYTES = 64 << 20;
 
     private final RunLedger ledger;
+    private final MirrorKeeper mirrorKeeper;
     private final Map<CheckpointId, Cut> cuts = new HashMap<>();
     /** The leader may be reading these, until its next seal. */
     private final List<DiskVersion> superseded = new ArrayList<>();
@@ -37,13 +37,14 @@ final class History implements AutoCloseable {
     /** No run may hold changes from both sides of a cut. */
     private long lastCutEpoch;
 
-    History(DiskVersion disk, MemoryBudget budget) {
-        ledger = new RunLedger(budget);
+    History(DiskVersion disk, RunLedger ledger, MirrorKeeper mirrorKeeper) {
+        this.ledger = ledger;
+        this.mirrorKeeper = mirrorKeeper;
         Int2ObjectOpenHashMap<LayerImage> images = new Int2ObjectOpenHashMap<>();
         disk.manifest().ceilings().forEach((layer, ceiling) -> {
             images.put(layer.intValue(), new LayerImage(List.of(), ceiling));
         });
-        view = new View(0, disk.manifest().layout(), images, disk);
+        view = new View(0, disk.manifest().layout(), images, disk, mirrorKeeper.none());
     }
 
     View view() {
@@ -76,7 +77,7 @@ final class History implements AutoCloseable {
                 images.remove(layer);
             }
         }
-        View next = new View(last.epoch() + 1, layout, images, last.disk());
+        View next = new View(last.epoch() + 1, layout, images, last.disk(), last.mirrors());
         view = next;
         releaseSuperseded();
         return new ViewSnapshot(next, ledger);
@@ -129,11 +130,31 @@ final class History implements AutoCloseable {
     }
 
     /** Takes over a newer version of the disk. One that another leader cut says nothing of these runs, and is let go. */
-    synchronized void installed(DiskVersion disk) {
-        CheckpointId checkpoint = disk.manifest().id();
-        Cut cut = cuts.get(checkpoint);
+    void installed(DiskVersion disk) {
+        Cut cut = cutOf(disk.manifest().id());
+        View before = view;
+        if (cut == null || before == null) {
+            disk.release();
+            return;
+        }
+        // Slow, so it goes without the lock. Seals change none of the runs up to the cut, but by dropping a whole
+        // layer.
+        Mirrors mirrors = mirrorKeeper.none();
+        try {
+            mirrors = mirrorKeeper.advance(before, cut.epoch(), disk);
+        } finally {
+            adopt(disk, mirrors, cut);
+        }
+    }
+
+    private synchronized Cut cutOf(CheckpointId checkpoint) {
+        return cuts.get(checkpoint);
+    }
+
+    private synchronized void adopt(DiskVersion disk, Mirrors mirrors, Cut cut) {
         View last = view;
-        if (cut == null || last == null) {
+        if (last == null) {
+            mirrors.clear();
             disk.release();
             return;
         }
@@ -144,10 +165,11 @@ final class History implements AutoCloseable {
             runs.subList(after.runs().size(), runs.size()).forEach(ledger::retired);
             entry.setValue(after);
         }
-        view = new View(last.epoch(), last.layout(), images, disk);
+        view = new View(last.epoch(), last.layout(), images, disk, mirrors);
+        last.mirrors().clear();
         superseded.add(last.disk());
         installedEpoch = cut.epoch();
-        cuts.keySet().removeIf(id -> id.number() <= checkpoint.number());
+        cuts.keySet().removeIf(id -> id.number() <= disk.manifest().id().number());
     }
 
     private void releaseSuperseded() {
@@ -161,6 +183,7 @@ final class History implements AutoCloseable {
         if (last != null) {
             view = null;
             last.images().values().forEach(image -> image.runs().forEach(ledger::retired));
+            last.mirrors().clear();
             cuts.clear();
             superseded.add(last.disk());
             releaseSuperseded();

@@ -4,8 +4,8 @@ import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StateSnapshot;
 import dev.shunt.storage.disk.DiskVersion;
-import dev.shunt.storage.memory.CacheAccount;
 import dev.shunt.storage.memory.MemoryBudget;
+import dev.shunt.storage.memory.ShardCache;
 import dev.shunt.storage.run.KeyRange;
 import java.util.List;
 import java.util.Objects;
@@ -17,15 +17,16 @@ import java.util.Set;
  */
 public final class LeaderState implements ShardState {
     private final History history;
-    private final CacheAccount account;
+    private final ShardCache cache;
     private final OpenLayers layers;
     private final Spaces spaces;
 
     /** Takes over the caller's hold on the version. */
     public LeaderState(DiskVersion disk, MemoryBudget budget) {
-        history = new History(disk, budget);
-        account = budget.openCacheAccount();
-        layers = new OpenLayers(history, account);
+        MirrorKeeper mirrors = new MirrorKeeper(budget.mirrors());
+        history = new History(disk, new RunLedger(budget), mirrors);
+        cache = budget.openShardCache();
+        layers = new OpenLayers(history, cache, mirrors);
         spaces = new Spaces(layers, disk.manifest().layout());
     }
 
@@ -93,7 +94,7 @@ public final class LeaderState implements ShardState {
         return history.cut(parent, checkpoint);
     }
 
-    /** Frees the runs that a newer version of the disk holds, and takes over the caller's hold on it. */
+    /** Frees the runs that a newer version of the disk holds, and takes over the caller's hold on it. One at a time. */
     public void installed(DiskVersion disk) {
         history.installed(disk);
     }
@@ -110,6 +111,6 @@ public final class LeaderState implements ShardState {
     @Override
     public void close() {
         history.close();
-        account.close();
+        cache.close();
     }
 }

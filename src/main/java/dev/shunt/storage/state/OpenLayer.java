@@ -4,7 +4,6 @@ import dev.shunt.storage.memory.EntryTable;
 import dev.shunt.storage.run.Cursor;
 import dev.shunt.storage.run.KeyRange;
 import dev.shunt.storage.run.Run;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,17 +12,13 @@ final class OpenLayer implements LayerReader {
     private final int number;
     private final OpenLayers owner;
     private final EntryTable table;
-    /** Whether the table has seen the layer's whole life and forgotten nothing, so that what it lacks is absent. */
-    private boolean complete;
-    /** The table has every key that was written after this epoch. */
-    private long evictedAt;
+    private final MirrorKeeper.Demand demand;
 
-    OpenLayer(int number, OpenLayers owner, boolean empty) {
+    OpenLayer(int number, OpenLayers owner, EntryTable table, MirrorKeeper.Demand demand) {
         this.number = number;
         this.owner = owner;
-        this.table = new EntryTable(owner.account());
-        this.complete = empty;
-        this.evictedAt = owner.epoch() - 1;
+        this.table = table;
+        this.demand = demand;
     }
 
     int number() {
@@ -36,10 +31,10 @@ final class OpenLayer implements LayerReader {
         if (entry != EntryTable.UNKNOWN) {
             return table.read(entry, owner.epoch());
         }
-        if (complete) {
+        if (table.isComplete()) {
             return null;
         }
-        SealedLayer below = sealed().upTo(evictedAt);
+        SealedLayer below = sealed().upTo(table.forgottenUpTo());
         byte[] value = below.get(key);
         remember(below, key, value);
         return value;
@@ -47,40 +42,45 @@ final class OpenLayer implements LayerReader {
 
     @Override
     public byte[][] getAll(List<byte[]> keys) {
-        byte[][] values = new byte[keys.size()][];
+        int[] entries = table.findAll(keys);
+        byte[][] values = new byte[entries.length][];
         List<byte[]> missing = new ArrayList<>();
-        IntArrayList places = new IntArrayList();
-        for (int i = 0; i < values.length; i++) {
-            int entry = table.find(keys.get(i));
-            if (entry != EntryTable.UNKNOWN) {
-                values[i] = table.read(entry, owner.epoch());
-            } else if (!complete) {
+        for (int i = 0; i < entries.length; i++) {
+            if (entries[i] != EntryTable.UNKNOWN) {
+                values[i] = table.read(entries[i], owner.epoch());
+            } else if (!table.isComplete()) {
                 missing.add(keys.get(i));
-                places.add(i);
             }
         }
         if (!missing.isEmpty()) {
-            SealedLayer below = sealed().upTo(evictedAt);
+            SealedLayer below = sealed().upTo(table.forgottenUpTo());
             byte[][] found = below.getAll(missing);
-            for (int i = 0; i < found.length; i++) {
-                values[places.getInt(i)] = found[i];
-                remember(below, missing.get(i), found[i]);
+            for (int i = 0, next = 0; next < found.length; i++) {
+                if (entries[i] == EntryTable.UNKNOWN) {
+                    values[i] = found[next++];
+                    remember(below, keys.get(i), values[i]);
+                }
             }
         }
         return values;
     }
 
-    /** An absence above the disk's greatest key is cheap to find again, and is mostly about to be filled. */
+    /** A key above the disk's greatest is cheap to look up again, and is mostly about to be written. */
     private void remember(SealedLayer below, byte[] key, byte[] value) {
-        if ((value != null || below.image().diskReaches(key)) && owner.account().admits()) {
+        if (below.image().diskReaches(key)) {
+            demand.lookedUp();
             table.remember(key, value, owner.epoch());
         }
     }
 
     @Override
     public void addCursors(KeyRange range, List<Cursor> cursors) {
+        SealedLayer below = sealed();
+        if (below.image().diskReaches(range.start())) {
+            demand.scanned();
+        }
         table.addCursors(range, cursors);
-        sealed().addCursors(range, cursors);
+        below.addCursors(range, cursors);
     }
 
     /** Sets a value, or deletes it for null. */
@@ -96,17 +96,8 @@ final class OpenLayer implements LayerReader {
         return table.seal(owner.epoch());
     }
 
-    /** Lets go of the entries that were of no use since the last call, and so of all if that was in this epoch. */
-    void evict() {
-        long epoch = owner.epoch();
-        if (table.evict(epoch, epoch - evictedAt)) {
-            complete = false;
-        }
-        evictedAt = epoch;
-    }
-
-    long cacheBytes() {
-        return table.heapBytes();
+    void drop() {
+        table.drop();
     }
 
     private SealedLayer sealed() {

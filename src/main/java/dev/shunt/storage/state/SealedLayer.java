@@ -8,8 +8,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Reads one layer of a view: its runs, then the disk. */
-record SealedLayer(int layer, LayerImage image, DiskVersion disk) implements LayerReader {
+/** Reads one layer of a view: its runs, then the disk or, unless it is null, the mirror of it. */
+record SealedLayer(int layer, LayerImage image, DiskVersion disk, Run mirror) implements LayerReader {
     /** Stands for a key that only the disk can tell about. */
     private static final byte[] ASK_DISK = new byte[0];
 
@@ -19,7 +19,8 @@ record SealedLayer(int layer, LayerImage image, DiskVersion disk) implements Lay
         int skipped = image.runsAfter(epoch);
         return skipped == 0
                 ? this
-                : new SealedLayer(layer, new LayerImage(runs.subList(skipped, runs.size()), image.ceiling()), disk);
+                : new SealedLayer(
+                        layer, new LayerImage(runs.subList(skipped, runs.size()), image.ceiling()), disk, mirror);
     }
 
     @Override
@@ -56,7 +57,14 @@ record SealedLayer(int layer, LayerImage image, DiskVersion disk) implements Lay
                 return run.value(index);
             }
         }
-        return image.diskReaches(key) ? ASK_DISK : null;
+        if (!image.diskReaches(key)) {
+            return null;
+        }
+        if (mirror == null) {
+            return ASK_DISK;
+        }
+        int index = mirror.find(key);
+        return index < 0 ? null : mirror.value(index);
     }
 
     @Override
@@ -64,7 +72,9 @@ record SealedLayer(int layer, LayerImage image, DiskVersion disk) implements Lay
         for (Run run : image.runs()) {
             run.addCursor(range, cursors);
         }
-        if (image.diskReaches(range.start())) {
+        if (mirror != null) {
+            mirror.addCursor(range, cursors);
+        } else if (image.diskReaches(range.start())) {
             cursors.add(disk.cursor(layer, range));
         }
     }

@@ -30,7 +30,7 @@ final class Spaces {
             Branch branch = null;
             for (int layer : chain.reversed()) {
                 Branch origin = branch;
-                branch = byLayer.computeIfAbsent(layer, number -> new Branch(layers.get(number), origin));
+                branch = byLayer.computeIfAbsent(layer, number -> new Branch(layers.open(number), origin));
             }
             branch.name();
             branches.put(space.intValue(), branch);

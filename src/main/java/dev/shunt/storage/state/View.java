@@ -4,9 +4,9 @@ import dev.shunt.storage.disk.DiskVersion;
 import dev.shunt.storage.disk.Layout;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 
-/** A shard at the end of an epoch. Nothing in it ever changes; the next view shares all images that stay the same. */
-record View(long epoch, Layout layout, Int2ObjectOpenHashMap<LayerImage> images, DiskVersion disk) {
+/** A shard at the end of an epoch. What it says never changes; the next view shares all images that stay the same. */
+record View(long epoch, Layout layout, Int2ObjectOpenHashMap<LayerImage> images, DiskVersion disk, Mirrors mirrors) {
     SealedLayer layer(int layer) {
-        return new SealedLayer(layer, images.getOrDefault(layer, LayerImage.EMPTY), disk);
+        return new SealedLayer(layer, images.getOrDefault(layer, LayerImage.EMPTY), disk, mirrors.get(layer));
     }
 }

@@ -1,0 +1,85 @@
+package dev.shunt.storage.memory;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * One shard's tables, and its part of the node's cache: more than an equal part while others leave room. It shrinks by
+ * the clock algorithm, a page at a time and oldest first across all tables, so that no pause grows with a table's size.
+ *
+ * <p>Pages of tables that are hardly ever read again, such as a base table that is appended to, go first. They keep a
+ * small part, within which such a table can prove itself. For the shard's thread, but for {@link #close}.
+ */
+public final class ShardCache implements AutoCloseable {
+    /** Caches shrink only between epochs, so one long epoch must stop filling them at some point. */
+    private static final double ADMISSION_LIMIT = 1.125;
+    /** If nearly everything is in use, one round of second chances would copy the whole cache and free nothing. */
+    private static final long MOST_BYTES_SPARED_AT_ONCE = 16 << 20;
+
+    private static final int PAGES_FOR_EACH_ON_PROBATION = 8;
+
+    private final MemoryBudget.Pool pool;
+    private final AtomicInteger caches;
+    /** The table of each page, oldest first. */
+    private final Deque<EntryTable> pageOwners = new ArrayDeque<>();
+
+    private final Deque<EntryTable> onProbation = new ArrayDeque<>();
+    private boolean hasDroppedOwners;
+    private long bytes;
+    private boolean closed;
+
+    ShardCache(MemoryBudget.Pool pool, AtomicInteger caches) {
+        this.pool = pool;
+        this.caches = caches;
+        caches.incrementAndGet();
+    }
+
+    /** Whether entries that were merely read may be added. */
+    public boolean admits() {
+        return pool.share() < ADMISSION_LIMIT || !isTooLarge();
+    }
+
+    /** Brings the cache back within its budget. No table may have open writes. */
+    public void shrink(long epoch) {
+        if (hasDroppedOwners) {
+            pageOwners.removeIf(EntryTable::isDropped);
+            onProbation.removeIf(EntryTable::isDropped);
+            hasDroppedOwners = false;
+        }
+        long spared = 0;
+        while (pageOwners.size() + onProbation.size() > 0 && isTooLarge()) {
+            Deque<EntryTable> owners =
+                    onProbation.size() * PAGES_FOR_EACH_ON_PROBATION > pageOwners.size() ? onProbation : pageOwners;
+            spared += owners.removeFirst().evictOldestPage(epoch, spared < MOST_BYTES_SPARED_AT_ONCE);
+        }
+    }
+
+    void pageAdded(EntryTable owner) {
+        (owner.isRarelyReused() ? onProbation : pageOwners).addLast(owner);
+    }
+
+    void tableDropped() {
+        hasDroppedOwners = true;
+    }
+
+    synchronized void charge(long change) {
+        if (!closed) {
+            bytes += change;
+            pool.add(change);
+        }
+    }
+
+    private synchronized boolean isTooLarge() {
+        return pool.share() > 1 && bytes * caches.get() > pool.limit();
+    }
+
+    @Override
+    public synchronized void close() {
+        if (!closed) {
+            charge(-bytes);
+            closed = true;
+            caches.decrementAndGet();
+        }
+    }
+}
