@@ -24,6 +24,7 @@ import dev.shunt.dataflow.Feed;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.testing.MemoryState;
@@ -208,5 +209,22 @@ class FillTest {
         assertThat(rows(rig, SUMS)).isEmpty();
 
         finishAndCompare(dataflow(FACTS, both));
+    }
+
+    @Test
+    void aRowTakenBackBeforeItIsGivenNeverReachesAReader() {
+        Flow all = flow(stored(FACTS), columns(1, 0, 2));
+        Flow some = new Flow(all.source(), Calls.operator("<", column(0), constant(5)), all.columns(), constant(-1));
+        Feed takes = new Feed(some, List.of(), OptionalInt.of(10));
+        Feed gives = new Feed(all, List.of(), OptionalInt.of(11));
+        Store owing = new Store.Index(new StoreId(4), 1, 1, List.of(takes), Optional.empty());
+        Store both = new Store.Index(new StoreId(4), 1, 1, List.of(takes, gives), Optional.empty());
+        Store reader = sums(5, stored(owing), column(0), column(2));
+        load(20);
+
+        rig.fill(dataflow(FACTS, owing, reader), 100);
+        assertThat(rows(rig, reader)).isEmpty();
+
+        finishAndCompare(dataflow(FACTS, both, reader));
     }
 }

@@ -79,7 +79,7 @@ final class RandomDataflow {
     void addStore() {
         StoreId id = new StoreId(nextNumber++);
         List<Type> columns = Stream.generate(draw::type).limit(3).toList();
-        int keyWidth = draw.oneIn(8) ? 0 : 1 + draw.random().nextInt(2);
+        int keyWidth = draw.oneIn(4) ? 0 : 1 + draw.random().nextInt(2);
         int partitionWidth = keyWidth == 0 || draw.oneIn(2) ? keyWidth : 1;
         types.put(id, columns);
         stores.add(

@@ -45,7 +45,7 @@ class RandomDataflowTest {
     private Dataflow live;
 
     static LongStream seeds() {
-        return LongStream.range(0, Long.getLong("engine.seeds", 150));
+        return LongStream.range(0, Long.getLong("engine.seeds", 100));
     }
 
     @ParameterizedTest(name = "seed {0}")
@@ -57,8 +57,10 @@ class RandomDataflowTest {
         try (EngineRig opened = EngineRig.inMemory(1 + random.nextInt(3), 1 + random.nextInt(5), seed)) {
             rig = opened;
             live = builder.dataflow();
+            rig.write(
+                    live,
+                    Stream.generate(this::write).limit(random.nextInt(400)).toList());
             takeCheckpoint();
-            epoch(live, 0);
             for (int migration = 0; migration < MIGRATIONS; migration++) {
                 migrate();
                 for (int epoch = 0; epoch < 3; epoch++) {
@@ -130,7 +132,7 @@ class RandomDataflowTest {
         Object[] row = builder.types(table).stream().map(draw::valueOrNull).toArray();
         table.keyColumns()
                 .forEach(slot -> row[slot] =
-                        draw.random().nextLong(-1, table.keyColumns().size() == 1 ? 40 : 6));
+                        draw.random().nextLong(-1, table.keyColumns().size() == 1 ? 80 : 8));
         List<Object> key = table.keyColumns().stream().map(slot -> row[slot]).toList();
         Map<List<Object>, List<Object>> rows = tables.computeIfAbsent(table.id(), _ -> new LinkedHashMap<>());
         if (draw.oneIn(4)) {

@@ -36,7 +36,7 @@ record RandomExpressions(Random random) {
     }
 
     Object valueOrNull(Type type) {
-        return oneIn(8) ? null : value(type, oneIn(3) ? 40 : 4);
+        return oneIn(8) ? null : value(type, oneIn(2) ? 100 : 4);
     }
 
     Expression scalar(Type type, List<Type> input) {
