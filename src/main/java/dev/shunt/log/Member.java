@@ -171,9 +171,11 @@ final class Member {
             LOG.info(
                     "Catching up from the leader's snapshot at entry {}",
                     received.last().index());
-            close();
-            disk.replaceLogWith(received);
-            rest();
+            orDie(() -> {
+                close();
+                disk.replaceLogWith(received);
+                rest();
+            });
             open();
         }
         return piece.ends();
@@ -216,13 +218,20 @@ final class Member {
 
     private void open() throws IOException {
         LogDisk.Contents contents = resting.orElseThrow();
-        try {
+        orDie(() -> {
             restore(contents.snapshot());
             boolean founder = contents.intact() && firstSeats.contains(self);
             var opened = new Seat(host, contents, floor.orElseThrow(), founder ? firstSeats : Set.of());
             resting = Optional.empty();
             seat = Optional.of(opened);
             opened.start();
+        });
+    }
+
+    /** A failure while answering a request normally goes to the caller, but these would leave the seat half open. */
+    private void orDie(Work work) throws IOException {
+        try {
+            work.run();
         } catch (IOException | RuntimeException e) {
             host.fatal().accept(e);
             throw e;

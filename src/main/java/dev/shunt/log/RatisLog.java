@@ -189,8 +189,4 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             Runtime.getRuntime().halt(EXIT_STATUS);
         }
     }
-
-    private interface Work {
-        void run() throws IOException;
-    }
 }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.timeout.IdleStateEvent;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -166,6 +167,14 @@ final class Connection extends LengthFieldBasedFrameDecoder {
         super.channelInactive(context);
         listener.closed(this);
         outbox.failAll(broken());
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
+        if (event instanceof IdleStateEvent) {
+            close();
+        }
+        super.userEventTriggered(context, event);
     }
 
     @Override

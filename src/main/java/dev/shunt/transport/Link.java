@@ -44,6 +44,7 @@ final class Link implements Connection.Listener {
     private State state = State.IDLE;
     private Channel channel;
     private Connection connection;
+    private long bytesAwaitingConnection;
     private int ticksUnheard;
     private int ticksDialing;
     private int ticksOfHope;
@@ -120,9 +121,10 @@ final class Link implements Connection.Listener {
             return;
         }
         awaitingConnection.add(new Waiting(message, written));
+        bytesAwaitingConnection += message.body().length;
         if (state == State.CLOSED) {
             failAll(closedException());
-        } else if (silent && ticksOfHope == 0) {
+        } else if ((silent && ticksOfHope == 0) || bytesAwaitingConnection > Outbox.MAX_QUEUED_BYTES) {
             failAll(silence());
         }
     }
@@ -207,9 +209,7 @@ final class Link implements Connection.Listener {
         silent = false;
         refusalReported = false;
         ticksUnheard = 0;
-        List<Waiting> waiting = List.copyOf(awaitingConnection);
-        awaitingConnection.clear();
-        waiting.forEach(each -> enqueue(each.message(), each.written()));
+        takeWaiting().forEach(each -> enqueue(each.message(), each.written()));
     }
 
     private void refused(String reason) {
@@ -238,13 +238,20 @@ final class Link implements Connection.Listener {
     }
 
     private void failAll(TransportException reason) {
-        if (awaitingConnection.stream().anyMatch(each -> each.message().kind() == Message.Kind.ONE_WAY)) {
+        List<Waiting> dropped = takeWaiting();
+        if (dropped.stream().anyMatch(each -> each.message().kind() == Message.Kind.ONE_WAY)) {
             broken.incrementAndGet();
         }
-        awaitingConnection.forEach(each -> each.written().completeExceptionally(reason));
-        awaitingConnection.clear();
+        dropped.forEach(each -> each.written().completeExceptionally(reason));
         awaitingReply.values().forEach(reply -> reply.completeExceptionally(reason));
         awaitingReply.clear();
+    }
+
+    private List<Waiting> takeWaiting() {
+        List<Waiting> waiting = List.copyOf(awaitingConnection);
+        awaitingConnection.clear();
+        bytesAwaitingConnection = 0;
+        return waiting;
     }
 
     private TransportException silence() {

@@ -12,6 +12,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,10 +29,14 @@ import java.util.function.Supplier;
 
 /**
  * The transport over TCP, with one connection from each node to each other. Requests to one endpoint of one node arrive
- * in order, but may overtake those to another endpoint. A {@code byte[]} is not copied and must not change afterwards.
- * Futures complete on a network thread, so what is chained to them must not block either.
+ * in order unless the connection broke between them, but may overtake those to another endpoint. A {@code byte[]} is not
+ * copied and must not change afterwards. Futures complete on a network thread, so what is chained to them must not
+ * block either.
  */
 public final class NettyTransport implements Transport, AutoCloseable {
+    /** A caller that has neither pinged nor read for this long has given up, and its replies can be freed. */
+    private static final int ABANDONED_SECONDS = 15;
+
     private final NodeId self;
     private final int port;
     private final String bindAddress;
@@ -69,12 +74,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
                 .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.TCP_NODELAY, true)
-                .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
                         var caller = new Caller(clusterId, self, services, NettyTransport.this::peerCalled);
-                        channel.pipeline().addLast(new Connection(caller));
+                        channel.pipeline()
+                                .addLast(new IdleStateHandler(0, 0, ABANDONED_SECONDS), new Connection(caller));
                     }
                 })
                 .bind(bindAddress, port)

@@ -19,7 +19,7 @@ final class Outbox {
     static final int MAX_PIECE_BYTES = 60 << 10;
 
     /** Room for two of the largest messages, or an eighth of the heap. */
-    private static final long MAX_QUEUED_BYTES =
+    static final long MAX_QUEUED_BYTES =
             Math.max(2L * Message.MAX_BODY_BYTES, Runtime.getRuntime().maxMemory() / 8);
 
     /** What the bookkeeping of a message costs, roughly. */

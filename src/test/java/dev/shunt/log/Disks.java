@@ -5,6 +5,8 @@ import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -34,12 +36,21 @@ final class Disks {
     }
 
     static void flipMiddleByte(Path path) throws IOException {
+        flipByte(path, Files.size(path) / 2);
+    }
+
+    static void flipByte(Path path, long offset) throws IOException {
         try (var file = new RandomAccessFile(path.toFile(), "rw")) {
-            file.seek(file.length() / 2);
+            file.seek(offset);
             int value = file.read();
-            file.seek(file.length() / 2);
+            file.seek(offset);
             file.write(~value);
         }
+    }
+
+    /** As a crash leaves it: the start of an entry of 100 bytes, and then the zeros that it was to replace. */
+    static void addTornEntry(Path segment) throws IOException {
+        Files.write(segment, Arrays.copyOf(new byte[] {100, 8, 1, 16}, 4096), StandardOpenOption.APPEND);
     }
 
     private static List<Path> everythingIn(Path folder) {

@@ -102,6 +102,8 @@ class RatisLogTest {
             eventually(() -> assertThat(rig.log(dead).seats()).isEqualTo(nodes(leader, stays, 3)));
             rig.writeLittle();
             assertThat(rig.ledger(dead).everLed()).isFalse();
+            assertThat(runsRatis(stays)).isTrue();
+            eventually(() -> assertThat(runsRatis(dead)).isFalse());
 
             rig.log(leader).reseat(nodes(stays, dead, 3)).join();
             eventually(() -> assertThat(rig.ledger(leader).leads()).isFalse());
@@ -123,5 +125,10 @@ class RatisLogTest {
             rig.stop(0);
             rig.halts.clear();
         }
+    }
+
+    private static boolean runsRatis(int node) {
+        return Thread.getAllStackTraces().keySet().stream()
+                .anyMatch(thread -> thread.getName().startsWith("node-" + node + "@"));
     }
 }

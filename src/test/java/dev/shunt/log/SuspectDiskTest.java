@@ -3,6 +3,7 @@ package dev.shunt.log;
 import static dev.shunt.log.LogRig.nodes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.topology.NodeId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,28 +42,26 @@ class SuspectDiskTest {
     }
 
     @Test
-    void anOldDiskDoesNotHelpAStaleSeatThatNeverRestarted() throws Exception {
+    void anOldDiskThatHasHeardOfTheWriteDoesNotVoteForASeatThatLacksIt() throws Exception {
         try (var rig = new LogRig(folder, 3, 3)) {
             rig.writeLittle();
             rig.assertHealthy(0, 1, 2);
             int a = rig.leader();
             int b = (a + 1) % 3;
             int c = (a + 2) % 3;
-            rig.network.isolate(nodes(c).first());
+            rig.network.isolate(new NodeId(c));
             Disks.copy(rig.diskOf(b), oldCopy);
             rig.writeLittle();
-            rig.stop(b);
+            rig.stop(a, b);
             Disks.copy(oldCopy, rig.diskOf(b));
-            // Cutting the link before it heals keeps back what was sent to the stale seat meanwhile.
-            rig.stop(a);
-            rig.network.heal();
-            rig.network.cut(nodes(a).first(), nodes(c).first());
 
-            rig.start(b);
+            // A cannot hear C, so it only reports. B hears both and takes its seat, and C, never restarted, stands.
+            rig.network.heal(new NodeId(b), new NodeId(c));
+            rig.network.heal(new NodeId(c), new NodeId(b));
+            rig.start(a, b);
             rig.assertNobodyServes();
 
             rig.network.heal();
-            rig.start(a);
             rig.assertHealthy(0, 1, 2);
         }
     }
@@ -129,12 +128,19 @@ class SuspectDiskTest {
     }
 
     @Test
-    void aDamagedSoleSeatDoesNotServeWhatIsLeft() throws Exception {
+    void aSoleSeatSurvivesATornEntryAndADamagedSnapshotButServesNothingAfterALoss() throws Exception {
         try (var rig = new LogRig(folder, 1, 1)) {
-            rig.write(30, 10_000);
+            rig.writePastSnapshots();
+            rig.writeLittle();
             rig.stop(0);
-            Disks.flipMiddleByte(Disks.files(folder, "log_\\d+-\\d+").getLast());
+            Disks.flipMiddleByte(Disks.files(folder, "snapshot-.*").getLast());
+            Disks.addTornEntry(Disks.files(folder, "log_inprogress.*").getLast());
+            rig.start(0);
+            rig.assertHealthy(0);
 
+            rig.write(30, 1_000);
+            rig.stop(0);
+            Disks.flipByte(Disks.files(folder, "log_inprogress.*").getLast(), 500);
             rig.start(0);
             rig.assertNobodyServes();
         }

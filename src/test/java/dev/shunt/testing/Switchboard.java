@@ -80,6 +80,10 @@ public final class Switchboard implements AutoCloseable {
         }
     }
 
+    public void heal(NodeId from, NodeId to) {
+        cuts.remove(new Direction(from, to));
+    }
+
     public void heal() {
         cuts.clear();
     }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -74,35 +75,39 @@ public final class LogDisk {
         Position base = snapshot.map(SnapshotFile::last).orElse(Position.EMPTY);
         List<Segment> all = Segment.readAll(segments);
         List<Segment> log = logThatContinues(base, all);
+        List<Segment> dropped =
+                all.stream().filter(segment -> !log.contains(segment)).toList();
         Optional<Ballot> ballot = Ballot.read(ballot());
-
-        boolean lostEntries = all.stream()
-                .anyMatch(segment -> !log.contains(segment)
-                        && (segment.damaged()
-                                || (segment.start() > base.index()
-                                        && !segment.entries().isEmpty())));
-        if (lostEntries || !damaged.isEmpty() || (ballot.isEmpty() && Files.exists(intact()))) {
-            LOG.warn("The log in {} is damaged; this node will fetch what it lacks from the other seats", folder);
-            markNotIntact();
-            all.stream().filter(segment -> !log.contains(segment)).forEach(segment -> damaged.add(segment.path()));
-            setAside(damaged);
-        }
-        for (Segment segment : all.reversed()) {
-            if (log.contains(segment)) {
-                segment.settle();
-            } else {
-                Files.deleteIfExists(segment.path());
-            }
-        }
         Position last = log.stream()
                 .flatMap(segment -> segment.entries().stream())
                 .reduce(base, (earlier, later) -> later.index() > earlier.index() ? later : earlier);
-        Optional<LogEntryProto> seats = Stream.concat(
+
+        boolean lost = dropped.stream().anyMatch(segment -> segment.heldEntriesAfter(last.index()))
+                || damaged.stream().anyMatch(file -> Snapshots.lastIndexOf(file) > last.index())
+                || (ballot.isEmpty() && Files.exists(intact()));
+        if (lost) {
+            LOG.warn("The log in {} has lost entries or votes, which only the other seats can make good", folder);
+            markNotIntact();
+        }
+        if (lost || !damaged.isEmpty() || dropped.stream().anyMatch(Segment::damaged)) {
+            dropped.forEach(segment -> damaged.add(segment.path()));
+            setAside(damaged);
+        }
+        for (Segment segment : dropped) {
+            Files.deleteIfExists(segment.path());
+        }
+        for (Segment segment : log) {
+            segment.settle();
+        }
+        long term = Math.max(last.term(), ballot.map(Ballot::term).orElse(0L));
+        return new Contents(term, last, lastSeats(snapshot, log), snapshot, Files.exists(intact()));
+    }
+
+    private static Optional<LogEntryProto> lastSeats(Optional<SnapshotFile> snapshot, List<Segment> log) {
+        return Stream.concat(
                         snapshot.map(SnapshotFile::seats).stream(),
                         log.stream().flatMap(segment -> segment.seats().stream()))
-                .reduce((earlier, later) -> later.getIndex() > earlier.getIndex() ? later : earlier);
-        long term = Math.max(last.term(), ballot.map(Ballot::term).orElse(0L));
-        return new Contents(term, last, seats, snapshot, Files.exists(intact()));
+                .max(Comparator.comparingLong(LogEntryProto::getIndex));
     }
 
     /** The unbroken run of sound segments that holds the entry {@code base} or starts right after it, if there is one. */
@@ -187,6 +192,7 @@ public final class LogDisk {
     /** Keeps the files of the latest damage, as they may be the only copy. */
     private void setAside(List<Path> files) throws IOException {
         Path aside = Files.createDirectories(folder.resolve("damaged"));
+        LOG.warn("Moving {} unusable files to {}", files.size(), aside);
         for (Path earlier : Durable.list(aside)) {
             Files.delete(earlier);
         }

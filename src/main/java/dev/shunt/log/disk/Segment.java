@@ -26,12 +26,19 @@ import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferExce
  * What one of Ratis's log files holds: a header, then each entry's length, the entry and a checksum, then zeros. Ratis
  * refuses to start on a half-written entry and cannot tell one from damage, so the files are read here first.
  *
+ * @param end the last index according to the file's name; that of the open segment does not say
  * @param entries those that can be read, from the start of the file
  * @param soundBytes where they end
  * @param seats the last of them that sets the seats
  */
 record Segment(
-        Path path, long start, List<Position> entries, int soundBytes, Optional<LogEntryProto> seats, boolean damaged) {
+        Path path,
+        long start,
+        long end,
+        List<Position> entries,
+        int soundBytes,
+        Optional<LogEntryProto> seats,
+        boolean damaged) {
     static final String OPEN_PREFIX = "log_inprogress_";
     private static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-(\\d+))");
     private static final byte[] HEADER = "RaftLog1".getBytes(US_ASCII);
@@ -52,6 +59,10 @@ record Segment(
         return start + entries.size();
     }
 
+    boolean heldEntriesAfter(long index) {
+        return damaged ? end > index : !entries.isEmpty() && next() - 1 > index;
+    }
+
     /** Cuts off what a crash left half written, and flushes what it left in the page cache. */
     void settle() throws IOException {
         if (entries.isEmpty()) {
@@ -66,6 +77,7 @@ record Segment(
     private static Segment read(Path path, Matcher name) throws IOException {
         boolean open = name.group(1) != null;
         long start = Long.parseLong(name.group(open ? 1 : 2));
+        long end = open ? Long.MAX_VALUE : Long.parseLong(name.group(3));
         byte[] bytes = Files.readAllBytes(path);
         var entries = new ArrayList<Position>();
         Optional<LogEntryProto> seats = Optional.empty();
@@ -82,8 +94,8 @@ record Segment(
         }
         boolean damaged = open
                 ? hasDataFrom(bytes, hasHeader ? endOfEntryAt(bytes, offset) : offset)
-                : start + entries.size() - 1 != Long.parseLong(name.group(3));
-        return new Segment(path, start, entries, offset, seats, damaged);
+                : start + entries.size() - 1 != end;
+        return new Segment(path, start, end, entries, offset, seats, damaged);
     }
 
     private static Optional<LogEntryProto> entryAt(byte[] bytes, int offset) throws IOException {

@@ -72,9 +72,13 @@ public final class Snapshots {
         return Optional.empty();
     }
 
+    static long lastIndexOf(Path snapshot) {
+        return Long.parseLong(snapshot.getFileName().toString().substring(PREFIX.length()));
+    }
+
     private List<Path> newestFirst() throws IOException {
         return Durable.list(folder).stream()
-                .filter(path -> path.getFileName().toString().startsWith(PREFIX))
+                .filter(path -> path.getFileName().toString().matches(PREFIX + "\\d+"))
                 .sorted(Comparator.reverseOrder())
                 .toList();
     }
