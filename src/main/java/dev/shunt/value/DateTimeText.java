@@ -108,14 +108,15 @@ final class DateTimeText {
     }
 
     private static long plainTime(String text) {
-        int decimals = text.length() - SECONDS_END - 1;
+        int end = endOfTime(text);
+        int decimals = end - SECONDS_END - 1;
         if (decimals < -1 || decimals > FRACTION_DIGITS || (decimals >= 0 && text.charAt(SECONDS_END) != '.')) {
             return NOT_PLAIN;
         }
         int hour = digits(text, 11, 13);
         int minute = digits(text, 14, 16);
         int second = digits(text, 17, 19);
-        int fraction = digits(text, SECONDS_END + 1, text.length());
+        int fraction = digits(text, SECONDS_END + 1, end);
         char separator = text.charAt(DATE_LENGTH);
         boolean punctuated = (separator == ' ' || separator == 'T') && text.charAt(13) == ':' && text.charAt(16) == ':';
         if (!punctuated || (hour | minute | second | fraction) < 0 || hour > 23 || minute > 59 || second > 59) {
@@ -123,6 +124,13 @@ final class DateTimeText {
         }
         return ((hour * 60L + minute) * 60 + second) * MICROS_PER_SECOND
                 + fraction * Numerics.powerOfTen(FRACTION_DIGITS - decimals);
+    }
+
+    /** Leaves out a zone of whole hours, which is what JDBC mostly appends. */
+    private static int endOfTime(String text) {
+        int sign = text.length() - "+00".length();
+        boolean zoned = sign >= SECONDS_END && (text.charAt(sign) == '+' || text.charAt(sign) == '-');
+        return zoned && digits(text, sign + 1, text.length()) >= 0 ? sign : text.length();
     }
 
     /** Negative if there is anything but digits. */

@@ -163,7 +163,7 @@ public final class KeyCodec {
     private static long readInteger(ByteReader in, int tag, int mask) {
         int length = integerLength(tag);
         if (length == 0) {
-            return tag - SMALL_INTEGER;
+            return (long) tag - SMALL_INTEGER;
         }
         long value = tag < SMALL_INTEGER ? -1 : 0;
         for (int i = 0; i < length; i++) {

@@ -116,7 +116,7 @@ public final class DateFields {
 
     private static BigDecimal epoch(Object value) {
         if (value instanceof Interval(int months, int days, long micros)) {
-            long wholeDays = (long) days + months % 12 * Interval.DAYS_PER_MONTH;
+            long wholeDays = days + months % 12L * Interval.DAYS_PER_MONTH;
             return BigDecimal.valueOf(months / 12 * SECONDS_PER_YEAR + wholeDays * SECONDS_PER_DAY)
                     .add(BigDecimal.valueOf(micros, SECOND_SCALE));
         }

@@ -13,12 +13,10 @@ import java.util.function.IntPredicate;
  * variable, which can only add assignments.
  */
 public final class Prover {
-    private static final IntPredicate NONE = _ -> false;
-
     private Prover() {}
 
     public static boolean implies(Expression premise, Expression conclusion) {
-        return implies(premise, conclusion, NONE);
+        return implies(premise, conclusion, _ -> false);
     }
 
     /** Every row that passes the premise passes the conclusion. */
@@ -30,7 +28,7 @@ public final class Prover {
     }
 
     public static boolean equivalent(Expression first, Expression second) {
-        return equivalent(first, second, NONE);
+        return equivalent(first, second, _ -> false);
     }
 
     /** The same rows pass both. As values they may still differ, one being NULL where the other is FALSE. */
@@ -39,7 +37,7 @@ public final class Prover {
     }
 
     public static boolean disjoint(Expression first, Expression second) {
-        return disjoint(first, second, NONE);
+        return disjoint(first, second, _ -> false);
     }
 
     /** No row passes both. */
