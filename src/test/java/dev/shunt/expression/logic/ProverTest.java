@@ -26,6 +26,8 @@ class ProverTest {
             n > 10                          ; n >= 5                        ; true  ; false
             i > 5                           ; i >= 6                        ; true  ; true
             n > 5                           ; n >= 6                        ; false ; true
+            i > 5                           ; i >= 7                        ; false ; true
+            d > '2024-01-01'                ; d >= '2024-01-03'             ; false ; true
             t IN ('a', 'b')                 ; t NOT IN ('c', 'd')           ; true  ; false
             n + m > 0                       ; m IS NOT NULL                 ; true  ; false
             i < j                           ; j <> i                        ; true  ; false
