@@ -6,6 +6,7 @@ import dev.shunt.expression.Expression;
 import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.SourceError;
+import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,8 +45,9 @@ public record BoundQuery(int offset, Relation relation, List<String> names) {
     /** Renames the first columns. */
     public BoundQuery renamed(List<Name> aliases) {
         if (aliases.size() > names.size()) {
-            throw SourceError.syntax(
+            throw new SourceError(
                     aliases.get(names.size()).offset(),
+                    SqlState.INVALID_COLUMN_REFERENCE,
                     "%d column names are given for %d columns".formatted(aliases.size(), names.size()));
         }
         var renamed = new ArrayList<>(names);

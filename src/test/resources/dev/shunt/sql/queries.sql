@@ -1,0 +1,124 @@
+-- One query a line. Names, types and rows must equal PostgreSQL's, and so must the order if the line ends in "-- ordered".
+-- Tokens and precedence
+SELECT 1, -1, - -1, -2147483648, 2147483648, 9223372036854775808, 1.50, .5, 1., 1e3, 1.5e-3, 1e-2, 'x', NULL, true
+SELECT 2 * 3 ^ 2, -2 ^ 2, 2 ^ 3 ^ 2, 'a' || 1 + 2, 1 + 2 || 'a', 7 % -4, 1<-1, 2*-3, 10 - 2 - 3, 100 / 10 / 5, @ -3 + 1, +a FROM t
+SELECT a = b IS NULL, a IS NULL = f, a IS NULL IS NULL, a < b IS TRUE, a IN (1) IS NULL, a BETWEEN 1 AND 2 = f, s LIKE 'a%' = f FROM t
+SELECT NOT a = 1 AND f, NOT f IS NULL, f = NOT f, a IN (1, 2) AND b = 10 OR f, a = 1 IS DISTINCT FROM f, f IS NOT DISTINCT FROM a = 1 FROM t
+SELECT f IS TRUE, f IS NOT TRUE, f IS FALSE, f IS NOT FALSE, f IS UNKNOWN, f IS NOT UNKNOWN, a ISNULL, a NOTNULL, NULL IS NULL FROM t
+SELECT a NOT BETWEEN 1 AND 2, a BETWEEN SYMMETRIC 2 AND 1, a NOT IN (1, NULL), a IN (1, 2.5), s NOT LIKE '%a%', s ILIKE 'b%', s LIKE '%!_%' ESCAPE '!', a != 1 FROM t
+SELECT 'it''s', E'a\tb\\\'\x41\101\u00e9', 'a\', $$a'b$$, $x$ $$ $x$, 1 /* a /* b */ c */ + 2, 'a' COLLATE "C"
+SELECT "Id", "select", sample, minus, o."select", "Id" AS "Mixed", 1 AS from, 2 plain, 3 "Quoted", 4 AS UPPER FROM "Odd Name" o
+SELECT public.t.id, T.A, pg_catalog.abs(-1) FROM public.t
+SELECT 1 AS aaaaaaaaaabbbbbbbbbbccccccccccddddddddddeeeeeeeeeeffffffffffgggggggggg
+-- Casts, literals, special forms and their names
+SELECT 1::text, a::text, CAST(a + 1 AS bigint), '1'::int::smallint, 1::numeric(5,2), 1::decimal, 1::double precision, 1::float, 'abcdef'::varchar(3), 'a'::character varying, 't'::boolean, -a::bigint FROM t
+SELECT DATE '2024-01-31', TIMESTAMP '2024-01-31 10:00', TIMESTAMP WITHOUT TIME ZONE '2024-01-01', INTERVAL '1 day', INTERVAL '3' MONTH, INTERVAL '-2' YEAR, INTERVAL '1.5' SECOND, numeric(4,1) '1.25', double precision '2', text 'a'
+SELECT d + INTERVAL '1' MONTH, d - 1, d - d, d - INTERVAL '1' DAY * 2, date_trunc('month', d::timestamp), date(d) FROM t
+SELECT CASE WHEN f THEN 1 END, CASE a WHEN 1 THEN 'one' WHEN 2 THEN s END, CASE WHEN f THEN 1 ELSE b END, CASE WHEN f THEN 1 ELSE 2::int END, (CASE WHEN f THEN 1 END)::text FROM t
+SELECT coalesce(a, b, 0), nullif(a, 1), greatest(a, n), least(a, b), coalesce(a, 0)::text, (a), ((a + 1)), left(s, 2), right(s, 1) FROM t
+SELECT EXTRACT(year FROM d), EXTRACT('dow' FROM d), SUBSTRING(s FROM 2 FOR 2), SUBSTRING(s FROM 2), SUBSTRING(s FOR 2), substring(s, 2, 1), POSITION('p' IN s) FROM t
+SELECT TRIM(s), TRIM(BOTH 'a' FROM s), TRIM(LEADING FROM s), TRIM(TRAILING 'e ' FROM s), TRIM(FROM s), trim(s, 'ae'), TRIM('a' FROM s) FROM t
+SELECT (a, b) = (1, 10), (a, b) <> (1, 10), (a, b) < (1, 20), (a, b, id) >= (1, 10, 2), (a, b) IN ((1, 10), (2, NULL)), ROW(a, b) IS NULL, (a, b) IS NOT NULL, (a, b) IS DISTINCT FROM (2, NULL) FROM t
+SELECT (SELECT 1), (SELECT max(a) FROM t), (SELECT * FROM (SELECT 2 AS two) x)::text, EXISTS (SELECT 1), NOT EXISTS (SELECT), 1 IN (SELECT 1), ((SELECT 1) + 1), ((SELECT 1) UNION (SELECT 1))
+SELECT current_date > DATE '2020-01-01', now() >= now()
+-- Joins
+SELECT * FROM t, u
+SELECT * FROM t JOIN u ON t.a = u.a AND t.id < u.id + 1
+SELECT * FROM t LEFT JOIN u ON t.a = u.a AND u.c > 1
+SELECT * FROM t RIGHT OUTER JOIN u ON t.a = u.a AND t.f
+SELECT * FROM t FULL JOIN u ON t.a = u.a AND t.id > 1
+SELECT * FROM t JOIN u USING (a, id)
+SELECT *, a, t.a, u.a FROM t LEFT JOIN u USING (a)
+SELECT *, u.* FROM t RIGHT JOIN u USING (id)
+SELECT * FROM t FULL JOIN u USING (id) FULL JOIN e USING (id)
+SELECT * FROM w LEFT JOIN (t FULL JOIN u USING (id)) ON id = k + 7
+SELECT * FROM t NATURAL JOIN u
+SELECT * FROM t NATURAL FULL JOIN u
+SELECT * FROM t NATURAL JOIN w
+SELECT * FROM t CROSS JOIN w RIGHT JOIN u ON u.id = w.k AND t.id = w.j
+SELECT * FROM t LEFT JOIN u JOIN w ON w.k = u.id ON t.a = u.a
+SELECT * FROM w, t RIGHT JOIN u ON t.id = u.id WHERE k = 3
+SELECT j.*, j.q FROM (t JOIN u USING (id)) AS j (q)
+SELECT * FROM ((SELECT 1 AS k) x JOIN (((SELECT * FROM w))) y USING (k))
+SELECT p, x.a FROM t x (p)
+SELECT id, count(*) FROM t FULL JOIN u USING (id) GROUP BY id
+SELECT t.id, u.id FROM t JOIN u ON t.a = u.a AND EXISTS (SELECT 1 FROM w WHERE k = t.id AND j = u.id)
+SELECT * FROM t LEFT JOIN u ON t.a = u.a AND u.id IN (SELECT z FROM w) AND NOT EXISTS (SELECT 1 FROM w WHERE k = t.id + 2)
+SELECT * FROM t RIGHT JOIN u ON u.id = (SELECT max(j) FROM w WHERE k = t.a)
+SELECT * FROM t, LATERAL (SELECT u.id + t.id AS total FROM u WHERE u.a = t.a) x
+SELECT * FROM t LEFT JOIN LATERAL (SELECT id, 1 AS one FROM u WHERE u.a <= t.a ORDER BY id DESC LIMIT 2) x ON x.id > 1
+SELECT * FROM t, w JOIN LATERAL (SELECT count(*) FROM u WHERE u.a = t.a AND u.id > w.k) x ON true
+-- Grouping
+SELECT count(*), count(a), sum(a), sum(b), sum(n), avg(a), avg(b), avg(n), min(s), max(d), max(n), bool_and(f), bool_or(f), every(f), count(NULL), max('a') FROM t
+SELECT sum(c), avg(c), min(c), sum(x), avg(x), max(v), min(ts), max(ts - ts) FROM u
+SELECT count(*), sum(a), max(a) FROM e
+SELECT a, count(DISTINCT b), sum(DISTINCT n), count(*) FILTER (WHERE f), sum(ALL b) FILTER (WHERE s LIKE 'a%') FROM t GROUP BY a
+SELECT a + 1, (a + 1) * 2.0, count(*) FROM t GROUP BY a + 1 HAVING a + 1 > 1
+SELECT a % 2 AS parity, 'x', count(*) FROM t GROUP BY parity, 2
+SELECT b AS a, count(*) FROM t GROUP BY a, 1, t.a
+SELECT a, b FROM t GROUP BY (a, b)
+SELECT count(*) FROM e GROUP BY ()
+SELECT 1 FROM e HAVING true
+SELECT 'x', count(*) FROM e GROUP BY 1
+SELECT t.*, count(u.id) FROM t LEFT JOIN u ON u.a = t.a GROUP BY t.id HAVING t.b > 1 OR t.f
+SELECT k, j, z FROM w GROUP BY j, k
+SELECT a FROM t GROUP BY a HAVING sum(b) > 5 ORDER BY max(id) DESC -- ordered
+SELECT DISTINCT a, 'x' FROM t ORDER BY t.a DESC -- ordered
+SELECT DISTINCT count(*) FROM t GROUP BY a
+SELECT DISTINCT ON (a) a, id, count(*) OVER () FROM t ORDER BY a, b DESC, id -- ordered
+SELECT DISTINCT ON (1, f) a, f FROM t ORDER BY a
+-- Order and limits
+SELECT id, a FROM t ORDER BY a, id DESC -- ordered
+SELECT id FROM t ORDER BY a DESC, b NULLS FIRST, 1 -- ordered
+SELECT -id AS a FROM t ORDER BY a -- ordered
+SELECT -id AS a FROM t ORDER BY a + 0 DESC NULLS LAST, id -- ordered
+SELECT id, id FROM t ORDER BY id LIMIT 1 + 1 OFFSET 2 -- ordered
+SELECT id FROM t ORDER BY id OFFSET 1 ROW FETCH FIRST 2 ROWS ONLY -- ordered
+SELECT id FROM t ORDER BY id FETCH NEXT ROW ONLY
+SELECT id FROM t ORDER BY id OFFSET 5 LIMIT ALL
+SELECT id FROM t LIMIT NULL
+SELECT id FROM t LIMIT 0
+(SELECT id FROM t ORDER BY b, id) LIMIT '2' -- ordered
+(SELECT id FROM t) ORDER BY b, id -- ordered
+SELECT * FROM (SELECT id FROM t ORDER BY id DESC LIMIT 3) x WHERE id < 7
+-- Set operations, VALUES and WITH
+SELECT a FROM t UNION SELECT c FROM u INTERSECT SELECT z FROM w EXCEPT ALL SELECT 0
+SELECT a FROM t INTERSECT ALL SELECT a FROM u UNION ALL SELECT x FROM u
+SELECT a AS first, NULL, '2024-01-01', n FROM t UNION SELECT id, c, ts, 1 FROM u ORDER BY 2, first DESC, 3, 4 LIMIT 6 -- ordered
+SELECT NULL UNION ALL SELECT NULL
+SELECT v FROM u UNION SELECT s FROM t
+SELECT n, n FROM t EXCEPT SELECT n, 1.5 FROM t
+(SELECT id FROM t ORDER BY id LIMIT 1) UNION ALL (SELECT id FROM u ORDER BY id DESC LIMIT 1)
+VALUES (1, 'a'), (2.5, NULL) ORDER BY column1 DESC -- ordered
+SELECT * FROM (VALUES (1, '2024-01-01'), ((SELECT max(id) FROM u), DATE '2020-01-01')) x (p)
+TABLE w
+WITH x AS (SELECT a, count(*) FROM t GROUP BY a), y (p) AS NOT MATERIALIZED (SELECT * FROM x) SELECT * FROM x JOIN y ON p = x.a
+WITH t AS (SELECT id + 1 AS id FROM t) SELECT * FROM t, public.t AS o, (WITH t AS (SELECT max(id) FROM t) TABLE t) m
+WITH x AS (SELECT 'a' AS c) SELECT c FROM x UNION SELECT c || 'b' FROM x
+-- Windows
+SELECT id, row_number() OVER (PARTITION BY a ORDER BY id DESC), rank() OVER (ORDER BY b), dense_rank() OVER (ORDER BY b DESC NULLS LAST) + 1, rank() OVER () FROM t
+SELECT a, rank() OVER (ORDER BY sum(b) DESC), sum(count(*)) OVER () FROM t GROUP BY a HAVING count(*) > 0
+SELECT id, rank() OVER o, rank() OVER (p ORDER BY n), count(*) OVER p FROM t WINDOW p AS (PARTITION BY a), o AS (p ORDER BY b)
+SELECT id, sum(b) OVER (PARTITION BY a), avg(n) FILTER (WHERE f) OVER (PARTITION BY d, f), max(s) OVER () FROM t WHERE id IN (SELECT id + 1 FROM t)
+SELECT id FROM t ORDER BY row_number() OVER (ORDER BY b, id) DESC LIMIT 3 -- ordered
+-- Subqueries (SubqueryFuzzTest draws many more)
+SELECT id FROM t WHERE a NOT IN (SELECT a FROM u)
+SELECT id FROM t WHERE a NOT IN (SELECT a FROM e)
+SELECT id FROM t WHERE a NOT IN (SELECT c FROM u WHERE u.a = t.a)
+SELECT id, (a, b) IN (SELECT a, c * 10 FROM u), (a, b) NOT IN (SELECT k, z FROM w WHERE j <= t.id) FROM t
+SELECT id FROM t WHERE (a, b) NOT IN (SELECT k, z FROM w)
+SELECT id, n > ALL (SELECT c FROM u WHERE c > 0), x.s = SOME (SELECT v FROM u), f < ANY (SELECT f FROM t), '1' IN (SELECT a FROM u), d IN (SELECT ts FROM u) FROM t x
+SELECT id FROM t WHERE (SELECT count(*) FROM u WHERE u.a = t.a) = 0
+SELECT id, (SELECT count(*) + t.id FROM u WHERE u.a = t.a HAVING count(*) < 2), (SELECT t.a + 1), (SELECT f FROM t i WHERE i.id = t.a), (SELECT v FROM u WHERE id = t.id) FROM t
+SELECT id, CASE WHEN a <> 1 THEN (SELECT id FROM u WHERE u.a = t.a) END FROM t
+SELECT id, (SELECT id FROM u WHERE u.a = t.a ORDER BY id DESC LIMIT 1 OFFSET 1) FROM t
+SELECT id FROM t WHERE EXISTS (SELECT 1 / (c - c) FROM u WHERE u.a = t.a LIMIT 1) AND EXISTS (SELECT count(*) FROM e WHERE e.a = t.a)
+SELECT a, (SELECT count(*) FROM u WHERE u.a = t.a), sum(b) IN (SELECT id FROM u) FROM t GROUP BY a HAVING count(*) >= (SELECT min(j) FROM w WHERE k = a)
+SELECT (SELECT max(c) FROM u WHERE u.a = t.a) AS m, sum((SELECT count(*) FROM w WHERE k = t.id)) FROM t GROUP BY m
+SELECT a + 1 FROM t GROUP BY a + 1 HAVING a + 1 IN (SELECT k FROM w)
+SELECT id, (SELECT count(*) FROM u WHERE u.id < t.b) FROM t GROUP BY id
+SELECT id, (WITH x AS (SELECT * FROM u WHERE u.a = t.a) SELECT count(*) FROM x, x y WHERE x.id IN (SELECT id FROM x)) FROM t
+SELECT id, (SELECT max(p) FROM (VALUES (t.a), (t.b), (3)) x (p)) FROM t
+SELECT id, (SELECT max(r) FROM (SELECT rank() OVER (ORDER BY c) AS r FROM u WHERE u.a = t.a) x), (SELECT sum(r) FROM (SELECT sum(c) OVER (PARTITION BY v) AS r FROM u WHERE u.id > t.a) x) FROM t
+SELECT id FROM t WHERE (SELECT max(k) FROM w WHERE j = t.a) IN (SELECT a FROM u WHERE u.id <= t.id)
+SELECT id FROM t ORDER BY (SELECT count(*) FROM u WHERE u.a = t.a), id -- ordered

@@ -1,0 +1,31 @@
+-- Valid in PostgreSQL and refused here: the statement with » where the error must point, then the name that it must give.
+»WITH RECURSIVE r AS (SELECT 1) TABLE r -- WITH RECURSIVE
+WITH x AS (»DELETE FROM t RETURNING id) TABLE x -- a write inside WITH
+SELECT a FROM t GROUP BY »ROLLUP (a) -- ROLLUP
+SELECT a FROM t GROUP BY »GROUPING SETS ((a)) -- GROUPING SETS
+SELECT »lag(a) OVER (ORDER BY id) FROM t -- lag()
+SELECT »sum(a) OVER (ORDER BY id) FROM t -- a running sum()
+SELECT sum(a) OVER (»ROWS 1 PRECEDING) FROM t -- window frame
+SELECT »string_agg(s, ',') FROM t -- string_agg()
+SELECT max(s »ORDER BY id) FROM t -- ORDER BY inside max()
+SELECT (SELECT »max(t.a)) FROM t -- enclosing query
+SELECT a FROM t ORDER BY a FETCH FIRST 1 ROW »WITH TIES -- WITH TIES
+SELECT a FROM t »FOR UPDATE -- FOR UPDATE
+SELECT a »INTO copy FROM t -- SELECT INTO
+SELECT a FROM t »TABLESAMPLE SYSTEM (1) -- TABLESAMPLE
+SELECT * FROM »generate_series(1, 2) -- generate_series()
+SELECT * FROM »pg_catalog.pg_class -- schema "pg_catalog"
+SELECT »ARRAY[1] -- ARRAY
+SELECT 1 »= ANY ('{1}') -- array
+SELECT '{}'::»jsonb -- type "jsonb"
+SELECT d::»timestamp with time zone FROM t -- type "timestamptz"
+SELECT s »SIMILAR TO 'a' FROM t -- SIMILAR TO
+SELECT ts »AT TIME ZONE 'UTC' FROM u -- AT TIME ZONE
+SELECT s COLLATE »"default" FROM t -- collation
+SELECT »INTERVAL '1-2' YEAR TO MONTH -- INTERVAL with fields
+SELECT »random() -- random()
+SELECT 1 LIMIT »(SELECT 1) -- a subquery in LIMIT
+SELECT 1 FROM t LEFT JOIN u ON »EXISTS (SELECT 1 FROM w WHERE k = t.id AND j = u.id) -- both sides
+DELETE FROM e RETURNING »(SELECT 1) -- a subquery in RETURNING
+»TRUNCATE e -- TRUNCATE
+»CREATE TABLE x (id INT) -- shunt apply
