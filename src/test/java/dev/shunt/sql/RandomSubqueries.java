@@ -63,8 +63,9 @@ final class RandomSubqueries {
             case 2 -> "SELECT %s %s".formatted(aggregate(from, outer), rest);
             case 3 -> "SELECT %s %s GROUP BY 1 HAVING count(*) %s".formatted(own, rest, bound(outer));
             case 4 -> "SELECT %s %s ORDER BY 1 LIMIT 2 OFFSET %d".formatted(value, rest, random.nextInt(2));
-            case 5 -> "SELECT rank() OVER (ORDER BY %s) %s".formatted(value, rest);
-            case 6 -> "SELECT count(*) OVER (PARTITION BY %s) %s".formatted(value, rest);
+            // OFFSET 0 changes no row. Without it PostgreSQL 15.18 can be wrong: see journal/subqueries.md.
+            case 5 -> "SELECT rank() OVER (ORDER BY %s) %s OFFSET 0".formatted(value, rest);
+            case 6 -> "SELECT count(*) OVER (PARTITION BY %s) %s OFFSET 0".formatted(value, rest);
             case 7 ->
                 "SELECT %s %s %s %s (%s)"
                         .formatted(

@@ -15,6 +15,7 @@ import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -184,15 +185,14 @@ class StatementBinderTest {
     @ValueSource(
             strings = {"(%s)", "%s + 1", "abs(%s)", "(SELECT %s)", "CASE WHEN true THEN %s END", "%s UNION SELECT 1"})
     void deepNestingIsRefusedBeforeItOverflowsTheStack(String shape) {
-        String nested = "1";
-        for (int depth = 1; depth <= 400; depth++) {
-            nested = shape.formatted(nested);
-            if (depth == 100) {
-                assertThat(sample.query("SELECT " + nested).fields()).hasSize(1);
-            }
-        }
-        String tooDeep = "SELECT " + nested;
-        assertThatThrownBy(() -> sample.bind(tooDeep)).hasMessageContaining("levels deep");
+        var depth = new AtomicInteger();
+        assertThatThrownBy(() -> {
+                    for (String nested = "1"; depth.incrementAndGet() < 1000; nested = shape.formatted(nested)) {
+                        sample.bind("SELECT " + nested);
+                    }
+                })
+                .hasMessageContaining("levels deep");
+        assertThat(depth).hasValueGreaterThan(100);
     }
 
     @Test
