@@ -73,7 +73,7 @@ final class LogicOperations {
         return row -> {
             Object a = left.evaluate(row);
             Object b = right.evaluate(row);
-            return a == null || b == null ? null : (equal(a, b) == wanted);
+            return (a == null || b == null) ? null : (equal(a, b) == wanted);
         };
     }
 
@@ -91,7 +91,7 @@ final class LogicOperations {
         return row -> {
             Object a = left.evaluate(row);
             Object b = right.evaluate(row);
-            return a == null || b == null ? null : ((Values.compare(a, b) < limit) == below);
+            return (a == null || b == null) ? null : ((Values.compare(a, b) < limit) == below);
         };
     }
 
