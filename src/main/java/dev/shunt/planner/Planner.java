@@ -2,15 +2,25 @@ package dev.shunt.planner;
 
 import dev.shunt.admin.PlanOptions;
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.sql.GraphReader;
 import java.util.List;
+import java.util.Map;
 
-/** Plans changes to the graph. A plan depends only on the arguments. */
+/** Plans changes to the graph. A plan depends only on the arguments. Safe from any thread. */
 public final class Planner {
+    private final GraphReader reader = new GraphReader();
+
     /**
      * @throws dev.shunt.value.SqlException if the sources are not a valid graph
      * @throws Refusal if the change would lose data or cannot be made safely
      */
     public Plan plan(GraphVersion live, List<SourceFile> desired, PlanOptions options, int firstFreeNumber) {
-        throw new UnsupportedOperationException();
+        if (!desired.equals(live.sources())) {
+            Plan plan = new Planning(live, reader.read(desired), options, firstFreeNumber).plan(desired);
+            if (!plan.tables().isEmpty()) {
+                return plan;
+            }
+        }
+        return new Plan(List.of(), live.dataflow(), live, firstFreeNumber, Map.of());
     }
 }

@@ -1,0 +1,105 @@
+package dev.shunt.planner;
+
+import dev.shunt.admin.PlanOptions;
+import dev.shunt.algebra.Field;
+import dev.shunt.algebra.Graph;
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.planner.explain.ViewDigest;
+import dev.shunt.planner.layout.Blueprint;
+import dev.shunt.planner.normalize.GraphNormalizer;
+import dev.shunt.planner.normalize.NormalView;
+import dev.shunt.planner.reuse.LiveState;
+import dev.shunt.planner.reuse.Placer;
+import dev.shunt.planner.reuse.Transition;
+import dev.shunt.planner.wiring.Wire;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** One run through the planner's stages. */
+final class Planning {
+    /** How a table or view is read. */
+    private record Reading(List<Field> fields, List<Wire> wires, List<StoreId> checks) {}
+
+    private final GraphVersion live;
+    private final BaseTables base;
+    private final List<NormalView> views;
+    private final Set<String> refreshed;
+    private int nextNumber;
+
+    Planning(GraphVersion live, Graph graph, PlanOptions options, int firstFreeNumber) {
+        this.live = live;
+        this.nextNumber = firstFreeNumber;
+        this.base = new BaseTables(live.catalog().tables(), graph.tables(), options.allowDataLoss(), this::takeNumber);
+        this.views = GraphNormalizer.normalize(base.tables(), graph.views());
+        this.refreshed = options.fullRefresh() ? editedAndBelow() : Set.of();
+    }
+
+    Plan plan(List<SourceFile> sources) {
+        var state = new LiveState(live.catalog(), live.dataflow(), live.labels());
+        var blueprint = new Blueprint(state);
+        Map<String, Reading> readings = design(blueprint);
+
+        List<Store.Table> tables = base.tables().values().stream().map(Catalog.Writable::store).toList();
+        var placer = new Placer(state, tables, blueprint.designs(), refreshed, this::takeNumber);
+        readings.replaceAll((_, reading) ->
+                new Reading(reading.fields, placer.bind(reading.wires), reading.checks.stream().map(placer::bind).toList()));
+        Transition transition = placer.transition(
+                readings.values().stream().flatMap(reading -> reading.wires.stream()).toList(),
+                readings.values().stream().flatMap(reading -> reading.checks.stream()).distinct().toList());
+
+        GraphVersion next = version(sources, readings, transition);
+        var report = new Report(live, next, transition, refreshed);
+        var changes = new ArrayList<>(base.changes());
+        changes.addAll(report.viewChanges());
+        return new Plan(List.copyOf(changes), transition.during(), next, nextNumber, report.work());
+    }
+
+    private int takeNumber() {
+        return nextNumber++;
+    }
+
+    private Set<String> editedAndBelow() {
+        var names = new HashSet<String>();
+        for (NormalView view : views) {
+            ViewDigest before = live.views().get(view.name());
+            if (before == null || !before.isOf(view.definition()) || view.inputs().stream().anyMatch(names::contains)) {
+                names.add(view.name());
+            }
+        }
+        return names;
+    }
+
+    /** Refreshed views come last, so that state which they share with other views is not taken for theirs. */
+    private Map<String, Reading> design(Blueprint blueprint) {
+        var readings = new LinkedHashMap<String, Reading>();
+        base.tables().forEach((name, table) -> readings.put(
+                name, new Reading(table.definition().fields(), blueprint.read(name, GraphNormalizer.blockOf(table)), List.of())));
+        for (NormalView view : views.stream().sorted(Comparator.comparing(each -> refreshed.contains(each.name()))).toList()) {
+            List<Wire> wires = blueprint.read(view.name(), view.block());
+            var checks = new LinkedHashSet<StoreId>();
+            view.inputs().forEach(input -> checks.addAll(readings.get(input).checks));
+            view.hazards().forEach(hazard -> checks.add(blueprint.watch(view.name(), hazard)));
+            readings.put(view.name(), new Reading(view.definition().fields(), wires, List.copyOf(checks)));
+        }
+        return readings;
+    }
+
+    private GraphVersion version(List<SourceFile> sources, Map<String, Reading> readings, Transition transition) {
+        var relations = new LinkedHashMap<String, Catalog.Readable>();
+        readings.forEach((name, reading) -> relations.put(
+                name, new Catalog.Readable(reading.fields, reading.wires.stream().map(transition::flow).toList(), reading.checks)));
+        var digests = new LinkedHashMap<String, ViewDigest>();
+        views.forEach(view -> digests.put(view.name(), ViewDigest.of(view)));
+        return new GraphVersion(
+                live.number() + 1, List.copyOf(sources), new Catalog(base.tables(), relations), transition.after(), transition.labels(), digests);
+    }
+}

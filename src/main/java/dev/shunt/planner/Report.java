@@ -1,0 +1,94 @@
+package dev.shunt.planner;
+
+import dev.shunt.admin.ChangeClass;
+import dev.shunt.admin.TableChange;
+import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.planner.explain.Classifier;
+import dev.shunt.planner.reuse.Label;
+import dev.shunt.planner.reuse.Step;
+import dev.shunt.planner.reuse.Transition;
+import dev.shunt.planner.wiring.Wire;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Sorts a transition's steps by view. */
+final class Report {
+    private final GraphVersion live;
+    private final GraphVersion next;
+    private final Transition transition;
+    private final Set<String> refreshed;
+    private final Map<String, List<Step>> steps;
+    private final Map<StoreId, String> tableNames = new HashMap<>();
+
+    Report(GraphVersion live, GraphVersion next, Transition transition, Set<String> refreshed) {
+        this.live = live;
+        this.next = next;
+        this.transition = transition;
+        this.refreshed = refreshed;
+        this.steps = transition.steps().stream().collect(Collectors.groupingBy(Step::view, LinkedHashMap::new, Collectors.toList()));
+        List.of(live, next).forEach(version -> version.catalog().tables().forEach((name, table) -> tableNames.put(table.store().id(), name)));
+    }
+
+    List<TableChange> viewChanges() {
+        Set<StoreId> kept = next.labels().stream().map(Label::store).collect(Collectors.toSet());
+        Set<String> losing = live.labels().stream().filter(label -> !kept.contains(label.store())).map(Label::view).collect(Collectors.toSet());
+        var changes = new ArrayList<TableChange>();
+        for (String name : next.views().keySet()) {
+            List<Step> own = steps.getOrDefault(name, List.of());
+            var change = new Classifier.Change(
+                    name, definition(live, name), definition(next, name).orElseThrow(), own, scanned(own), losing.contains(name), refreshed.contains(name));
+            Classifier.classify(change).ifPresent(changes::add);
+        }
+        live.views().keySet().stream()
+                .filter(name -> !next.views().containsKey(name))
+                .sorted()
+                .forEach(name -> changes.add(new TableChange(
+                        name, TableChange.Action.DROP, ChangeClass.METADATA, "state that no other view needs is freed after the swap", "", List.of())));
+        return changes;
+    }
+
+    Map<String, Plan.Work> work() {
+        Map<StoreId, Store> stores = transition.during().stores().stream().collect(Collectors.toMap(Store::id, store -> store));
+        var takenStores = new HashSet<StoreId>();
+        var takenFills = new HashSet<Integer>();
+        var work = new LinkedHashMap<String, Plan.Work>();
+        steps.forEach((view, own) -> {
+            var fills = new ArrayList<Integer>();
+            for (Step step : own) {
+                for (Feed feed : ((Store.Derived) stores.get(step.part().store())).feeds()) {
+                    if (feed.accumulators().isEmpty() || feed.accumulators().contains(step.part().accumulator())) {
+                        feed.fill().stream().filter(takenFills::add).forEach(fills::add);
+                    }
+                }
+            }
+            List<StoreId> written = own.stream().map(step -> step.part().store()).filter(takenStores::add).toList();
+            work.put(view, new Plan.Work(fills, written, written.stream().filter(id -> stores.get(id) instanceof Store.Check).toList()));
+        });
+        return work;
+    }
+
+    private List<String> scanned(List<Step> own) {
+        return own.stream()
+                .flatMap(step -> step.during().stream())
+                .filter(Wire::fill)
+                .flatMap(wire -> wire.input().stores().stream())
+                .map(store -> transition.viewOf(store).orElseGet(() -> tableNames.get(store)))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    private static Optional<Classifier.Definition> definition(GraphVersion version, String view) {
+        return Optional.ofNullable(version.views().get(view))
+                .map(digest -> new Classifier.Definition(digest, version.catalog().relations().get(view).fields()));
+    }
+}

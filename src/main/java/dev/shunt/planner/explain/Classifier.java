@@ -1,0 +1,124 @@
+package dev.shunt.planner.explain;
+
+import dev.shunt.admin.ChangeClass;
+import dev.shunt.admin.TableChange;
+import dev.shunt.admin.TableChange.Action;
+import dev.shunt.algebra.Field;
+import dev.shunt.planner.reuse.Step;
+import dev.shunt.planner.reuse.Step.Method;
+import dev.shunt.planner.wiring.Wire;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Reads a view's class off the work that was planned for it, so that the class cannot say less than is done. */
+public final class Classifier {
+    /** A view in one version of the graph. */
+    public record Definition(ViewDigest digest, List<Field> fields) {}
+
+    /**
+     * @param steps the work on the view's account
+     * @param losesState whether a store that was kept for the view is freed
+     * @param refreshed whether the user asked that nothing of it be kept
+     */
+    public record Change(
+            String name,
+            Optional<Definition> before,
+            Definition after,
+            List<Step> steps,
+            List<String> readsFrom,
+            boolean losesState,
+            boolean refreshed) {}
+
+    private final Change change;
+
+    private Classifier(Change change) {
+        this.change = change;
+    }
+
+    /** Empty if the view is untouched. */
+    public static Optional<TableChange> classify(Change change) {
+        return change.steps.isEmpty() && change.before.equals(Optional.of(change.after))
+                ? Optional.empty()
+                : Optional.of(new Classifier(change).line());
+    }
+
+    private TableChange line() {
+        if (change.steps.isEmpty()) {
+            return line(ChangeClass.METADATA, whyNoWork(), "");
+        }
+        String reason = "a second copy is built while the first stays fresh";
+        if (change.refreshed) {
+            return line(ChangeClass.GREEN, reason, "a full refresh was asked for");
+        }
+        boolean replaced = uses(Method.BUILD) || (uses(Method.INDEX) && change.losesState);
+        if (change.before.isPresent() && !same(ViewDigest::rows) && replaced) {
+            return line(ChangeClass.GREEN, reason, "its rows change by more than a filter, and no live state adds up to them");
+        }
+        return line(ChangeClass.BACKFILL, describe(this::reason), describe(this::obstacle));
+    }
+
+    private TableChange line(ChangeClass changeClass, String reason, String obstacle) {
+        Action action = change.before.isEmpty() ? Action.CREATE : same(ViewDigest::text) ? Action.DOWNSTREAM : Action.ALTER;
+        return new TableChange(change.name, action, changeClass, reason, obstacle, change.readsFrom);
+    }
+
+    private String whyNoWork() {
+        if (change.before.isEmpty()) {
+            return "it is computed on read, from state that other tables keep";
+        }
+        if (!same(ViewDigest::rows)) {
+            return "its rows are computed on read, from state that needs no work on its account";
+        }
+        if (!same(ViewDigest::columns)) {
+            return "it has the same rows, and its columns are computed on read from stored values";
+        }
+        return change.before.get().fields.equals(change.after.fields)
+                ? "it means the same in other words"
+                : "only the names, order or types of its columns differ";
+    }
+
+    private String reason(Method method) {
+        return switch (method) {
+            case PATCH ->
+                scans(method)
+                        ? "a fork of its state takes the rows that differ"
+                        : "a fork of its state takes the changes that the forks above it make";
+            case EXTEND -> "its groups stay and gain hidden aggregates";
+            case ROLL_UP -> "its totals are added up from finer groups of the same rows";
+            case WIDEN -> "its rows stay, and are indexed again with other columns";
+            case INDEX -> "a hidden index is added for its join";
+            case CHECK -> "its rows are tested before the swap";
+            case BUILD -> "its new state is hidden until it is filled";
+        };
+    }
+
+    private String obstacle(Method method) {
+        return switch (method) {
+            case PATCH -> "rows that it has stored change";
+            case EXTEND -> "an aggregate cannot be computed from those stored";
+            case ROLL_UP -> "no state holds its totals at this grain";
+            case WIDEN -> "a column is missing from the index that it reads";
+            case INDEX -> "no state is keyed for its join";
+            case CHECK -> "an expression could fail on a row that is already there";
+            case BUILD -> "no state holds its rows";
+        };
+    }
+
+    private String describe(Function<Method, String> text) {
+        return change.steps.stream().map(Step::method).distinct().sorted().map(text).collect(Collectors.joining("; "));
+    }
+
+    private boolean uses(Method method) {
+        return change.steps.stream().anyMatch(step -> step.method() == method);
+    }
+
+    private boolean scans(Method method) {
+        return change.steps.stream().anyMatch(step -> step.method() == method && step.during().stream().anyMatch(Wire::fill));
+    }
+
+    private boolean same(Function<ViewDigest, Object> aspect) {
+        return change.before.filter(before -> aspect.apply(before.digest).equals(aspect.apply(change.after.digest))).isPresent();
+    }
+}

@@ -1,0 +1,24 @@
+package dev.shunt.planner.explain;
+
+import dev.shunt.algebra.ViewDefinition;
+import dev.shunt.planner.form.Identity;
+import dev.shunt.planner.normalize.NormalView;
+import java.util.List;
+
+/** Enough of a view to tell how a later one differs: in its text, its rows or its columns. */
+public record ViewDigest(Identity text, Identity rows, Identity columns) {
+    public static ViewDigest of(NormalView view) {
+        return new ViewDigest(
+                textOf(view.definition()),
+                view.block().rows().supplying(List.of()).id(),
+                Identity.of("columns").andInAnyOrder(view.block().columns()));
+    }
+
+    public boolean isOf(ViewDefinition view) {
+        return text.equals(textOf(view));
+    }
+
+    private static Identity textOf(ViewDefinition view) {
+        return Identity.of(view.sql());
+    }
+}

@@ -1,0 +1,105 @@
+package dev.shunt.planner.form;
+
+import dev.shunt.value.Type;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A column of an {@link Atom}. Atoms do not list these: an attribute says all there is to know of itself. */
+public sealed interface Attribute extends Identity.Bearer {
+    Type type();
+
+    /**
+     * A column of a base table. A wider type holds the same values, so it is the same attribute, unless it loses one of
+     * the two facts that rewrites rely on.
+     */
+    record Slot(int number, Type type, boolean notNull) implements Attribute {
+        @Override
+        public Identity id() {
+            Identity slot = Identity.of("slot").and(number);
+            return slot.and(notNull ? 1 : 0).and(type.scale()).shapedAs(slot);
+        }
+    }
+
+    /** A term over the atom's input. For a group, it is one that has the same value throughout the group. */
+    record Passed(Side side, Term term) implements Attribute {
+        /** An atom with one input has it on the left. */
+        public enum Side {
+            LEFT,
+            RIGHT
+        }
+
+        public Passed(Term term) {
+            this(Side.LEFT, term);
+        }
+
+        @Override
+        public Type type() {
+            return term.type();
+        }
+
+        @Override
+        public Identity id() {
+            return Identity.of(side.name()).and(term.id());
+        }
+    }
+
+    /** A column of a union: one term for each branch. */
+    record Choice(List<Term> terms, Type type) implements Attribute {
+        @Override
+        public Identity id() {
+            return Identity.of("choice").andInOrder(terms);
+        }
+    }
+
+    record Rank() implements Attribute {
+        @Override
+        public Type type() {
+            return Type.BIGINT;
+        }
+
+        @Override
+        public Identity id() {
+            return Identity.of("rank");
+        }
+    }
+
+    /**
+     * An aggregate. It does not say which group it belongs to, so a sum of sums is the same measure on a coarser group.
+     *
+     * @param levels empty if it is taken over the group's input. Otherwise it is taken over the last of these finer
+     *     groups, each of which groups the rows of the one before: days are counted so, and distinct values
+     * @param route the finer groups, nearest first, from whose own value of it it was added up. This is no part of its
+     *     identity
+     */
+    record Measure(Kind kind, Term argument, List<Atom.Group> levels, List<Atom.Group> route) implements Attribute {
+        public enum Kind {
+            /** The number of rows for which the argument is true. */
+            COUNT,
+            SUM,
+            /** A sum that is 0 when empty, and whose scale means nothing. */
+            TOTAL,
+            MIN,
+            MAX
+        }
+
+        public Measure addedUpFrom(Atom.Group finer) {
+            return new Measure(kind, argument, levels, Stream.concat(Stream.of(finer), route.stream()).toList());
+        }
+
+        @Override
+        public Type type() {
+            return switch (kind) {
+                case COUNT -> Type.BIGINT;
+                case SUM -> Types.fitsInt(argument.type()) ? Type.BIGINT : Type.NUMERIC;
+                case TOTAL -> Type.NUMERIC;
+                case MIN, MAX -> argument.type();
+            };
+        }
+
+        @Override
+        public Identity id() {
+            Identity id = Identity.of(kind.name()).and(argument.id()).andInOrder(levels);
+            return kind == Kind.SUM ? id.and(type().kind().name()) : id;
+        }
+    }
+}

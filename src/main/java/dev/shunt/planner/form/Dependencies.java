@@ -1,0 +1,105 @@
+package dev.shunt.planner.form;
+
+import dev.shunt.expression.Function;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** What rows have in common if they agree on some terms, going by keys and equalities. */
+public final class Dependencies {
+    private final Rows rows;
+    private final Set<Term> given;
+    /** Terms known up to SQL equality, which is enough to find a row by its key. */
+    private final Set<Term> equal;
+
+    private final Set<Instance> fixedInstances = new HashSet<>();
+
+    private Dependencies(Rows rows, List<? extends Term> terms) {
+        this.rows = rows;
+        this.given = Set.copyOf(terms);
+        this.equal = new HashSet<>(terms);
+    }
+
+    public static Dependencies of(Rows rows, List<? extends Term> terms) {
+        var dependencies = new Dependencies(rows, terms);
+        dependencies.close();
+        return dependencies;
+    }
+
+    /** Terms that no two of the rows share, if any are known. */
+    public static Optional<List<Term>> keyOf(Rows rows) {
+        var key = new ArrayList<Term>();
+        for (Instance instance : rows.instances()) {
+            instance.key().ifPresent(leaves -> leaves.forEach(leaf -> key.add(rows.classOf(leaf).getFirst())));
+        }
+        return of(rows, key).fixesRow() ? Optional.of(minimal(rows, key)) : Optional.empty();
+    }
+
+    /** The terms, in their order, without those that the rest determine. */
+    public static List<Term> minimal(Rows rows, List<Term> terms) {
+        var kept = new ArrayList<>(terms.stream().distinct().toList());
+        for (Term candidate : Terms.sorted(terms)) {
+            List<Term> others = kept.stream().filter(term -> !term.equals(candidate)).toList();
+            Dependencies without = of(rows, others);
+            if (terms.stream().allMatch(term -> others.contains(term) || without.determines(term))) {
+                kept.remove(candidate);
+            }
+        }
+        return List.copyOf(kept);
+    }
+
+    /** Whether no two rows agree on the terms. */
+    public boolean fixesRow() {
+        return rows.instances().stream().allMatch(this::fixes);
+    }
+
+    public boolean fixes(Instance instance) {
+        if (instance.atom() instanceof Atom.Attachment attachment) {
+            return !attachment.multiplies() && instance.anchors().stream().allMatch(this::fixes);
+        }
+        return fixedInstances.contains(instance);
+    }
+
+    /** Whether the term itself is known to be the same, to the last digit, without looking inside it. */
+    boolean fixes(Term term) {
+        if (term instanceof Term.Leaf leaf) {
+            return rows.classOf(leaf).stream()
+                    .anyMatch(member -> fixes(member.instance()) || (equal.contains(member) && Logic.equalMeansSame(member)));
+        }
+        return given.contains(term) && Logic.equalMeansSame(term);
+    }
+
+    public boolean determines(Term term) {
+        return Derivation.derive(term, part -> fixes(part) ? Optional.of(part) : Optional.empty()).isPresent();
+    }
+
+    private void close() {
+        int before = -1;
+        while (before != equal.size() + fixedInstances.size()) {
+            before = equal.size() + fixedInstances.size();
+            for (Instance instance : rows.instances()) {
+                if (!fixedInstances.contains(instance)
+                        && instance.key().filter(key -> key.stream().allMatch(this::knowsValue)).isPresent()) {
+                    fixedInstances.add(instance);
+                }
+            }
+            rows.conditions().forEach(this::followEquality);
+        }
+    }
+
+    /** An equality with a constant is not followed, so that a change of filter does not change what is a key. */
+    private void followEquality(Term condition) {
+        if (condition instanceof Term.Call call
+                && (call.function() == Function.EQUAL || call.function() == Function.NOT_DISTINCT)
+                && call.arguments().stream().noneMatch(Term.Literal.class::isInstance)
+                && call.arguments().stream().anyMatch(this::knowsValue)) {
+            equal.addAll(call.arguments());
+        }
+    }
+
+    private boolean knowsValue(Term term) {
+        return equal.contains(term) || determines(term);
+    }
+}

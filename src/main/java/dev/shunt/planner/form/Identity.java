@@ -1,0 +1,93 @@
+package dev.shunt.planner.form;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * A 128-bit hash of what something means.
+ *
+ * @param shape a hash that leaves out filters. Ties are broken by it first, so that changing a filter changes neither
+ *     the join order nor the keys of the state below, which can then be patched
+ */
+public record Identity(long high, long low, long shape) implements Comparable<Identity> {
+    private static final Identity ZERO = new Identity(0, 0, 0);
+    private static final Comparator<Identity> ORDER = Comparator.comparingLong(Identity::shape)
+            .thenComparingLong(Identity::high)
+            .thenComparingLong(Identity::low);
+
+    /** Something that is compared by its identity alone. */
+    public interface Bearer {
+        Comparator<Bearer> ORDER = Comparator.comparing(Bearer::id);
+
+        Identity id();
+    }
+
+    public static Identity of(String tag) {
+        return ZERO.and(tag);
+    }
+
+    public Identity and(long value) {
+        return mixIn(value, value, value);
+    }
+
+    public Identity and(String text) {
+        Identity result = and(text.length());
+        long word = 0;
+        for (int i = 0; i < text.length(); i++) {
+            word = word << Character.SIZE | text.charAt(i);
+            if (i % 4 == 3) {
+                result = result.and(word);
+            }
+        }
+        return result.and(word);
+    }
+
+    public Identity and(Identity part) {
+        return mixIn(part.high, part.low, part.shape);
+    }
+
+    public Identity andInOrder(List<? extends Bearer> parts) {
+        Identity result = and(parts.size());
+        for (Bearer part : parts) {
+            result = result.and(part.id());
+        }
+        return result;
+    }
+
+    public Identity andInAnyOrder(Collection<? extends Bearer> parts) {
+        Identity sum = ZERO;
+        for (Bearer part : parts) {
+            sum = sum.plus(part.id());
+        }
+        return and(parts.size()).and(sum);
+    }
+
+    /** This identity with the shape of another. */
+    Identity shapedAs(Identity other) {
+        return new Identity(high, low, other.shape);
+    }
+
+    /** Combines regardless of order. */
+    Identity plus(Identity other) {
+        return new Identity(high + other.high, low + other.low, shape + other.shape);
+    }
+
+    @Override
+    public int compareTo(Identity other) {
+        return ORDER.compare(this, other);
+    }
+
+    private Identity mixIn(long intoHigh, long intoLow, long intoShape) {
+        long newHigh = scramble(scramble(high + 0x9E3779B97F4A7C15L) ^ intoHigh);
+        long newLow = scramble(scramble(low + 0xD1B54A32D192ED03L) + intoLow);
+        return new Identity(newHigh + newLow, newLow ^ Long.rotateLeft(newHigh, 29), scramble(shape * 31 + 1) ^ scramble(intoShape));
+    }
+
+    /** The SplitMix64 finaliser. */
+    private static long scramble(long value) {
+        long mixed = (value ^ (value >>> 30)) * 0xBF58476D1CE4E5B9L;
+        mixed = (mixed ^ (mixed >>> 27)) * 0x94D049BB133111EBL;
+        return mixed ^ (mixed >>> 31);
+    }
+}

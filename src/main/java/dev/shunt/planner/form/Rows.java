@@ -1,0 +1,72 @@
+package dev.shunt.planner.form;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The product of some instances, filtered. Of no instances it is one row. {@link Canonical} builds these.
+ *
+ * @param classes sets of leaves that are equal. Everywhere else, the first of each stands for the others
+ * @param conditions the other conjuncts
+ */
+public record Rows(List<Instance> instances, List<List<Term.Leaf>> classes, List<Term> conditions, Identity id)
+        implements Identity.Bearer {
+    public static final Rows UNIT = of(List.of(), List.of(), List.of());
+
+    public static Rows of(Atom atom) {
+        return of(List.of(Instance.of(atom)), List.of(), List.of());
+    }
+
+    static Rows of(Collection<Instance> instances, List<List<Term.Leaf>> classes, List<Term> conditions) {
+        List<Instance> sorted = instances.stream().distinct().sorted(ORDER).toList();
+        Identity joined = Identity.of("rows").andInOrder(sorted);
+        for (List<Term.Leaf> members : classes) {
+            joined = joined.andInOrder(members);
+        }
+        return new Rows(sorted, classes, conditions, joined.andInAnyOrder(conditions).shapedAs(joined));
+    }
+
+    public List<Term> conjuncts() {
+        var conjuncts = new ArrayList<Term>();
+        classes.forEach(members -> conjuncts.addAll(Terms.allEqual(members)));
+        conjuncts.addAll(conditions);
+        return conjuncts;
+    }
+
+    /** The leaf and all that equal it. */
+    public List<Term.Leaf> classOf(Term.Leaf leaf) {
+        for (List<Term.Leaf> members : classes) {
+            if (members.contains(leaf)) {
+                return members;
+            }
+        }
+        return List.of(leaf);
+    }
+
+    public Optional<Atom> soleAtom() {
+        return instances.size() == 1 ? Optional.of(instances.getFirst().atom()) : Optional.empty();
+    }
+
+    public boolean isFiltered() {
+        return !classes.isEmpty() || !conditions.isEmpty();
+    }
+
+    /** The same rows, with just those lookups that they or the given terms need. */
+    public Rows supplying(List<? extends Term> terms) {
+        Set<Instance> needed = new LinkedHashSet<>();
+        instances.stream().filter(instance -> !instance.isLookup()).forEach(instance -> need(instance, needed));
+        Terms.leaves(conditions).forEach(leaf -> need(leaf.instance(), needed));
+        Terms.leaves(terms).forEach(leaf -> need(leaf.instance(), needed));
+        return needed.size() == instances.size() && needed.containsAll(instances) ? this : of(needed, classes, conditions);
+    }
+
+    private static void need(Instance instance, Set<Instance> needed) {
+        if (needed.add(instance)) {
+            instance.anchors().forEach(anchor -> need(anchor.instance(), needed));
+        }
+    }
+}

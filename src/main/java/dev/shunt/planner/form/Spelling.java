@@ -1,0 +1,107 @@
+package dev.shunt.planner.form;
+
+import dev.shunt.expression.Function;
+import dev.shunt.planner.form.Term.Call;
+import dev.shunt.value.Type;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** The local rewrites that give one call one spelling. They are cheap, and are made again after each substitution. */
+final class Spelling {
+    private static final Set<Function> COMMUTATIVE = EnumSet.of(
+            Function.AND,
+            Function.OR,
+            Function.EQUAL,
+            Function.NOT_EQUAL,
+            Function.NOT_DISTINCT,
+            Function.ADD,
+            Function.MULTIPLY);
+
+    /** These give one of their arguments, so their type says nothing of their value. */
+    private static final Set<Function> SELECTING =
+            EnumSet.of(Function.CASE, Function.COALESCE, Function.NULLIF, Function.GREATEST, Function.LEAST);
+
+    private static final int MOST_DIGITS_IN_A_LONG = 18;
+
+    private Spelling() {}
+
+    static Term of(Function function, Type type, List<Term> arguments) {
+        return shortcut(function, type, arguments)
+                .or(() -> overIntegers(function, type, arguments))
+                .orElseGet(() -> plain(function, type, arguments));
+    }
+
+    private static Optional<Term> shortcut(Function function, Type type, List<Term> arguments) {
+        Term first = arguments.isEmpty() ? Terms.TRUE : arguments.getFirst();
+        return Optional.ofNullable(
+                switch (function) {
+                    case CAST -> type.includes(first.type()) ? first : null;
+                    case GREATER -> of(Function.LESS, type, arguments.reversed());
+                    case GREATER_OR_EQUAL -> of(Function.LESS_OR_EQUAL, type, arguments.reversed());
+                    case IS_NULL -> Logic.neverNull(first) ? Terms.FALSE : null;
+                    case COALESCE -> Logic.neverNull(first) ? first : null;
+                    case NOT_DISTINCT ->
+                        arguments.stream().allMatch(Logic::neverNull) ? of(Function.EQUAL, type, arguments) : null;
+                    default -> null;
+                });
+    }
+
+    /**
+     * Moves a cast from integer to NUMERIC outward. A count is a BIGINT and a sum of counts is a NUMERIC, and so they
+     * read the same in {@code NULLIF(x, 0)}.
+     */
+    private static Optional<Term> overIntegers(Function function, Type type, List<Term> arguments) {
+        boolean selects = SELECTING.contains(function) && function != Function.CASE;
+        if ((!selects && !function.comparison()) || arguments.stream().noneMatch(Call.class::isInstance)) {
+            return Optional.empty();
+        }
+        var integers = new ArrayList<Term>();
+        for (Term argument : arguments) {
+            Optional<Term> integer = asInteger(argument);
+            if (integer.isEmpty()) {
+                return Optional.empty();
+            }
+            integers.add(integer.get());
+        }
+        return Optional.of(selects ? Terms.cast(of(function, Type.BIGINT, integers), Type.NUMERIC) : of(function, type, integers));
+    }
+
+    private static Optional<Term> asInteger(Term term) {
+        if (term instanceof Term.Literal literal
+                && literal.constant().value() instanceof BigDecimal number
+                && number.scale() == 0
+                && number.precision() <= MOST_DIGITS_IN_A_LONG) {
+            return Optional.of(Terms.literal(number.longValueExact(), Type.BIGINT));
+        }
+        return term instanceof Call call
+                        && call.function() == Function.CAST
+                        && call.type().equals(Type.NUMERIC)
+                        && call.argument(0).type().kind().integral()
+                ? Optional.of(call.argument(0))
+                : Optional.empty();
+    }
+
+    private static Term plain(Function function, Type type, List<Term> given) {
+        boolean commutes = COMMUTATIVE.contains(function)
+                && Types.family(given.getFirst().type()) == Types.family(given.getLast().type());
+        List<Term> arguments = commutes ? given.stream().sorted(Term.ORDER).toList() : List.copyOf(given);
+        Identity id = Identity.of(function.name()).andInOrder(arguments);
+        if (function == Function.CAST || function == Function.ASSIGN) {
+            id = id.and(type.precision()).and(type.scale());
+        }
+        long size = 1;
+        for (Term argument : arguments) {
+            size += argument.size();
+        }
+        return new Call(
+                function,
+                arguments,
+                type,
+                (int) Math.min(size, Integer.MAX_VALUE),
+                SELECTING.contains(function) ? id : id.and(type.kind().name()));
+    }
+}

@@ -1,0 +1,76 @@
+package dev.shunt.planner.form;
+
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Function;
+import dev.shunt.value.Type;
+import java.util.List;
+import java.util.OptionalInt;
+
+/**
+ * A value for each of some {@link Rows}. Terms are built by {@link Terms} and {@link Instance#leaf}, and are equal when
+ * their identities are.
+ */
+public sealed interface Term extends Identity.Bearer {
+    Type type();
+
+    /** How many nodes it has when written out. */
+    default int size() {
+        return 1;
+    }
+
+    /** @param scale the number of decimals, if every value has the same */
+    record Leaf(Instance instance, Attribute attribute, boolean neverNull, OptionalInt scale, Identity id)
+            implements Term {
+        @Override
+        public Type type() {
+            return attribute.type();
+        }
+
+        Leaf movedTo(Instance other) {
+            return new Leaf(other, attribute, neverNull, scale, other.id().and(attribute.id()));
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Leaf leaf && id.equals(leaf.id);
+        }
+
+        @Override
+        public int hashCode() {
+            return id.hashCode();
+        }
+    }
+
+    record Literal(Expression.Constant constant, Identity id) implements Term {
+        @Override
+        public Type type() {
+            return constant.type();
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Literal literal && id.equals(literal.id);
+        }
+
+        @Override
+        public int hashCode() {
+            return id.hashCode();
+        }
+    }
+
+    record Call(Function function, List<Term> arguments, Type type, int size, Identity id) implements Term {
+        public Term argument(int position) {
+            return arguments.get(position);
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Call call && id.equals(call.id);
+        }
+
+        @Override
+        public int hashCode() {
+            return id.hashCode();
+        }
+    }
+}

@@ -1,0 +1,12 @@
+package dev.shunt.planner.layout;
+
+import dev.shunt.dataflow.Store;
+import dev.shunt.planner.form.Identity;
+
+/** A store that the graph needs. Its id, and those of its accumulators, are placeholders. */
+public sealed interface Design extends Identity.Bearer permits GroupDesign, RowDesign {
+    Store.Derived shape();
+
+    /** The first view that needed it. */
+    String view();
+}

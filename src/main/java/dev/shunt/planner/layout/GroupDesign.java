@@ -1,0 +1,187 @@
+package dev.shunt.planner.layout;
+
+import dev.shunt.dataflow.Accumulator.Kind;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Function;
+import dev.shunt.planner.form.Atom;
+import dev.shunt.planner.form.Attribute;
+import dev.shunt.planner.form.Attribute.Measure;
+import dev.shunt.planner.form.Identity;
+import dev.shunt.planner.form.Logic;
+import dev.shunt.planner.form.Rows;
+import dev.shunt.planner.form.Term;
+import dev.shunt.planner.form.Terms;
+import dev.shunt.planner.wiring.Input;
+import dev.shunt.planner.wiring.Wire;
+import dev.shunt.value.Type;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+
+/** Stored groups. Each measure is a formula over accumulators, which the measures share. */
+public final class GroupDesign implements Design {
+    /** An accumulator. Its placeholder id is its position among these. */
+    public record Column(Cell cell, String view, List<Wire> wires) {}
+
+    private final Blueprint blueprint;
+    private final Atom.Group group;
+    private final GroupKey key;
+    private final Store.Groups shape;
+    private final String view;
+    private final List<Column> columns = new ArrayList<>();
+    private final Map<Identity, Integer> positions = new HashMap<>();
+
+    GroupDesign(Blueprint blueprint, Atom.Group group, GroupKey key, StoreId placeholder) {
+        this.blueprint = blueprint;
+        this.group = group;
+        this.key = key;
+        this.shape = new Store.Groups(placeholder, key.terms().size(), key.partitionWidth(), List.of(), List.of(), Optional.empty());
+        this.view = blueprint.currentView();
+        // It counts the rows at the bottom, however it is fed, so that its state is the same by any route.
+        held(new Cell(Kind.BIGINT_TOTAL, Terms.ONE, List.of(), group.finer().stream().toList()));
+    }
+
+    @Override
+    public Identity id() {
+        return group.id();
+    }
+
+    @Override
+    public Store.Groups shape() {
+        return shape;
+    }
+
+    @Override
+    public String view() {
+        return view;
+    }
+
+    public Rows input() {
+        return group.input();
+    }
+
+    public GroupKey key() {
+        return key;
+    }
+
+    public List<Column> columns() {
+        return List.copyOf(columns);
+    }
+
+    /** A global group counts one more than its rows, by its last wire, so that it is there without any. */
+    public boolean countsUnit(Cell cell) {
+        return group.global() && cell.kind() == Kind.BIGINT_TOTAL && cell.argument().equals(Terms.ONE) && cell.levels().isEmpty();
+    }
+
+    Expression read(Attribute attribute) {
+        return StoredColumns.read(
+                switch (attribute) {
+                    case Attribute.Passed passed -> constant(passed.term());
+                    case Measure measure -> measure(measure);
+                    case Attribute.Slot _, Attribute.Choice _, Attribute.Rank _ ->
+                        throw new IllegalArgumentException("groups have no " + attribute.getClass().getSimpleName());
+                });
+    }
+
+    /** What the key column cannot give back as it was written, or is not in the key at all, is kept as a maximum. */
+    private Term constant(Term term) {
+        int position = key.terms().indexOf(term);
+        if (position >= 0 && (Logic.equalMeansSame(term) || term.type().kind() == Type.Kind.DOUBLE)) {
+            return GroupKey.restore(term, StoredColumns.column(position, GroupKey.storedType(term)));
+        }
+        Optional<Term> overFiner = group.finer().flatMap(finer -> finer.restate(term));
+        List<Atom.Group> levels = overFiner.isPresent() ? group.finer().stream().toList() : List.of();
+        return held(new Cell(Kind.MAXIMUM, overFiner.orElse(term), levels, List.of()));
+    }
+
+    private Term measure(Measure measure) {
+        return switch (measure.kind()) {
+            case COUNT -> count(measure.argument(), measure);
+            case SUM -> sum(measure);
+            case TOTAL -> held(Kind.NUMERIC_TOTAL, measure.argument(), measure);
+            case MIN -> held(Kind.MINIMUM, measure.argument(), measure);
+            case MAX -> held(Kind.MAXIMUM, measure.argument(), measure);
+        };
+    }
+
+    private Term count(Term filter, Measure measure) {
+        var cell = new Cell(Kind.BIGINT_TOTAL, Terms.when(filter, Terms.ONE), measure.levels(), measure.route());
+        return countsUnit(cell) ? Terms.call(Function.SUBTRACT, Type.BIGINT, held(cell), Terms.ONE) : held(cell);
+    }
+
+    /** As in PostgreSQL, a sum of no values is NULL, and a sum shows as many decimals as any of its values does. */
+    private Term sum(Measure measure) {
+        Term argument = measure.argument();
+        Term total;
+        if (measure.type().equals(Type.BIGINT)) {
+            total = held(Kind.BIGINT_TOTAL, argument, measure);
+        } else {
+            OptionalInt scale = Logic.scale(argument);
+            Term decimals = scale.isPresent()
+                    ? Terms.literal((long) scale.getAsInt(), Type.INT)
+                    : held(Kind.MAXIMUM, Terms.call(Function.SCALE, Type.INT, argument), measure);
+            total = Terms.call(Function.ROUND, Type.NUMERIC, held(Kind.NUMERIC_TOTAL, argument, measure), decimals);
+            if (scale.isEmpty()) {
+                return total;
+            }
+        }
+        Term present = Logic.normalize(Terms.present(argument));
+        return present.equals(Terms.TRUE) && !group.global()
+                ? total
+                : Terms.when(Terms.test(Function.LESS, Terms.ZERO, count(present, measure)), total);
+    }
+
+    private Term held(Kind kind, Term argument, Measure measure) {
+        return held(new Cell(kind, argument, measure.levels(), measure.route()));
+    }
+
+    private Term held(Cell cell) {
+        Integer position = positions.get(cell.id());
+        if (position == null) {
+            var wires = new ArrayList<>(cell.route().isEmpty() ? fromRows(cell) : fromFinerGroups(cell));
+            if (countsUnit(cell)) {
+                wires.add(new Wire(new Input.Unit(), Expression.TRUE, List.of(Expression.ONE), Expression.ONE));
+            }
+            position = columns.size();
+            positions.put(cell.id(), position);
+            columns.add(new Column(cell, blueprint.currentView(), List.copyOf(wires)));
+        }
+        return StoredColumns.column(shape.keyWidth() + position, typeOf(cell));
+    }
+
+    public static Type typeOf(Cell cell) {
+        return switch (cell.kind()) {
+            case BIGINT_TOTAL -> Type.BIGINT;
+            case NUMERIC_TOTAL -> Type.NUMERIC;
+            case MINIMUM, MAXIMUM -> cell.argument().type();
+        };
+    }
+
+    private List<Wire> fromRows(Cell cell) {
+        var terms = new ArrayList<>(keysOver(cell.levels()));
+        terms.add(cell.argument());
+        Rows rows = cell.levels().isEmpty() ? group.input() : Rows.of(cell.levels().getLast());
+        return blueprint.taps(rows.supplying(terms)).stream().map(tap -> tap.wire(terms)).toList();
+    }
+
+    private List<Wire> fromFinerGroups(Cell cell) {
+        Atom.Group finer = cell.route().getFirst();
+        Wire keys = blueprint.taps(Rows.of(finer)).getFirst().wire(keysOver(List.of(finer)));
+        var values = new ArrayList<>(keys.columns());
+        values.add(StoredColumns.read(blueprint.groups(finer).held(cell.finer())));
+        return List.of(keys.withColumns(values));
+    }
+
+    private List<Term> keysOver(List<Atom.Group> levels) {
+        List<Term> keys = key.terms();
+        for (Atom.Group level : levels) {
+            keys = keys.stream().map(term -> level.restate(term).orElseThrow()).toList();
+        }
+        return keys;
+    }
+}

@@ -1,0 +1,68 @@
+package dev.shunt.planner.normalize;
+
+import dev.shunt.algebra.TableDefinition.ColumnDefinition;
+import dev.shunt.algebra.ViewDefinition;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.planner.form.Atom;
+import dev.shunt.planner.form.Attribute;
+import dev.shunt.planner.form.Instance;
+import dev.shunt.planner.form.Rows;
+import dev.shunt.planner.form.Term;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Brings a graph to the normal form, in time that is linear in its size. */
+public final class GraphNormalizer {
+    // Written out, a chain of views can double at each step. Beyond these sizes a view is stored for its readers.
+    private static final int MOST_INSTANCES = 16;
+    private static final int MOST_BRANCHES = 64;
+    private static final int LARGEST_TERM = 400;
+
+    private GraphNormalizer() {}
+
+    /** Each view must come after those that it reads. */
+    public static List<NormalView> normalize(Map<String, Catalog.Writable> tables, List<ViewDefinition> views) {
+        var readable = new HashMap<String, Block>();
+        tables.forEach((name, table) -> readable.put(name, blockOf(table)));
+        var normal = new ArrayList<NormalView>();
+        for (ViewDefinition definition : views) {
+            NormalView view = new ViewNormalizer(readable).normalize(definition);
+            normal.add(view);
+            readable.put(view.name(), isLarge(view.block()) ? sealed(view.block()) : view.block());
+        }
+        return normal;
+    }
+
+    public static Block blockOf(Catalog.Writable table) {
+        var slots = new ArrayList<Attribute>();
+        for (ColumnDefinition column : table.definition().columns()) {
+            boolean notNull = column.notNull() || table.definition().primaryKey().contains(slots.size());
+            slots.add(new Attribute.Slot(table.slots().get(slots.size()), column.type(), notNull));
+        }
+        var atom = new Atom.Table(table.store().id(), table.definition().primaryKey().stream().map(slots::get).toList());
+        return new Block(Rows.of(atom), slots.stream().<Term>map(Instance.of(atom)::leaf).toList());
+    }
+
+    private static boolean isLarge(Block block) {
+        return block.rows().instances().size() > MOST_INSTANCES
+                || (block.rows().soleAtom().orElse(null) instanceof Atom.Union union && union.branches().size() > MOST_BRANCHES)
+                || block.columns().stream().anyMatch(GraphNormalizer::isLarge);
+    }
+
+    private static boolean isLarge(Term term) {
+        return term.size() > LARGEST_TERM
+                || (term instanceof Term.Leaf leaf
+                        && leaf.attribute() instanceof Attribute.Choice choice
+                        && choice.terms().stream().anyMatch(GraphNormalizer::isLarge));
+    }
+
+    private static Block sealed(Block block) {
+        var atom = Atom.Sealed.of(block.rows(), block.columns());
+        Instance instance = Instance.of(atom);
+        return new Block(
+                Rows.of(atom),
+                block.columns().stream().<Term>map(column -> instance.leaf(new Attribute.Passed(column))).toList());
+    }
+}

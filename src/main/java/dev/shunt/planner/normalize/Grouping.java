@@ -1,0 +1,186 @@
+package dev.shunt.planner.normalize;
+
+import dev.shunt.expression.Function;
+import dev.shunt.planner.form.Atom.Group;
+import dev.shunt.planner.form.Attribute;
+import dev.shunt.planner.form.Attribute.Measure;
+import dev.shunt.planner.form.Attribute.Measure.Kind;
+import dev.shunt.planner.form.Dependencies;
+import dev.shunt.planner.form.Instance;
+import dev.shunt.planner.form.Logic;
+import dev.shunt.planner.form.Rows;
+import dev.shunt.planner.form.Term;
+import dev.shunt.planner.form.Terms;
+import dev.shunt.planner.form.Types;
+import dev.shunt.value.Type;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import dev.shunt.planner.form.Atom;
+import java.util.Optional;
+
+/**
+ * The normal form of one GROUP BY.
+ *
+ * <p>Groups of whole groups are groups of the rows beneath: each of those rows is in one finer group, whose keys decide
+ * its coarser group. Counts, sums and extremes of the finer groups add up to those of the rows. So a reader that rolls a
+ * view up to some grain is the same whatever grain the view has. A filter on the finer groups, as in HAVING, or a key
+ * that uses one of their measures, breaks that argument, and then the finer groups are the input.
+ */
+final class Grouping {
+    /** A value and the rows over which to measure it. */
+    record Values(Term value, Aggregation.Measurer measurer) {}
+
+    private final Rows written;
+    private final List<Term> keys;
+    private final Group group;
+
+    private Grouping(Rows written, List<Term> keys, Group group) {
+        this.written = written;
+        this.keys = keys;
+        this.group = group;
+    }
+
+    static Grouping of(Rows rows, List<Term> keys) {
+        return new Grouping(rows, keys, collapsed(rows, keys).orElseGet(() -> over(rows, keys, keys.isEmpty(), Optional.empty())));
+    }
+
+    private static Group over(Rows rows, List<Term> keys, boolean global, Optional<Group> finer) {
+        List<Term> minimal = Dependencies.minimal(rows, keys);
+        return Group.of(inputFor(rows, minimal), minimal, global, finer);
+    }
+
+    /**
+     * Leaves out the lookups in base tables, so that a measure can bring in a column without making other groups. A
+     * lookup in groups stays: it might be in these very groups, which would then feed themselves.
+     */
+    private static Rows inputFor(Rows rows, List<Term> keys) {
+        var needed = new ArrayList<>(keys);
+        for (Instance instance : rows.instances()) {
+            if (instance.isLookup() && !readsOnlyTables(instance)) {
+                needed.add(instance.leaf(new Attribute.Passed(Attribute.Passed.Side.RIGHT, Terms.TRUE)));
+            }
+        }
+        return rows.supplying(needed);
+    }
+
+    private static boolean readsOnlyTables(Instance instance) {
+        return instance.atom() instanceof Atom.Attachment attachment
+                ? attachment.right().instances().stream().allMatch(Grouping::readsOnlyTables)
+                : instance.atom() instanceof Atom.Table;
+    }
+
+    private static Optional<Group> collapsed(Rows rows, List<Term> keys) {
+        Rows needed = inputFor(rows, keys);
+        if (needed.isFiltered()
+                || !(needed.soleAtom().orElse(null) instanceof Group finer)
+                || finer.global()
+                || !finer.keys().stream().allMatch(Logic::equalMeansSame)
+                || !Terms.leaves(keys).stream().allMatch(leaf -> leaf.attribute() instanceof Attribute.Passed)) {
+            return Optional.empty();
+        }
+        List<Term> beneath = keys.stream().map(Grouping::beneath).toList();
+        Group group = over(finer.input(), beneath, keys.isEmpty(), Optional.of(finer));
+        boolean coarser = group.global() || !finer.keys().stream().allMatch(group.fixed()::determines);
+        boolean restated = group.keys().stream().allMatch(key -> finer.restate(key).isPresent())
+                && beneath.stream().allMatch(key -> group.restate(key).isPresent());
+        return coarser && restated ? Optional.of(group) : Optional.empty();
+    }
+
+    private static Term beneath(Term key) {
+        return Logic.normalize(Terms.replaceLeaves(key, leaf -> ((Attribute.Passed) leaf.attribute()).term()));
+    }
+
+    Group group() {
+        return group;
+    }
+
+    /** A key as written, over the groups. */
+    Term restate(Term key) {
+        return group.restate(group.finer().isPresent() ? beneath(key) : key).orElseThrow();
+    }
+
+    Term measure(Kind kind, Term argument) {
+        return (kind == Kind.SUM ? simplerSum(argument) : Optional.<Term>empty())
+                .or(() -> addedUp(kind, argument))
+                .orElseGet(() -> leaf(kind, argument, group.finer().stream().toList()));
+    }
+
+    /** DISTINCT measures finer groups, one for each value. */
+    Values distinct(Term argument) {
+        List<Term> finerKeys = Draft.concatenate(keys, List.of(argument));
+        if (Dependencies.of(written, finerKeys).fixesRow()) {
+            return new Values(argument, this::measure);
+        }
+        if (!group.global() && (keys.contains(argument) || Dependencies.of(written, keys).determines(argument))) {
+            // Each group has one value, which is therefore its greatest.
+            return new Values(measure(Kind.MAX, argument), Aggregation::ofOneRow);
+        }
+        List<Term> ownKeys = group.keys().stream()
+                .map(key -> group.finer().map(finer -> finer.restate(key).orElseThrow()).orElse(key))
+                .toList();
+        Rows input = group.finer().map(Rows::of).orElseGet(group::input);
+        Group level = over(input, Draft.concatenate(ownKeys, List.of(argument)), false, Optional.empty());
+        List<Group> levels = Draft.concatenate(group.finer().stream().toList(), List.of(level));
+        return new Values(level.restate(argument).orElseThrow(), (kind, value) -> leaf(kind, value, levels));
+    }
+
+    private Term leaf(Kind kind, Term argument, List<Group> levels) {
+        return Instance.of(group).leaf(new Measure(kind, argument, levels, List.of()));
+    }
+
+    private Optional<Term> addedUp(Kind kind, Term argument) {
+        if (group.finer().isEmpty()
+                || !(argument instanceof Term.Leaf leaf)
+                || !(leaf.attribute() instanceof Measure inner)) {
+            return Optional.empty();
+        }
+        Term same = Instance.of(group).leaf(inner.addedUpFrom(group.finer().get()));
+        if (kind == Kind.SUM && inner.kind() == Kind.COUNT) {
+            return Optional.of(unlessEmpty(same));
+        }
+        return kind == inner.kind() && kind != Kind.COUNT ? Optional.of(same) : Optional.empty();
+    }
+
+    /** Gives one form to the several ways of writing a count or a sum of some of the rows. */
+    private Optional<Term> simplerSum(Term argument) {
+        if (isInteger(argument, 1)) {
+            return Optional.of(unlessEmpty(measure(Kind.COUNT, Terms.TRUE)));
+        }
+        if (!(argument instanceof Term.Call call)) {
+            return Optional.empty();
+        }
+        Term first = call.argument(0);
+        if (call.function() == Function.CAST && call.type().equals(Type.NUMERIC) && first.type().kind().integral()) {
+            return Optional.of(measure(Kind.SUM, first));
+        }
+        if (!isInteger(call.arguments().getLast(), 0)) {
+            return Optional.empty();
+        }
+        if (call.function() == Function.COALESCE && call.arguments().size() == 2) {
+            return Optional.of(unlessEmpty(orZero(measure(Kind.SUM, first))));
+        }
+        if (call.function() == Function.CASE && call.arguments().size() == 3 && Logic.neverNull(call.argument(1))) {
+            return Optional.of(unlessEmpty(
+                    isInteger(call.argument(1), 1)
+                            ? measure(Kind.COUNT, first)
+                            : orZero(measure(Kind.SUM, Terms.when(first, call.argument(1))))));
+        }
+        return Optional.empty();
+    }
+
+    private Term unlessEmpty(Term value) {
+        Term rows = Instance.of(group).leaf(new Measure(Kind.COUNT, Terms.TRUE, List.of(), List.of()));
+        return Terms.when(Aggregation.positive(rows), value);
+    }
+
+    private static Term orZero(Term sum) {
+        Term zero = sum.type().kind().integral() ? Terms.ZERO : Terms.literal(BigDecimal.ZERO, Type.NUMERIC);
+        return Terms.call(Function.COALESCE, sum.type(), sum, zero);
+    }
+
+    private static boolean isInteger(Term term, long value) {
+        return term instanceof Term.Literal literal
+                && List.of(value, BigDecimal.valueOf(value)).stream().anyMatch(form -> form.equals(literal.constant().value()));
+    }
+}

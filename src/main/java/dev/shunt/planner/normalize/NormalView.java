@@ -1,0 +1,21 @@
+package dev.shunt.planner.normalize;
+
+import dev.shunt.algebra.ViewDefinition;
+import dev.shunt.planner.form.Rows;
+import dev.shunt.planner.form.Term;
+import java.util.List;
+
+/**
+ * A view in normal form.
+ *
+ * @param hazards what its own SQL evaluates that can fail
+ * @param inputs the tables and views that it names
+ */
+public record NormalView(ViewDefinition definition, Block block, List<Hazard> hazards, List<String> inputs) {
+    /** The view fails while {@code value} cannot be evaluated for one of {@code rows}. */
+    public record Hazard(Rows rows, Term value) {}
+
+    public String name() {
+        return definition.name();
+    }
+}

@@ -1,0 +1,50 @@
+package dev.shunt.planner.normalize;
+
+import dev.shunt.algebra.AggregateCall;
+import dev.shunt.algebra.Relation;
+import dev.shunt.algebra.SetOperator;
+import dev.shunt.expression.Function;
+import dev.shunt.planner.form.Term;
+import dev.shunt.planner.form.Terms;
+import dev.shunt.value.Type;
+import java.util.List;
+
+/** Set operations other than UNION ALL group the rows of both sides, and count those of each. */
+final class SetOperations {
+    private SetOperations() {}
+
+    static Block of(Relation.SetOperation operation, Block left, Block right) {
+        if (operation.operator() == SetOperator.UNION) {
+            Block both = Unions.of(List.of(left, right), operation.types());
+            return operation.all() ? both : Aggregation.of(both.rows(), both.columns(), List.of());
+        }
+        int width = operation.types().size();
+        Block both = Unions.of(
+                List.of(marked(left, Terms.TRUE), marked(right, Terms.FALSE)),
+                Draft.concatenate(operation.types(), List.of(Type.BOOLEAN)));
+        Term isLeft = both.columns().getLast();
+        Block counted = Aggregation.of(
+                both.rows(),
+                both.columns().subList(0, width),
+                List.of(count(isLeft), count(Terms.test(Function.NOT, isLeft))));
+        Term inLeft = counted.columns().get(width);
+        Term inRight = counted.columns().get(width + 1);
+        Term copies = operation.operator() == SetOperator.INTERSECT
+                ? Terms.call(Function.LEAST, Type.BIGINT, inLeft, inRight)
+                : Terms.call(Function.SUBTRACT, Type.BIGINT, inLeft, inRight);
+        Term shown = operation.operator() == SetOperator.EXCEPT && !operation.all()
+                ? Terms.test(Function.EQUAL, inRight, Terms.ZERO)
+                : Terms.test(Function.LESS, Terms.ZERO, copies);
+        Block kept = counted.with(Draft.concatenate(counted.columns().subList(0, width), List.of(copies))).where(shown);
+        Block rows = kept.with(kept.columns().subList(0, width));
+        return operation.all() ? Unions.repeated(rows, kept.columns().getLast()) : rows;
+    }
+
+    private static Block marked(Block block, Term mark) {
+        return block.with(Draft.concatenate(block.columns(), List.of(mark)));
+    }
+
+    private static Aggregation.Call count(Term filter) {
+        return new Aggregation.Call(AggregateCall.Kind.COUNT, Terms.when(filter, Terms.ONE), false, Type.BIGINT);
+    }
+}

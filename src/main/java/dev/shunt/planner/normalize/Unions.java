@@ -1,0 +1,131 @@
+package dev.shunt.planner.normalize;
+
+import dev.shunt.expression.Function;
+import dev.shunt.planner.form.Atom;
+import dev.shunt.planner.form.Attribute;
+import dev.shunt.planner.form.Canonical;
+import dev.shunt.planner.form.Identity;
+import dev.shunt.planner.form.Instance;
+import dev.shunt.planner.form.Logic;
+import dev.shunt.planner.form.Rows;
+import dev.shunt.planner.form.Term;
+import dev.shunt.planner.form.Terms;
+import dev.shunt.value.Type;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The normal form of UNION ALL: flat, unordered, and with the branches that split one input by a predicate put back
+ * together. While a branch is worked on, its last column is the number of copies of each row.
+ */
+final class Unions {
+    private Unions() {}
+
+    static Block of(List<Block> blocks, List<Type> types) {
+        var branches = new ArrayList<Block>();
+        blocks.forEach(block -> addFlattened(counted(block, Terms.ONE), branches));
+        return assemble(branches, types);
+    }
+
+    /** Each row, as many times as {@code copies} says. */
+    static Block repeated(Block block, Term copies) {
+        return assemble(List.of(counted(block, copies)), typesOf(block));
+    }
+
+    /** A reader that filters a union then depends only on the branches that can pass. */
+    static Block withFilterInBranches(Block block) {
+        return block.rows().isFiltered() && block.rows().soleAtom().orElse(null) instanceof Atom.Union
+                ? of(List.of(block), typesOf(block))
+                : block;
+    }
+
+    private static List<Type> typesOf(Block block) {
+        return block.columns().stream().map(Term::type).toList();
+    }
+
+    private static Block counted(Block block, Term copies) {
+        return block.with(Draft.concatenate(block.columns(), List.of(copies))).trimmed();
+    }
+
+    private static void addFlattened(Block block, List<Block> branches) {
+        if (!(block.rows().soleAtom().orElse(null) instanceof Atom.Union union)) {
+            add(block, branches);
+            return;
+        }
+        for (int i = 0; i < union.branches().size(); i++) {
+            int branch = i;
+            List<Term> columns = block.columns().subList(0, block.columns().size() - 1).stream()
+                    .map(column -> inBranch(branch, column))
+                    .toList();
+            Atom.Union.Branch inner = union.branches().get(branch);
+            Block unfiltered = new Block(inner.rows(), Draft.concatenate(columns, List.of(inner.copies())));
+            add(unfiltered.where(inBranch(branch, Terms.and(block.rows().conjuncts()))).trimmed(), branches);
+        }
+    }
+
+    private static Term inBranch(int branch, Term term) {
+        return Logic.normalize(Terms.replaceLeaves(term, leaf -> ((Attribute.Choice) leaf.attribute()).terms().get(branch)));
+    }
+
+    private static void add(Block block, List<Block> branches) {
+        if (block.rows().conditions().contains(Terms.FALSE)) {
+            return;
+        }
+        for (int i = 0; i < branches.size(); i++) {
+            Optional<Block> merged = merge(branches.get(i), block);
+            if (merged.isPresent()) {
+                branches.remove(i);
+                add(merged.get(), branches);
+                return;
+            }
+        }
+        branches.add(block);
+    }
+
+    /** Two branches that differ only in filters which no row passes both of are one branch with either filter. */
+    private static Optional<Block> merge(Block first, Block second) {
+        if (!first.columns().equals(second.columns())
+                || !first.rows().instances().equals(second.rows().instances())
+                || !first.rows().classes().equals(second.rows().classes())) {
+            return Optional.empty();
+        }
+        Term one = Terms.and(first.rows().conditions());
+        Term other = Terms.and(second.rows().conditions());
+        if (!Logic.disjoint(one, other)) {
+            return Optional.empty();
+        }
+        Term either = Terms.test(Function.OR, one, other);
+        var conjuncts = new ArrayList<Term>();
+        first.rows().conditions().stream().filter(part -> Logic.implies(other, part)).forEach(conjuncts::add);
+        second.rows().conditions().stream().filter(part -> Logic.implies(one, part)).forEach(conjuncts::add);
+        if (!Logic.implies(Terms.and(conjuncts), either)) {
+            conjuncts.addAll(Logic.conjuncts(either));
+        }
+        first.rows().classes().forEach(members -> conjuncts.addAll(Terms.allEqual(members)));
+        var canonical = new Canonical(first.rows().instances(), conjuncts);
+        return Optional.of(new Block(canonical.rows(), canonical.restate(first.columns())));
+    }
+
+    private static Block assemble(List<Block> unordered, List<Type> types) {
+        if (unordered.size() == 1 && unordered.getFirst().columns().getLast().equals(Terms.ONE)) {
+            return unordered.getFirst().with(unordered.getFirst().columns().subList(0, types.size()));
+        }
+        Comparator<Block> order = Comparator.comparing(block -> block.rows().id());
+        for (int i = 0; i < types.size(); i++) {
+            int column = i;
+            order = order.thenComparing(block -> block.columns().get(column), Identity.Bearer.ORDER);
+        }
+        List<Block> branches = unordered.stream().sorted(order).toList();
+        var union = Atom.Union.of(branches.stream()
+                .map(branch -> new Atom.Union.Branch(branch.rows(), branch.columns().getLast()))
+                .toList());
+        var columns = new ArrayList<Term>();
+        for (Type type : types) {
+            List<Term> terms = branches.stream().map(branch -> branch.columns().get(columns.size())).toList();
+            columns.add(Instance.of(union).leaf(new Attribute.Choice(terms, type)));
+        }
+        return new Block(Rows.of(union), columns);
+    }
+}

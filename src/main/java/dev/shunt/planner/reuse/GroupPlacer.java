@@ -1,0 +1,190 @@
+package dev.shunt.planner.reuse;
+
+import dev.shunt.dataflow.Accumulator;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Function;
+import dev.shunt.planner.layout.Cell;
+import dev.shunt.planner.layout.GroupDesign;
+import dev.shunt.planner.reuse.Step.Method;
+import dev.shunt.planner.wiring.Part;
+import dev.shunt.planner.wiring.Port;
+import dev.shunt.planner.wiring.Stores;
+import dev.shunt.planner.wiring.Wire;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+
+/**
+ * Places groups, one accumulator at a time.
+ *
+ * <p>Safety of adding an accumulator in place: it has its own wires and its own fill, it does not decide which groups
+ * exist, and nothing live reads it. So the live version sees no difference, and cancelling only drops it.
+ */
+final class GroupPlacer {
+    private record Match(Store.Groups store, Accumulator accumulator, Patch patch) {}
+
+    private final Workbench bench;
+    private final GroupDesign design;
+    private final List<GroupDesign.Column> columns;
+    /** For each column. */
+    private final List<List<Wire>> wires;
+
+    private final int keyWidth;
+    private final Accumulator[] placed;
+    private final List<Label.Column> contents = new ArrayList<>();
+
+    GroupPlacer(Workbench bench, GroupDesign design, List<List<Wire>> wires) {
+        this.bench = bench;
+        this.design = design;
+        this.columns = design.columns();
+        this.wires = wires;
+        this.keyWidth = design.shape().keyWidth();
+        this.placed = new Accumulator[columns.size()];
+        design.key().terms().forEach(key -> contents.add(new Label.Column(contents.size(), key.id())));
+    }
+
+    static Optional<Label> holderOf(GroupDesign design, LiveState live) {
+        return live.holding(design.id()).stream().findFirst();
+    }
+
+    Placement reuse() {
+        Optional<Label> holder = holderOf(design, bench.live());
+        if (holder.isPresent()) {
+            return keep(holder.get());
+        }
+        Optional<Match> nearest = bench.counterparts(design, wires.getFirst()).stream()
+                .map(Store.Groups.class::cast)
+                .flatMap(store -> match(store, store.accumulators().getFirst(), 0).stream())
+                .min(Comparator.comparingInt(match -> match.patch.distance()));
+        if (nearest.isEmpty()) {
+            return create(true);
+        }
+        Store.Groups store = nearest.get().store;
+        return nearest.get().patch.isEmpty() && bench.claim(store.id()) ? extend(store) : fork(store);
+    }
+
+    Placement build() {
+        return create(false);
+    }
+
+    private Placement keep(Label label) {
+        var store = (Store.Groups) bench.live().store(label);
+        contents.clear();
+        contents.addAll(label.columns());
+        for (int i = 0; i < columns.size(); i++) {
+            Cell cell = columns.get(i).cell();
+            OptionalInt sameState = label.find(cell.stateId());
+            // An extreme that is fed from the rows themselves can stay so, though finer groups could now feed it.
+            OptionalInt column = sameState.isPresent() ? sameState : label.find(cell.id());
+            if (column.isPresent()) {
+                placed[i] = new Accumulator(column.getAsInt() - keyWidth, cell.kind());
+            }
+            if (sameState.isPresent()) {
+                bench.keep(new Part(store.id(), placed[i].id()), wires.get(i));
+            }
+        }
+        return extend(store);
+    }
+
+    private Placement extend(Store.Groups store) {
+        var accumulators = new ArrayList<>(store.accumulators());
+        for (int i = 0; i < columns.size(); i++) {
+            if (placed[i] != null) {
+                continue;
+            }
+            Optional<Match> same = nearest(store, i).filter(match -> match.patch.isEmpty());
+            if (same.isPresent()) {
+                place(i, same.get().accumulator);
+                bench.keep(new Part(store.id(), placed[i].id()), wires.get(i));
+            } else {
+                add(store.id(), i, Method.EXTEND, true);
+                accumulators.add(placed[i]);
+            }
+        }
+        return finish(Stores.withAccumulators(store, accumulators));
+    }
+
+    private Placement fork(Store.Groups original) {
+        var id = new StoreId(bench.nextNumber());
+        for (int i = 0; i < columns.size(); i++) {
+            Optional<Match> match = nearest(original, i);
+            if (match.isPresent()) {
+                place(i, match.get().accumulator);
+                bench.add(new Step(new Part(id, placed[i].id()), Method.PATCH, design.view(), match.get().patch.wires()), wires.get(i));
+            } else {
+                add(id, i, Method.EXTEND, true);
+            }
+        }
+        return finish(new Store.Groups(id, keyWidth, original.partitionWidth(), List.of(placed), List.of(), Optional.of(original.id())));
+    }
+
+    private Placement create(boolean mayRollUp) {
+        var id = new StoreId(bench.nextNumber());
+        add(id, 0, Method.BUILD, mayRollUp);
+        boolean rolledUp = bench.steps().get(new Part(id, placed[0].id())).method() == Method.ROLL_UP;
+        for (int i = 1; i < columns.size(); i++) {
+            add(id, i, rolledUp ? Method.EXTEND : Method.BUILD, mayRollUp);
+        }
+        return finish(new Store.Groups(id, keyWidth, design.shape().partitionWidth(), List.of(placed), List.of(), Optional.empty()));
+    }
+
+    /** The live accumulator that is least work to turn into this column. The first has its own meaning, and stays first. */
+    private Optional<Match> nearest(Store.Groups store, int column) {
+        return store.accumulators().stream()
+                .limit(column == 0 ? 1 : Long.MAX_VALUE)
+                .filter(accumulator -> Arrays.stream(placed).noneMatch(accumulator::equals))
+                .flatMap(accumulator -> match(store, accumulator, column).stream())
+                .min(Comparator.comparingInt(match -> match.patch.distance()));
+    }
+
+    private Optional<Match> match(Store.Groups store, Accumulator accumulator, int column) {
+        if (accumulator.kind() != columns.get(column).cell().kind()) {
+            return Optional.empty();
+        }
+        List<Wire> before = bench.circuit().wiresInto(new Part(store.id(), accumulator.id()));
+        return Patch.between(before, wires.get(column), bench).map(patch -> new Match(store, accumulator, patch));
+    }
+
+    private void add(StoreId store, int i, Method method, boolean mayRollUp) {
+        GroupDesign.Column column = columns.get(i);
+        place(i, new Accumulator(bench.nextNumber(), column.cell().kind()));
+        Optional<List<Wire>> rolledUp = mayRollUp ? RollUp.of(design, column.cell(), wires.get(i), bench.live()) : Optional.empty();
+        List<Wire> during = rolledUp.orElse(wires.get(i)).stream()
+                .map(wire -> startsAtNothing(wire, column.cell()) ? wire : bench.filled(wire))
+                .toList();
+        bench.add(new Step(new Part(store, placed[i].id()), rolledUp.isPresent() ? Method.ROLL_UP : method, column.view(), during), wires.get(i));
+    }
+
+    /** A total of an accumulator that starts at zero is owed nothing: all of it will arrive as changes. */
+    private boolean startsAtNothing(Wire wire, Cell cell) {
+        Expression value = wire.columns().getLast();
+        while (value instanceof Expression.Call call && call.function() == Function.ROUND) {
+            value = call.argument(0);
+        }
+        if (!cell.isTotal() || !(value instanceof Expression.Column column)) {
+            return false;
+        }
+        Port port = Port.at(column.index());
+        return bench.circuit().store(wire.storeAt(port)) instanceof Store.Groups source
+                && port.column() >= source.keyWidth()
+                && bench.startsEmpty(Part.holding(source, port.column()));
+    }
+
+    private void place(int i, Accumulator accumulator) {
+        placed[i] = accumulator;
+        contents.removeIf(content -> content.number() == keyWidth + accumulator.id());
+        contents.add(new Label.Column(keyWidth + accumulator.id(), columns.get(i).cell().stateId()));
+    }
+
+    private Placement finish(Store.Groups store) {
+        bench.put(store, new Label(store.id(), design.id(), design.view(), Optional.of(design.input().id()), List.copyOf(contents)));
+        IntStream accumulators = Arrays.stream(placed).mapToInt(accumulator -> keyWidth + accumulator.id());
+        return new Placement(store.id(), IntStream.concat(IntStream.range(0, keyWidth), accumulators).boxed().toList());
+    }
+}

@@ -1,0 +1,26 @@
+package dev.shunt.planner.reuse;
+
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.planner.form.Identity;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+
+/**
+ * What a store holds, by which a later plan knows it.
+ *
+ * @param view the first view that needs it
+ * @param grouped for groups, the rows that they group
+ */
+public record Label(StoreId store, Identity id, String view, Optional<Identity> grouped, List<Column> columns) {
+    /** {@code number} is as in a wire's ports. */
+    public record Column(int number, Identity id) {}
+
+    OptionalInt find(Identity content) {
+        return columns.stream().filter(column -> column.id.equals(content)).mapToInt(Column::number).findFirst();
+    }
+
+    Label withColumns(List<Column> others) {
+        return new Label(store, id, view, grouped, List.copyOf(others));
+    }
+}

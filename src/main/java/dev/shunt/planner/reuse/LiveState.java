@@ -1,0 +1,106 @@
+package dev.shunt.planner.reuse;
+
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Source;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.planner.form.Atom;
+import dev.shunt.planner.form.Identity;
+import dev.shunt.planner.form.Term;
+import dev.shunt.planner.layout.Blueprint;
+import dev.shunt.planner.layout.GroupKey;
+import dev.shunt.planner.wiring.Circuit;
+import dev.shunt.planner.wiring.Lifting;
+import dev.shunt.planner.wiring.Part;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** The live stores, to be searched. */
+public final class LiveState implements Blueprint.Precedent {
+    private final Catalog catalog;
+    private final Circuit circuit;
+    private final Map<StoreId, Label> labels = new LinkedHashMap<>();
+    private final Map<Identity, List<Label>> byIdentity = new HashMap<>();
+    private final Map<Identity, List<Label>> byGroupedRows = new HashMap<>();
+    private final Map<List<StoreId>, List<Store.Derived>> byInput = new HashMap<>();
+    private final Map<String, Set<StoreId>> behindViews = new HashMap<>();
+
+    public LiveState(Catalog catalog, Dataflow dataflow, List<Label> all) {
+        this.catalog = catalog;
+        this.circuit = Lifting.lift(dataflow);
+        for (Label label : all) {
+            labels.put(label.store(), label);
+            byIdentity.computeIfAbsent(label.id(), _ -> new ArrayList<>()).add(label);
+            label.grouped().ifPresent(rows -> byGroupedRows.computeIfAbsent(rows, _ -> new ArrayList<>()).add(label));
+            Store.Derived store = store(label);
+            circuit.wiresInto(Part.first(store)).stream()
+                    .map(wire -> wire.input().stores())
+                    .distinct()
+                    .forEach(input -> byInput.computeIfAbsent(input, _ -> new ArrayList<>()).add(store));
+        }
+    }
+
+    @Override
+    public Optional<GroupKey> keyOf(Atom.Group group) {
+        return holding(group.id()).stream().findFirst().map(label -> {
+            Comparator<Term> asStored = Comparator.comparingInt(key -> label.find(key.id()).orElseThrow());
+            return new GroupKey(group.keys().stream().sorted(asStored).toList(), store(label).partitionWidth());
+        });
+    }
+
+    Circuit circuit() {
+        return circuit;
+    }
+
+    public Map<StoreId, Label> labels() {
+        return labels;
+    }
+
+    Store.Derived store(Label label) {
+        return (Store.Derived) circuit.store(label.store());
+    }
+
+    /** The newest first. */
+    List<Label> holding(Identity id) {
+        return byIdentity.getOrDefault(id, List.of()).stream()
+                .sorted(Comparator.comparingInt(label -> -label.store().number()))
+                .toList();
+    }
+
+    List<Label> grouping(Identity rows) {
+        return byGroupedRows.getOrDefault(rows, List.of());
+    }
+
+    List<Store.Derived> fedBy(List<StoreId> input) {
+        return byInput.getOrDefault(input, List.of());
+    }
+
+    /** Whether the live view of that name, if there is one, depends on the store. */
+    boolean serves(StoreId store, String view) {
+        return behindViews.computeIfAbsent(view, this::storesBehind).contains(store);
+    }
+
+    private Set<StoreId> storesBehind(String view) {
+        Catalog.Readable readable = catalog.relations().get(view);
+        if (readable == null) {
+            return Set.of();
+        }
+        var read = new ArrayList<>(readable.checks());
+        readable.flows().forEach(flow -> read.addAll(
+                switch (flow.source()) {
+                    case Source.Unit _ -> List.<StoreId>of();
+                    case Source.Stored stored -> List.of(stored.store());
+                    case Source.Joined join -> List.of(join.left().store(), join.right().store());
+                }));
+        List<Part> roots = read.stream().flatMap(id -> Part.of(circuit.store(id)).stream()).toList();
+        return circuit.upstreamOf(roots).stream().map(Part::store).collect(Collectors.toSet());
+    }
+}

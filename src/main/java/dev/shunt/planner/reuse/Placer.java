@@ -1,0 +1,91 @@
+package dev.shunt.planner.reuse;
+
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.planner.layout.Design;
+import dev.shunt.planner.layout.GroupDesign;
+import dev.shunt.planner.layout.RowDesign;
+import dev.shunt.planner.wiring.Part;
+import dev.shunt.planner.wiring.Port;
+import dev.shunt.planner.wiring.Wire;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntSupplier;
+
+/** Gives each design a real store, after those that it reads. */
+public final class Placer {
+    private final Workbench bench;
+    private final Set<String> refreshed;
+    private final Map<StoreId, Design> designs = new HashMap<>();
+    private final Map<StoreId, Placement> placements = new HashMap<>();
+
+    /** The stores of the {@code refreshed} views are built anew, whatever is live. */
+    public Placer(LiveState live, Collection<Store.Table> tables, List<Design> all, Set<String> refreshed, IntSupplier numbers) {
+        this.bench = new Workbench(live, numbers);
+        this.refreshed = refreshed;
+        for (Store.Table table : tables) {
+            bench.circuit().put(table);
+            bench.circuit().connect(Part.whole(table.id()), List.of());
+        }
+        for (Design design : all) {
+            designs.put(design.shape().id(), design);
+            holderOf(design).ifPresent(label -> bench.claim(label.store()));
+        }
+        all.forEach(design -> place(design.shape().id()));
+    }
+
+    /** The real store for a placeholder. */
+    public StoreId bind(StoreId store) {
+        return designs.containsKey(store) ? place(store).store() : store;
+    }
+
+    /** The same wires, over real stores. */
+    public List<Wire> bind(List<Wire> wires) {
+        return wires.stream()
+                .map(wire -> wire.map(this::bind, expression -> Port.move(expression, port -> bind(wire.storeAt(port), port))))
+                .toList();
+    }
+
+    /** The dataflows that serve these bound readers and checks. */
+    public Transition transition(List<Wire> readers, Collection<StoreId> checks) {
+        return new Transition(bench, readers, checks);
+    }
+
+    private Port bind(StoreId store, Port port) {
+        return designs.containsKey(store) ? new Port(port.side(), place(store).column(port.column())) : port;
+    }
+
+    private Optional<Label> holderOf(Design design) {
+        return switch (design) {
+            case GroupDesign groups -> GroupPlacer.holderOf(groups, bench.live());
+            case RowDesign rows -> RowPlacer.holderOf(rows, bench.live());
+        };
+    }
+
+    private Placement place(StoreId placeholder) {
+        Placement placement = placements.get(placeholder);
+        if (placement == null) {
+            placement = place(designs.get(placeholder));
+            placements.put(placeholder, placement);
+        }
+        return placement;
+    }
+
+    private Placement place(Design design) {
+        boolean anew = refreshed.contains(design.view());
+        return switch (design) {
+            case GroupDesign groups -> {
+                var placer = new GroupPlacer(bench, groups, groups.columns().stream().map(column -> bind(column.wires())).toList());
+                yield anew ? placer.build() : placer.reuse();
+            }
+            case RowDesign rows -> {
+                var placer = new RowPlacer(bench, rows, bind(rows.wires()));
+                yield anew ? placer.build() : placer.reuse();
+            }
+        };
+    }
+}

@@ -1,0 +1,30 @@
+package dev.shunt.planner.reuse;
+
+import dev.shunt.planner.wiring.Part;
+import dev.shunt.planner.wiring.Wire;
+import java.util.List;
+
+/**
+ * How one part that is not live comes to be.
+ *
+ * @param view the view on whose account it does
+ * @param during its wires until the swap
+ */
+public record Step(Part part, Method method, String view, List<Wire> during) {
+    public enum Method {
+        /** It starts as a fork of live state, and takes the rows that differ. */
+        PATCH,
+        /** It is an accumulator for groups that are there without it. */
+        EXTEND,
+        /** It is added up from finer live groups. */
+        ROLL_UP,
+        /** It is a live index or ranking over again, with other columns. */
+        WIDEN,
+        /** It is an index of rows that other state already holds. */
+        INDEX,
+        /** It holds the rows that fail. */
+        CHECK,
+        /** It is computed from nothing but its inputs. */
+        BUILD
+    }
+}

@@ -1,0 +1,95 @@
+package dev.shunt.planner.reuse;
+
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.planner.wiring.Circuit;
+import dev.shunt.planner.wiring.Lowering;
+import dev.shunt.planner.wiring.Part;
+import dev.shunt.planner.wiring.Stores;
+import dev.shunt.planner.wiring.Wire;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The dataflows during and after a change.
+ *
+ * <p>A part is built only if something would need it even with every live part fed as it is now. After that, a live part
+ * takes the wires of its new definition wherever those need nothing more. So a rewording builds nothing, and state that
+ * an earlier change left behind goes as soon as nothing has to read it.
+ */
+public final class Transition {
+    private final Workbench bench;
+    private final Set<Part> kept;
+    private final List<Step> steps;
+    private final Lowering after;
+    private final Dataflow during;
+
+    Transition(Workbench bench, List<Wire> readers, Collection<StoreId> checks) {
+        this.bench = bench;
+        Circuit live = bench.live().circuit();
+        Set<Part> roots = bench.circuit().readBy(readers);
+        checks.forEach(check -> roots.add(Part.whole(check)));
+        Set<Part> needed = bench.circuit().upstreamOf(roots);
+
+        Circuit next = bench.circuit().copy();
+        bench.rewirings().forEach((part, wires) -> {
+            if (next.readBy(wires).stream().allMatch(read -> live.has(read) || needed.contains(read))) {
+                next.connect(part, wires);
+            }
+        });
+        for (Store store : bench.circuit().stores()) {
+            if (store instanceof Store.Derived derived && derived.forkOf().isPresent()) {
+                next.put(Stores.like(derived, store.id(), List.of(), Optional.empty()));
+            }
+        }
+        kept = next.upstreamOf(roots);
+        after = new Lowering(next, kept, bench::nextNumber);
+
+        Circuit meanwhile = bench.circuit().copy();
+        bench.steps().forEach((part, step) -> meanwhile.connect(part, step.during()));
+        var running = new HashSet<>(kept);
+        live.stores().forEach(store -> running.addAll(Part.of(store)));
+        Set<Part> all = meanwhile.upstreamOf(running);
+        during = new Lowering(meanwhile, all, bench::nextNumber).dataflow();
+        steps = bench.steps().values().stream().filter(step -> all.contains(step.part())).toList();
+    }
+
+    public Dataflow during() {
+        return during;
+    }
+
+    public Dataflow after() {
+        return after.dataflow();
+    }
+
+    /** A reader's wire, over the dataflow after the swap. */
+    public Flow flow(Wire reader) {
+        return after.flow(reader);
+    }
+
+    public List<Step> steps() {
+        return steps;
+    }
+
+    /** The view that a derived store, of either version, is kept for. */
+    public Optional<String> viewOf(StoreId store) {
+        return Optional.ofNullable(bench.live().labels().getOrDefault(store, bench.labels().get(store))).map(Label::view);
+    }
+
+    /** The labels of the stores that remain after the swap. */
+    public List<Label> labels() {
+        return after().stores().stream().filter(Store.Derived.class::isInstance).map(this::label).toList();
+    }
+
+    private Label label(Store store) {
+        Label label = bench.labels().get(store.id());
+        return label.withColumns(label.columns().stream()
+                .filter(column -> kept.contains(Part.holding(store, column.number())))
+                .toList());
+    }
+}

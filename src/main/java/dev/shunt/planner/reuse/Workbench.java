@@ -1,0 +1,129 @@
+package dev.shunt.planner.reuse;
+
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.planner.layout.Design;
+import dev.shunt.planner.wiring.Circuit;
+import dev.shunt.planner.wiring.Input;
+import dev.shunt.planner.wiring.Part;
+import dev.shunt.planner.wiring.Stores;
+import dev.shunt.planner.wiring.Wire;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntSupplier;
+
+/** The live state, with all that has been decided so far. */
+final class Workbench {
+    private final LiveState live;
+    private final IntSupplier numbers;
+    /** Live parts have their live wires, and new parts those that they will have after the swap. */
+    private final Circuit circuit;
+
+    private final Map<Part, Step> steps = new LinkedHashMap<>();
+    private final Map<Part, List<Wire>> rewirings = new LinkedHashMap<>();
+    private final Map<StoreId, Label> labels;
+    private final Set<StoreId> claimed = new HashSet<>();
+
+    Workbench(LiveState live, IntSupplier numbers) {
+        this.live = live;
+        this.numbers = numbers;
+        this.circuit = live.circuit().copy();
+        this.labels = new HashMap<>(live.labels());
+    }
+
+    LiveState live() {
+        return live;
+    }
+
+    Circuit circuit() {
+        return circuit;
+    }
+
+    Map<Part, Step> steps() {
+        return steps;
+    }
+
+    /** For live parts, the wires that their new definitions would give them. */
+    Map<Part, List<Wire>> rewirings() {
+        return rewirings;
+    }
+
+    Map<StoreId, Label> labels() {
+        return labels;
+    }
+
+    int nextNumber() {
+        return numbers.getAsInt();
+    }
+
+    /** Takes a live store for one design. False if another has it. */
+    boolean claim(StoreId store) {
+        return claimed.add(store);
+    }
+
+    boolean isClaimed(StoreId store) {
+        return claimed.contains(store);
+    }
+
+    void put(Store store, Label label) {
+        circuit.put(store);
+        labels.put(store.id(), label);
+    }
+
+    void keep(Part part, List<Wire> preferred) {
+        rewirings.put(part, preferred);
+    }
+
+    void add(Step step, List<Wire> after) {
+        steps.put(step.part(), step);
+        circuit.connect(step.part(), after);
+    }
+
+    /** The store that this one is a fork of, or else itself. */
+    StoreId original(StoreId id) {
+        return circuit.store(id) instanceof Store.Derived derived ? derived.forkOf().orElse(id) : id;
+    }
+
+    /** False if the wire names an accumulator that a fork has left behind. */
+    boolean canRead(Wire wire) {
+        return circuit.readBy(List.of(wire)).stream().allMatch(circuit::has);
+    }
+
+    /** Live stores that the design could start from: its view's own, and those that nothing else is to use. */
+    List<Store.Derived> counterparts(Design design, List<Wire> wires) {
+        return wires.stream()
+                .map(wire -> wire.input().stores().stream().map(this::original).toList())
+                .distinct()
+                .flatMap(input -> live.fedBy(input).stream())
+                .filter(store -> Stores.sameShape(store, design.shape()))
+                .filter(store -> !isClaimed(store.id()) || live.serves(store.id(), design.view()))
+                .toList();
+    }
+
+    /** With a fill, unless the input starts empty, in which case all of its rows will arrive as changes. */
+    Wire filled(Wire wire) {
+        return wire.withFill(
+                switch (wire.input()) {
+                    case Input.Unit _ -> true;
+                    case Input.Scan scan -> startsWithRows(scan.store());
+                    case Input.Join join ->
+                        switch (join.kind()) {
+                            case INNER, SEMI -> startsWithRows(join.left()) && startsWithRows(join.right());
+                            case LEFT, ANTI -> startsWithRows(join.left());
+                            case FULL -> startsWithRows(join.left()) || startsWithRows(join.right());
+                        };
+                });
+    }
+
+    boolean startsEmpty(Part part) {
+        return steps.containsKey(part) && steps.get(part).method() != Step.Method.PATCH;
+    }
+
+    private boolean startsWithRows(StoreId store) {
+        return live.circuit().has(original(store));
+    }
+}

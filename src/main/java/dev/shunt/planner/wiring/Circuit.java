@@ -1,0 +1,76 @@
+package dev.shunt.planner.wiring;
+
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Stores, whose own feeds are not looked at, and the wires into each of their parts. */
+public final class Circuit {
+    private final Map<StoreId, Store> stores = new LinkedHashMap<>();
+    private final Map<Part, List<Wire>> wires = new HashMap<>();
+
+    public Circuit copy() {
+        var copy = new Circuit();
+        copy.stores.putAll(stores);
+        copy.wires.putAll(wires);
+        return copy;
+    }
+
+    public void put(Store store) {
+        stores.put(store.id(), store);
+    }
+
+    public void connect(Part part, List<Wire> inputs) {
+        wires.put(part, inputs);
+    }
+
+    public Collection<Store> stores() {
+        return stores.values();
+    }
+
+    public boolean has(StoreId id) {
+        return stores.containsKey(id);
+    }
+
+    public boolean has(Part part) {
+        return wires.containsKey(part);
+    }
+
+    public Store store(StoreId id) {
+        return stores.get(id);
+    }
+
+    public List<Wire> wiresInto(Part part) {
+        return wires.get(part);
+    }
+
+    public Set<Part> readBy(List<Wire> readers) {
+        var parts = new LinkedHashSet<Part>();
+        for (Wire wire : readers) {
+            wire.input().stores().forEach(id -> parts.add(Part.first(store(id))));
+            wire.ports().forEach(port -> parts.add(Part.holding(store(wire.storeAt(port)), port.column())));
+        }
+        return parts;
+    }
+
+    /** The given parts, and all that is needed to keep them fresh. */
+    public Set<Part> upstreamOf(Collection<Part> roots) {
+        var found = new LinkedHashSet<>(roots);
+        var open = new ArrayDeque<>(found);
+        while (!open.isEmpty()) {
+            for (Part part : readBy(wiresInto(open.remove()))) {
+                if (found.add(part)) {
+                    open.add(part);
+                }
+            }
+        }
+        return found;
+    }
+}

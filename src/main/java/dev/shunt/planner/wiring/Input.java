@@ -1,0 +1,44 @@
+package dev.shunt.planner.wiring;
+
+import dev.shunt.algebra.JoinKind;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.expression.Expression;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** Where a {@link Wire}'s rows come from. */
+public sealed interface Input {
+    /** By {@link Port#side}. */
+    List<StoreId> stores();
+
+    record Unit() implements Input {
+        @Override
+        public List<StoreId> stores() {
+            return List.of();
+        }
+    }
+
+    record Scan(StoreId store) implements Input {
+        @Override
+        public List<StoreId> stores() {
+            return List.of(store);
+        }
+    }
+
+    /** An inner join's condition is TRUE: all that it would say is in the wire's filter. */
+    record Join(JoinKind kind, int keyWidth, StoreId left, StoreId right, Expression condition) implements Input {
+        @Override
+        public List<StoreId> stores() {
+            return List.of(left, right);
+        }
+    }
+
+    default Input map(UnaryOperator<StoreId> stores, UnaryOperator<Expression> expressions) {
+        return switch (this) {
+            case Unit unit -> unit;
+            case Scan scan -> new Scan(stores.apply(scan.store));
+            case Join join ->
+                new Join(join.kind, join.keyWidth, stores.apply(join.left), stores.apply(join.right), expressions.apply(join.condition));
+        };
+    }
+}

@@ -1,0 +1,91 @@
+package dev.shunt.planner.wiring;
+
+import dev.shunt.algebra.JoinKind;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.Source;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads back what {@link Lowering} wrote. */
+public final class Lifting {
+    private final Circuit circuit = new Circuit();
+
+    private Lifting() {}
+
+    public static Circuit lift(Dataflow dataflow) {
+        var lifting = new Lifting();
+        dataflow.stores().forEach(lifting::add);
+        return lifting.circuit;
+    }
+
+    private void add(Store store) {
+        circuit.put(store);
+        Part.of(store).forEach(part -> circuit.connect(part, new ArrayList<>()));
+        if (store instanceof Store.Derived derived) {
+            derived.feeds().forEach(feed -> add(derived, feed));
+        }
+    }
+
+    private void add(Store.Derived store, Feed feed) {
+        Wire wire = wire(feed.flow());
+        if (!(store instanceof Store.Groups groups)) {
+            circuit.wiresInto(Part.whole(store.id())).add(wire);
+            return;
+        }
+        for (int i = 0; i < feed.accumulators().size(); i++) {
+            var columns = new ArrayList<>(wire.columns().subList(0, groups.keyWidth()));
+            columns.add(wire.columns().get(groups.keyWidth() + i));
+            circuit.wiresInto(new Part(store.id(), feed.accumulators().get(i))).add(wire.withColumns(columns));
+        }
+    }
+
+    private Wire wire(Flow flow) {
+        var positional = new Wire(new Input.Unit(), flow.filter(), flow.columns(), flow.copies());
+        return switch (flow.source()) {
+            case Source.Unit _ -> positional;
+            case Source.Stored(StoreId store) ->
+                positional.map(id -> id, each -> toPorts(each, store, Port.LEFT)).withInput(new Input.Scan(store));
+            case Source.Joined join -> joined(join, positional);
+        };
+    }
+
+    private Wire joined(Source.Joined join, Wire positional) {
+        var row = new ArrayList<>(columns(join.left(), Port.LEFT));
+        row.addAll(columns(join.right(), Port.RIGHT));
+        Wire wire = positional.map(id -> id, each -> Expressions.substitute(each, row));
+        var filter = new ArrayList<>(List.of(toPorts(join.left().filter(), join.left().store(), Port.LEFT), wire.filter()));
+        var condition = new ArrayList<Expression>();
+        List<Expression> matching = join.kind() == JoinKind.INNER ? filter : condition;
+        matching.add(toPorts(join.right().filter(), join.right().store(), Port.RIGHT));
+        matching.add(Expressions.substitute(join.condition(), row));
+        var input = new Input.Join(join.kind(), join.keyWidth(), join.left().store(), join.right().store(), Expressions.and(condition));
+        return wire.withInput(input).withFilter(Expressions.and(filter));
+    }
+
+    private List<Expression> columns(Source.Side source, int side) {
+        return source.columns().stream()
+                .map(column -> column instanceof Expression.Constant
+                        ? new Port(side, Port.EXTRA).read(column.type())
+                        : toPorts(column, source.store(), side))
+                .toList();
+    }
+
+    private Expression toPorts(Expression expression, StoreId store, int side) {
+        return Expressions.remap(expression, position -> new Port(side, column(store, position)).index());
+    }
+
+    private int column(StoreId id, int position) {
+        return switch (circuit.store(id)) {
+            case Store.Groups groups when position >= groups.keyWidth() ->
+                groups.keyWidth() + groups.accumulators().get(position - groups.keyWidth()).id();
+            case Store.Ranking _ when position == circuit.wiresInto(Part.whole(id)).getFirst().columns().size() -> Port.EXTRA;
+            case Store _ -> position;
+        };
+    }
+}

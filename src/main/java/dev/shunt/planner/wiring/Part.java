@@ -1,0 +1,33 @@
+package dev.shunt.planner.wiring;
+
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import java.util.List;
+
+/** The least state that can be built or freed alone: one accumulator, or the whole of a store that has none. */
+public record Part(StoreId store, int accumulator) {
+    private static final int WHOLE = -1;
+
+    public static Part whole(StoreId store) {
+        return new Part(store, WHOLE);
+    }
+
+    /** The first is the one that says which rows there are. */
+    public static List<Part> of(Store store) {
+        return store instanceof Store.Groups groups
+                ? groups.accumulators().stream().map(each -> new Part(store.id(), each.id())).toList()
+                : List.of(whole(store.id()));
+    }
+
+    public static Part first(Store store) {
+        return store instanceof Store.Groups groups
+                ? new Part(store.id(), groups.accumulators().getFirst().id())
+                : whole(store.id());
+    }
+
+    public static Part holding(Store store, int column) {
+        return store instanceof Store.Groups groups && column >= groups.keyWidth()
+                ? new Part(store.id(), column - groups.keyWidth())
+                : first(store);
+    }
+}

@@ -1,0 +1,38 @@
+package dev.shunt.planner.wiring;
+
+import dev.shunt.dataflow.Accumulator;
+import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import java.util.List;
+import java.util.Optional;
+
+/** Copies stores with some of their fields changed. */
+public final class Stores {
+    private Stores() {}
+
+    public static Store.Derived like(Store.Derived model, StoreId id, List<Feed> feeds, Optional<StoreId> forkOf) {
+        return switch (model) {
+            case Store.Groups groups ->
+                new Store.Groups(id, groups.keyWidth(), groups.partitionWidth(), groups.accumulators(), feeds, forkOf);
+            case Store.Index index -> new Store.Index(id, index.keyWidth(), index.partitionWidth(), feeds, forkOf);
+            case Store.Ranking ranking ->
+                new Store.Ranking(id, ranking.keyWidth(), ranking.kind(), ranking.order(), ranking.limit(), feeds, forkOf);
+            case Store.Check _ -> new Store.Check(id, feeds, forkOf);
+        };
+    }
+
+    public static Store.Groups withAccumulators(Store.Groups model, List<Accumulator> accumulators) {
+        return new Store.Groups(model.id(), model.keyWidth(), model.partitionWidth(), accumulators, model.feeds(), model.forkOf());
+    }
+
+    /** Whether one could be a fork of the other. */
+    public static boolean sameShape(Store.Derived first, Store.Derived second) {
+        return bare(first, first.id()).equals(bare(second, first.id()));
+    }
+
+    private static Store bare(Store.Derived store, StoreId id) {
+        Store.Derived unfed = like(store, id, List.of(), Optional.empty());
+        return unfed instanceof Store.Groups groups ? withAccumulators(groups, List.of()) : unfed;
+    }
+}

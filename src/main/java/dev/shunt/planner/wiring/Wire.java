@@ -1,0 +1,63 @@
+package dev.shunt.planner.wiring;
+
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.expression.Expression;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/**
+ * A flow whose columns are {@link Port}s. Into an accumulator, it gives the key and then one value.
+ *
+ * @param fill whether the rows that the input already has are still owed
+ */
+public record Wire(Input input, Expression filter, List<Expression> columns, Expression copies, boolean fill) {
+    public Wire(Input input, Expression filter, List<Expression> columns, Expression copies) {
+        this(input, filter, columns, copies, false);
+    }
+
+    public Wire withInput(Input other) {
+        return new Wire(other, filter, columns, copies, fill);
+    }
+
+    public Wire withFilter(Expression other) {
+        return new Wire(input, other, columns, copies, fill);
+    }
+
+    public Wire withColumns(List<Expression> others) {
+        return new Wire(input, filter, others, copies, fill);
+    }
+
+    public Wire withCopies(Expression other) {
+        return new Wire(input, filter, columns, other, fill);
+    }
+
+    public Wire withFill(boolean owed) {
+        return new Wire(input, filter, columns, copies, owed);
+    }
+
+    public Wire map(UnaryOperator<StoreId> stores, UnaryOperator<Expression> expressions) {
+        return new Wire(
+                input.map(stores, expressions),
+                expressions.apply(filter),
+                columns.stream().map(expressions).toList(),
+                expressions.apply(copies),
+                fill);
+    }
+
+    public Set<Port> ports() {
+        var ports = new LinkedHashSet<Port>();
+        if (input instanceof Input.Join join) {
+            Port.collect(join.condition(), ports);
+        }
+        Port.collect(filter, ports);
+        columns.forEach(column -> Port.collect(column, ports));
+        Port.collect(copies, ports);
+        return ports;
+    }
+
+    public StoreId storeAt(Port port) {
+        return input.stores().get(port.side());
+    }
+}
