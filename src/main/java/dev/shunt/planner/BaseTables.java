@@ -30,7 +30,9 @@ final class BaseTables {
         this.allowDataLoss = allowDataLoss;
         for (TableDefinition table : desired) {
             Writable before = live.get(table.name());
-            tables.put(table.name(), before == null ? create(table, new StoreId(numbers.getAsInt())) : alter(before, table));
+            tables.put(
+                    table.name(),
+                    before == null ? create(table, new StoreId(numbers.getAsInt())) : alter(before, table));
         }
         for (String name : new TreeSet<>(live.keySet())) {
             if (!tables.containsKey(name)) {
@@ -50,8 +52,12 @@ final class BaseTables {
 
     private Writable create(TableDefinition table, StoreId id) {
         note(table.name(), Action.CREATE, "it starts empty");
-        List<Expression.Constant> missing = table.columns().stream().map(ColumnDefinition::defaultValue).toList();
-        return new Writable(table, new Store.Table(id, table.primaryKey(), missing), IntStream.range(0, missing.size()).boxed().toList());
+        List<Expression.Constant> missing =
+                table.columns().stream().map(ColumnDefinition::defaultValue).toList();
+        return new Writable(
+                table,
+                new Store.Table(id, table.primaryKey(), missing),
+                IntStream.range(0, missing.size()).boxed().toList());
     }
 
     private Writable alter(Writable before, TableDefinition table) {
@@ -62,7 +68,9 @@ final class BaseTables {
             throw refusal("change the primary key of " + table.name(), "its rows are stored by it");
         }
         List<String> oldNames = names(before.definition());
-        oldNames.stream().filter(name -> !names(table).contains(name)).forEach(name -> permitLoss("column " + table.name() + "." + name));
+        oldNames.stream()
+                .filter(name -> !names(table).contains(name))
+                .forEach(name -> permitLoss("column " + table.name() + "." + name));
         var missing = new ArrayList<>(before.store().missingValues());
         var slots = new ArrayList<Integer>();
         for (ColumnDefinition column : table.columns()) {
@@ -72,7 +80,9 @@ final class BaseTables {
                 requireCompatible(name, before.definition().columns().get(position), column);
                 slots.add(before.slots().get(position));
             } else if (column.notNull() && column.defaultValue().value() == null) {
-                throw new Refusal("Cannot add %s as NOT NULL: the rows that are there would have no value. Give it a DEFAULT.".formatted(name));
+                throw new Refusal(
+                        "Cannot add %s as NOT NULL: the rows that are there would have no value. Give it a DEFAULT."
+                                .formatted(name));
             } else {
                 slots.add(missing.size());
                 missing.add(column.defaultValue());
@@ -86,7 +96,9 @@ final class BaseTables {
     private static void requireCompatible(String name, ColumnDefinition before, ColumnDefinition after) {
         if (!after.type().includes(before.type())) {
             throw refusal(
-                    "change %s from %s to %s".formatted(name, before.type().sqlName(), after.type().sqlName()),
+                    "change %s from %s to %s"
+                            .formatted(
+                                    name, before.type().sqlName(), after.type().sqlName()),
                     "its stored values would have to be converted");
         }
         if (after.notNull() && !before.notNull()) {
@@ -95,7 +107,8 @@ final class BaseTables {
     }
 
     private static Refusal refusal(String action, String why) {
-        return new Refusal("Cannot %s: %s. Add a new column or table, copy the data to it, and drop the old one.".formatted(action, why));
+        return new Refusal("Cannot %s: %s. Add a new column or table, copy the data to it, and drop the old one."
+                .formatted(action, why));
     }
 
     private void permitLoss(String what) {

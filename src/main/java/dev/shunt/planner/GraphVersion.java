@@ -16,5 +16,6 @@ public record GraphVersion(
         Dataflow dataflow,
         List<Label> labels,
         Map<String, ViewDigest> views) {
-    public static final GraphVersion EMPTY = new GraphVersion(0, List.of(), Catalog.EMPTY, Dataflow.EMPTY, List.of(), Map.of());
+    public static final GraphVersion EMPTY =
+            new GraphVersion(0, List.of(), Catalog.EMPTY, Dataflow.EMPTY, List.of(), Map.of());
 }

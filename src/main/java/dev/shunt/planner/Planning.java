@@ -48,13 +48,21 @@ final class Planning {
         var blueprint = new Blueprint(state);
         Map<String, Reading> readings = design(blueprint);
 
-        List<Store.Table> tables = base.tables().values().stream().map(Catalog.Writable::store).toList();
+        List<Store.Table> tables =
+                base.tables().values().stream().map(Catalog.Writable::store).toList();
         var placer = new Placer(state, tables, blueprint.designs(), refreshed, this::takeNumber);
-        readings.replaceAll((_, reading) ->
-                new Reading(reading.fields, placer.bind(reading.wires), reading.checks.stream().map(placer::bind).toList()));
+        readings.replaceAll((_, reading) -> new Reading(
+                reading.fields,
+                placer.bind(reading.wires),
+                reading.checks.stream().map(placer::bind).toList()));
         Transition transition = placer.transition(
-                readings.values().stream().flatMap(reading -> reading.wires.stream()).toList(),
-                readings.values().stream().flatMap(reading -> reading.checks.stream()).distinct().toList());
+                readings.values().stream()
+                        .flatMap(reading -> reading.wires.stream())
+                        .toList(),
+                readings.values().stream()
+                        .flatMap(reading -> reading.checks.stream())
+                        .distinct()
+                        .toList());
 
         GraphVersion next = version(sources, readings, transition);
         var report = new Report(live, next, transition, refreshed);
@@ -71,7 +79,9 @@ final class Planning {
         var names = new HashSet<String>();
         for (NormalView view : views) {
             ViewDigest before = live.views().get(view.name());
-            if (before == null || !before.isOf(view.definition()) || view.inputs().stream().anyMatch(names::contains)) {
+            if (before == null
+                    || !before.isOf(view.definition())
+                    || view.inputs().stream().anyMatch(names::contains)) {
                 names.add(view.name());
             }
         }
@@ -81,9 +91,16 @@ final class Planning {
     /** Refreshed views come last, so that state which they share with other views is not taken for theirs. */
     private Map<String, Reading> design(Blueprint blueprint) {
         var readings = new LinkedHashMap<String, Reading>();
-        base.tables().forEach((name, table) -> readings.put(
-                name, new Reading(table.definition().fields(), blueprint.read(name, GraphNormalizer.blockOf(table)), List.of())));
-        for (NormalView view : views.stream().sorted(Comparator.comparing(each -> refreshed.contains(each.name()))).toList()) {
+        base.tables()
+                .forEach((name, table) -> readings.put(
+                        name,
+                        new Reading(
+                                table.definition().fields(),
+                                blueprint.read(name, GraphNormalizer.blockOf(table)),
+                                List.of())));
+        for (NormalView view : views.stream()
+                .sorted(Comparator.comparing(each -> refreshed.contains(each.name())))
+                .toList()) {
             List<Wire> wires = blueprint.read(view.name(), view.block());
             var checks = new LinkedHashSet<StoreId>();
             view.inputs().forEach(input -> checks.addAll(readings.get(input).checks));
@@ -96,10 +113,19 @@ final class Planning {
     private GraphVersion version(List<SourceFile> sources, Map<String, Reading> readings, Transition transition) {
         var relations = new LinkedHashMap<String, Catalog.Readable>();
         readings.forEach((name, reading) -> relations.put(
-                name, new Catalog.Readable(reading.fields, reading.wires.stream().map(transition::flow).toList(), reading.checks)));
+                name,
+                new Catalog.Readable(
+                        reading.fields,
+                        reading.wires.stream().map(transition::flow).toList(),
+                        reading.checks)));
         var digests = new LinkedHashMap<String, ViewDigest>();
         views.forEach(view -> digests.put(view.name(), ViewDigest.of(view)));
         return new GraphVersion(
-                live.number() + 1, List.copyOf(sources), new Catalog(base.tables(), relations), transition.after(), transition.labels(), digests);
+                live.number() + 1,
+                List.copyOf(sources),
+                new Catalog(base.tables(), relations),
+                transition.after(),
+                transition.labels(),
+                digests);
     }
 }

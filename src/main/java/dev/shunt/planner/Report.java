@@ -34,30 +34,49 @@ final class Report {
         this.next = next;
         this.transition = transition;
         this.refreshed = refreshed;
-        this.steps = transition.steps().stream().collect(Collectors.groupingBy(Step::view, LinkedHashMap::new, Collectors.toList()));
-        List.of(live, next).forEach(version -> version.catalog().tables().forEach((name, table) -> tableNames.put(table.store().id(), name)));
+        this.steps = transition.steps().stream()
+                .collect(Collectors.groupingBy(Step::view, LinkedHashMap::new, Collectors.toList()));
+        List.of(live, next)
+                .forEach(version -> version.catalog()
+                        .tables()
+                        .forEach((name, table) -> tableNames.put(table.store().id(), name)));
     }
 
     List<TableChange> viewChanges() {
         Set<StoreId> kept = next.labels().stream().map(Label::store).collect(Collectors.toSet());
-        Set<String> losing = live.labels().stream().filter(label -> !kept.contains(label.store())).map(Label::view).collect(Collectors.toSet());
+        Set<String> losing = live.labels().stream()
+                .filter(label -> !kept.contains(label.store()))
+                .map(Label::view)
+                .collect(Collectors.toSet());
         var changes = new ArrayList<TableChange>();
         for (String name : next.views().keySet()) {
             List<Step> own = steps.getOrDefault(name, List.of());
             var change = new Classifier.Change(
-                    name, definition(live, name), definition(next, name).orElseThrow(), own, scanned(own), losing.contains(name), refreshed.contains(name));
+                    name,
+                    definition(live, name),
+                    definition(next, name).orElseThrow(),
+                    own,
+                    scanned(own),
+                    losing.contains(name),
+                    refreshed.contains(name));
             Classifier.classify(change).ifPresent(changes::add);
         }
         live.views().keySet().stream()
                 .filter(name -> !next.views().containsKey(name))
                 .sorted()
                 .forEach(name -> changes.add(new TableChange(
-                        name, TableChange.Action.DROP, ChangeClass.METADATA, "state that no other view needs is freed after the swap", "", List.of())));
+                        name,
+                        TableChange.Action.DROP,
+                        ChangeClass.METADATA,
+                        "state that no other view needs is freed after the swap",
+                        "",
+                        List.of())));
         return changes;
     }
 
     Map<String, Plan.Work> work() {
-        Map<StoreId, Store> stores = transition.during().stores().stream().collect(Collectors.toMap(Store::id, store -> store));
+        Map<StoreId, Store> stores =
+                transition.during().stores().stream().collect(Collectors.toMap(Store::id, store -> store));
         var takenStores = new HashSet<StoreId>();
         var takenFills = new HashSet<Integer>();
         var work = new LinkedHashMap<String, Plan.Work>();
@@ -65,13 +84,24 @@ final class Report {
             var fills = new ArrayList<Integer>();
             for (Step step : own) {
                 for (Feed feed : ((Store.Derived) stores.get(step.part().store())).feeds()) {
-                    if (feed.accumulators().isEmpty() || feed.accumulators().contains(step.part().accumulator())) {
+                    if (feed.accumulators().isEmpty()
+                            || feed.accumulators().contains(step.part().accumulator())) {
                         feed.fill().stream().filter(takenFills::add).forEach(fills::add);
                     }
                 }
             }
-            List<StoreId> written = own.stream().map(step -> step.part().store()).filter(takenStores::add).toList();
-            work.put(view, new Plan.Work(fills, written, written.stream().filter(id -> stores.get(id) instanceof Store.Check).toList()));
+            List<StoreId> written = own.stream()
+                    .map(step -> step.part().store())
+                    .filter(takenStores::add)
+                    .toList();
+            work.put(
+                    view,
+                    new Plan.Work(
+                            fills,
+                            written,
+                            written.stream()
+                                    .filter(id -> stores.get(id) instanceof Store.Check)
+                                    .toList()));
         });
         return work;
     }
@@ -89,6 +119,7 @@ final class Report {
 
     private static Optional<Classifier.Definition> definition(GraphVersion version, String view) {
         return Optional.ofNullable(version.views().get(view))
-                .map(digest -> new Classifier.Definition(digest, version.catalog().relations().get(view).fields()));
+                .map(digest -> new Classifier.Definition(
+                        digest, version.catalog().relations().get(view).fields()));
     }
 }

@@ -54,13 +54,17 @@ public final class Classifier {
         }
         boolean replaced = uses(Method.BUILD) || (uses(Method.INDEX) && change.losesState);
         if (change.before.isPresent() && !same(ViewDigest::rows) && replaced) {
-            return line(ChangeClass.GREEN, reason, "its rows change by more than a filter, and no live state adds up to them");
+            return line(
+                    ChangeClass.GREEN,
+                    reason,
+                    "its rows change by more than a filter, and no live state adds up to them");
         }
         return line(ChangeClass.BACKFILL, describe(this::reason), describe(this::obstacle));
     }
 
     private TableChange line(ChangeClass changeClass, String reason, String obstacle) {
-        Action action = change.before.isEmpty() ? Action.CREATE : same(ViewDigest::text) ? Action.DOWNSTREAM : Action.ALTER;
+        Action action =
+                change.before.isEmpty() ? Action.CREATE : same(ViewDigest::text) ? Action.DOWNSTREAM : Action.ALTER;
         return new TableChange(change.name, action, changeClass, reason, obstacle, change.readsFrom);
     }
 
@@ -107,7 +111,12 @@ public final class Classifier {
     }
 
     private String describe(Function<Method, String> text) {
-        return change.steps.stream().map(Step::method).distinct().sorted().map(text).collect(Collectors.joining("; "));
+        return change.steps.stream()
+                .map(Step::method)
+                .distinct()
+                .sorted()
+                .map(text)
+                .collect(Collectors.joining("; "));
     }
 
     private boolean uses(Method method) {
@@ -115,10 +124,14 @@ public final class Classifier {
     }
 
     private boolean scans(Method method) {
-        return change.steps.stream().anyMatch(step -> step.method() == method && step.during().stream().anyMatch(Wire::fill));
+        return change.steps.stream()
+                .anyMatch(step ->
+                        step.method() == method && step.during().stream().anyMatch(Wire::fill));
     }
 
     private boolean same(Function<ViewDigest, Object> aspect) {
-        return change.before.filter(before -> aspect.apply(before.digest).equals(aspect.apply(change.after.digest))).isPresent();
+        return change.before
+                .filter(before -> aspect.apply(before.digest).equals(aspect.apply(change.after.digest)))
+                .isPresent();
     }
 }

@@ -34,7 +34,8 @@ public sealed interface Atom extends Identity.Bearer {
     record Group(Rows input, List<Term> keys, boolean global, Optional<Group> finer, Dependencies fixed, Identity id)
             implements Atom {
         public static Group of(Rows input, List<Term> keys, boolean global, Optional<Group> finer) {
-            Identity id = Identity.of(global ? "global" : "group").and(input.id()).andInAnyOrder(keys);
+            Identity id =
+                    Identity.of(global ? "global" : "group").and(input.id()).andInAnyOrder(keys);
             return new Group(input, keys, global, finer, Dependencies.of(input, keys), id);
         }
 
@@ -88,8 +89,10 @@ public sealed interface Atom extends Identity.Bearer {
 
         public static Ranked of(Rows input, RankKind kind, List<Term> partition, List<Order> order) {
             List<Term> sorted = Terms.sorted(partition);
-            Identity id = Identity.of(kind.name()).and(input.id()).andInOrder(sorted).andInOrder(order);
-            return new Ranked(input, kind, sorted, order, Dependencies.keyOf(input).map(Atom::passed), id);
+            Identity id =
+                    Identity.of(kind.name()).and(input.id()).andInOrder(sorted).andInOrder(order);
+            return new Ranked(
+                    input, kind, sorted, order, Dependencies.keyOf(input).map(Atom::passed), id);
         }
     }
 

@@ -83,7 +83,11 @@ public sealed interface Attribute extends Identity.Bearer {
         }
 
         public Measure addedUpFrom(Atom.Group finer) {
-            return new Measure(kind, argument, levels, Stream.concat(Stream.of(finer), route.stream()).toList());
+            return new Measure(
+                    kind,
+                    argument,
+                    levels,
+                    Stream.concat(Stream.of(finer), route.stream()).toList());
         }
 
         @Override

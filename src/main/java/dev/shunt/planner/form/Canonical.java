@@ -114,8 +114,8 @@ public final class Canonical {
         var families = new LinkedHashMap<Identity, List<Instance>>();
         for (Instance instance : instances) {
             instance.family()
-                    .ifPresent(family ->
-                            families.computeIfAbsent(family, _ -> new ArrayList<>()).add(instance));
+                    .ifPresent(family -> families.computeIfAbsent(family, _ -> new ArrayList<>())
+                            .add(instance));
         }
         var numbers = new HashMap<Instance, Integer>();
         for (List<Instance> family : families.values()) {
@@ -147,11 +147,15 @@ public final class Canonical {
             sum = sum.plus(
                     switch (term) {
                         case Leaf leaf ->
-                            leaf.instance().family().orElseGet(() -> Identity.of("attached"))
+                            leaf.instance()
+                                    .family()
+                                    .orElseGet(() -> Identity.of("attached"))
                                     .and(leaf.attribute().id())
                                     .and(leaf.instance().equals(marked) ? 1 : 0);
                         case Term.Literal literal -> literal.id();
-                        case Term.Call call -> anonymous(call.arguments(), marked).and(call.function().name());
+                        case Term.Call call ->
+                            anonymous(call.arguments(), marked)
+                                    .and(call.function().name());
                     });
         }
         return sum;
@@ -174,7 +178,10 @@ public final class Canonical {
         if (!representatives.isEmpty()) {
             conditions = take(Substitution.exchanging(representatives)).apply(conditions).stream()
                     .flatMap(condition -> Terms.conjuncts(condition).stream())
-                    .filter(condition -> !representatives.values().stream().map(Terms::present).toList().contains(condition))
+                    .filter(condition -> !representatives.values().stream()
+                            .map(Terms::present)
+                            .toList()
+                            .contains(condition))
                     .toList();
         }
     }

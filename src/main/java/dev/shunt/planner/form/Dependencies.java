@@ -32,7 +32,9 @@ public final class Dependencies {
     public static Optional<List<Term>> keyOf(Rows rows) {
         var key = new ArrayList<Term>();
         for (Instance instance : rows.instances()) {
-            instance.key().ifPresent(leaves -> leaves.forEach(leaf -> key.add(rows.classOf(leaf).getFirst())));
+            instance.key()
+                    .ifPresent(leaves ->
+                            leaves.forEach(leaf -> key.add(rows.classOf(leaf).getFirst())));
         }
         return of(rows, key).fixesRow() ? Optional.of(minimal(rows, key)) : Optional.empty();
     }
@@ -41,7 +43,8 @@ public final class Dependencies {
     public static List<Term> minimal(Rows rows, List<Term> terms) {
         var kept = new ArrayList<>(terms.stream().distinct().toList());
         for (Term candidate : Terms.sorted(terms)) {
-            List<Term> others = kept.stream().filter(term -> !term.equals(candidate)).toList();
+            List<Term> others =
+                    kept.stream().filter(term -> !term.equals(candidate)).toList();
             Dependencies without = of(rows, others);
             if (terms.stream().allMatch(term -> others.contains(term) || without.determines(term))) {
                 kept.remove(candidate);
@@ -66,13 +69,15 @@ public final class Dependencies {
     boolean fixes(Term term) {
         if (term instanceof Term.Leaf leaf) {
             return rows.classOf(leaf).stream()
-                    .anyMatch(member -> fixes(member.instance()) || (equal.contains(member) && Logic.equalMeansSame(member)));
+                    .anyMatch(member ->
+                            fixes(member.instance()) || (equal.contains(member) && Logic.equalMeansSame(member)));
         }
         return given.contains(term) && Logic.equalMeansSame(term);
     }
 
     public boolean determines(Term term) {
-        return Derivation.derive(term, part -> fixes(part) ? Optional.of(part) : Optional.empty()).isPresent();
+        return Derivation.derive(term, part -> fixes(part) ? Optional.of(part) : Optional.empty())
+                .isPresent();
     }
 
     private void close() {
@@ -81,7 +86,9 @@ public final class Dependencies {
             before = equal.size() + fixedInstances.size();
             for (Instance instance : rows.instances()) {
                 if (!fixedInstances.contains(instance)
-                        && instance.key().filter(key -> key.stream().allMatch(this::knowsValue)).isPresent()) {
+                        && instance.key()
+                                .filter(key -> key.stream().allMatch(this::knowsValue))
+                                .isPresent()) {
                     fixedInstances.add(instance);
                 }
             }

@@ -43,7 +43,8 @@ public final class Derivation {
 
     private static Term over(Term.Call call, Term period) {
         var arguments = new ArrayList<>(call.arguments());
-        arguments.set(arguments.size() - 1, Terms.cast(period, arguments.getLast().type()));
+        arguments.set(
+                arguments.size() - 1, Terms.cast(period, arguments.getLast().type()));
         return Terms.call(call.function(), call.type(), arguments);
     }
 }

@@ -81,7 +81,10 @@ public record Identity(long high, long low, long shape) implements Comparable<Id
     private Identity mixIn(long intoHigh, long intoLow, long intoShape) {
         long newHigh = scramble(scramble(high + 0x9E3779B97F4A7C15L) ^ intoHigh);
         long newLow = scramble(scramble(low + 0xD1B54A32D192ED03L) + intoLow);
-        return new Identity(newHigh + newLow, newLow ^ Long.rotateLeft(newHigh, 29), scramble(shape * 31 + 1) ^ scramble(intoShape));
+        return new Identity(
+                newHigh + newLow,
+                newLow ^ Long.rotateLeft(newHigh, 29),
+                scramble(shape * 31 + 1) ^ scramble(intoShape));
     }
 
     /** The SplitMix64 finaliser. */

@@ -76,7 +76,8 @@ public record Instance(Atom atom, int occurrence, Identity id) implements Identi
                         : OptionalInt.of(Math.max(0, slot.type().scale()));
             case Attribute.Passed passed -> Logic.scale(passed.term());
             case Attribute.Choice choice -> {
-                List<OptionalInt> scales = choice.terms().stream().map(Logic::scale).distinct().toList();
+                List<OptionalInt> scales =
+                        choice.terms().stream().map(Logic::scale).distinct().toList();
                 yield scales.size() == 1 ? scales.getFirst() : OptionalInt.empty();
             }
             case Attribute.Rank _ -> OptionalInt.of(0);

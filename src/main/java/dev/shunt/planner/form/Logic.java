@@ -51,13 +51,16 @@ public final class Logic {
             return leaf.scale();
         }
         var logic = new Logic(term);
-        return Facts.scale(logic.numbered(term), column -> logic.leaves.get(column).scale());
+        return Facts.scale(
+                logic.numbered(term), column -> logic.leaves.get(column).scale());
     }
 
     /** False where equal values can be told apart: 1.0 and 1.00, 0 and -0, 1 day and 24 hours. */
     public static boolean equalMeansSame(Term term) {
         Type.Kind kind = term.type().kind();
-        return kind == Type.Kind.NUMERIC ? scale(term).isPresent() : kind != Type.Kind.DOUBLE && kind != Type.Kind.INTERVAL;
+        return kind == Type.Kind.NUMERIC
+                ? scale(term).isPresent()
+                : kind != Type.Kind.DOUBLE && kind != Type.Kind.INTERVAL;
     }
 
     /** Whether every row that passes the first filter passes the second. */
@@ -91,7 +94,9 @@ public final class Logic {
             return List.of(disjunction);
         }
         List<Term> rest = disjunction.arguments().stream()
-                .map(branch -> Terms.and(Terms.conjuncts(branch).stream().filter(part -> !shared.contains(part)).toList()))
+                .map(branch -> Terms.and(Terms.conjuncts(branch).stream()
+                        .filter(part -> !shared.contains(part))
+                        .toList()))
                 .toList();
         shared.addAll(conjuncts(Terms.call(Function.OR, Type.BOOLEAN, rest)));
         return shared;

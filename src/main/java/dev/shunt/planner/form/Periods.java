@@ -34,6 +34,10 @@ public final class Periods {
     }
 
     private static Term truncate(String unit, Term moment) {
-        return Terms.call(Function.DATE_TRUNC, Type.TIMESTAMP, Terms.literal(unit, Type.TEXT), Terms.cast(moment, Type.TIMESTAMP));
+        return Terms.call(
+                Function.DATE_TRUNC,
+                Type.TIMESTAMP,
+                Terms.literal(unit, Type.TEXT),
+                Terms.cast(moment, Type.TIMESTAMP));
     }
 }

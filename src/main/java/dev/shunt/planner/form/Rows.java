@@ -27,7 +27,8 @@ public record Rows(List<Instance> instances, List<List<Term.Leaf>> classes, List
         for (List<Term.Leaf> members : classes) {
             joined = joined.andInOrder(members);
         }
-        return new Rows(sorted, classes, conditions, joined.andInAnyOrder(conditions).shapedAs(joined));
+        return new Rows(
+                sorted, classes, conditions, joined.andInAnyOrder(conditions).shapedAs(joined));
     }
 
     public List<Term> conjuncts() {
@@ -61,7 +62,9 @@ public record Rows(List<Instance> instances, List<List<Term.Leaf>> classes, List
         instances.stream().filter(instance -> !instance.isLookup()).forEach(instance -> need(instance, needed));
         Terms.leaves(conditions).forEach(leaf -> need(leaf.instance(), needed));
         Terms.leaves(terms).forEach(leaf -> need(leaf.instance(), needed));
-        return needed.size() == instances.size() && needed.containsAll(instances) ? this : of(needed, classes, conditions);
+        return needed.size() == instances.size() && needed.containsAll(instances)
+                ? this
+                : of(needed, classes, conditions);
     }
 
     private static void need(Instance instance, Set<Instance> needed) {

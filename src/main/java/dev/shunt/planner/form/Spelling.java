@@ -67,7 +67,8 @@ final class Spelling {
             }
             integers.add(integer.get());
         }
-        return Optional.of(selects ? Terms.cast(of(function, Type.BIGINT, integers), Type.NUMERIC) : of(function, type, integers));
+        return Optional.of(
+                selects ? Terms.cast(of(function, Type.BIGINT, integers), Type.NUMERIC) : of(function, type, integers));
     }
 
     private static Optional<Term> asInteger(Term term) {
@@ -87,7 +88,8 @@ final class Spelling {
 
     private static Term plain(Function function, Type type, List<Term> given) {
         boolean commutes = COMMUTATIVE.contains(function)
-                && Types.family(given.getFirst().type()) == Types.family(given.getLast().type());
+                && Types.family(given.getFirst().type())
+                        == Types.family(given.getLast().type());
         List<Term> arguments = commutes ? given.stream().sorted(Term.ORDER).toList() : List.copyOf(given);
         Identity id = Identity.of(function.name()).andInOrder(arguments);
         if (function == Function.CAST || function == Function.ASSIGN) {

@@ -66,7 +66,10 @@ public final class Terms {
     }
 
     public static Term and(List<Term> operands) {
-        List<Term> conjuncts = operands.stream().flatMap(operand -> conjuncts(operand).stream()).distinct().toList();
+        List<Term> conjuncts = operands.stream()
+                .flatMap(operand -> conjuncts(operand).stream())
+                .distinct()
+                .toList();
         return switch (conjuncts.size()) {
             case 0 -> TRUE;
             case 1 -> conjuncts.getFirst();
@@ -76,18 +79,27 @@ public final class Terms {
 
     public static List<Term> conjuncts(Term condition) {
         if (condition instanceof Call call && call.function() == Function.AND) {
-            return call.arguments().stream().flatMap(operand -> conjuncts(operand).stream()).toList();
+            return call.arguments().stream()
+                    .flatMap(operand -> conjuncts(operand).stream())
+                    .toList();
         }
         return condition.equals(TRUE) ? List.of() : List.of(condition);
     }
 
     public static List<Term> allEqual(List<Leaf> members) {
-        return members.stream().skip(1).map(member -> test(Function.EQUAL, members.getFirst(), member)).toList();
+        return members.stream()
+                .skip(1)
+                .map(member -> test(Function.EQUAL, members.getFirst(), member))
+                .toList();
     }
 
     /** In canonical order, each once. */
     public static List<Term> sorted(Collection<? extends Term> terms) {
-        return terms.stream().distinct().sorted(Term.ORDER).map(Term.class::cast).toList();
+        return terms.stream()
+                .distinct()
+                .sorted(Term.ORDER)
+                .map(Term.class::cast)
+                .toList();
     }
 
     public static Set<Leaf> leaves(Term term) {
@@ -132,7 +144,9 @@ public final class Terms {
                 call(
                         call.function(),
                         call.type(),
-                        call.arguments().stream().map(argument -> from(argument, columns)).toList());
+                        call.arguments().stream()
+                                .map(argument -> from(argument, columns))
+                                .toList());
         };
     }
 

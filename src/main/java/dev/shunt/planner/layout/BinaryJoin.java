@@ -28,7 +28,8 @@ import java.util.Optional;
  * @param condition the other conjuncts that decide a match
  * @param filter the conjuncts that apply after an outer join
  */
-record BinaryJoin(JoinKind kind, Operand left, Operand right, List<Term> shared, List<Term> condition, List<Term> filter) {
+record BinaryJoin(
+        JoinKind kind, Operand left, Operand right, List<Term> shared, List<Term> condition, List<Term> filter) {
     /** Each term is over its own side's rows. */
     private record Equality(Function function, Term left, Term right) {
         Term of(int side) {
@@ -43,7 +44,8 @@ record BinaryJoin(JoinKind kind, Operand left, Operand right, List<Term> shared,
     Tap tap(Blueprint blueprint) {
         var equalities = new ArrayList<Equality>();
         var others = new ArrayList<Term>();
-        shared.forEach(leaf -> equalities.add(equality(Function.EQUAL, leaf, leaf).orElseThrow()));
+        shared.forEach(
+                leaf -> equalities.add(equality(Function.EQUAL, leaf, leaf).orElseThrow()));
         condition.forEach(conjunct -> equality(conjunct).ifPresentOrElse(equalities::add, () -> others.add(conjunct)));
         equalities.sort(Comparator.comparing(Equality::left, GroupKey.USUAL_ORDER.thenComparing(Term.ORDER)));
 
@@ -52,16 +54,16 @@ record BinaryJoin(JoinKind kind, Operand left, Operand right, List<Term> shared,
         Key key = leftKey.or(() -> rightKey).orElseGet(() -> new Key(equalities, equalities.size()));
         Side first = side(blueprint, Port.LEFT, key, leftKey.equals(Optional.of(key)));
         Side second = side(blueprint, Port.RIGHT, key, rightKey.equals(Optional.of(key)));
-        java.util.function.Function<Term.Leaf, Expression> leaves = leaf -> left.supplies().test(leaf)
-                ? read(leaf, left, first, Port.LEFT)
-                : read(leaf, right, second, Port.RIGHT);
+        java.util.function.Function<Term.Leaf, Expression> leaves = leaf ->
+                left.supplies().test(leaf) ? read(leaf, left, first, Port.LEFT) : read(leaf, right, second, Port.RIGHT);
 
         var matching = new ArrayList<>(List.of(second.filter));
         others.forEach(conjunct -> matching.add(Terms.toExpression(conjunct, leaves)));
         equalities.forEach(equality -> matching.add(leftToTest(equality, key, first, second)));
         boolean inner = kind == JoinKind.INNER;
         Expression matches = Expressions.and(matching);
-        var input = new Input.Join(kind, key.parts.size(), first.store, second.store, inner ? Expression.TRUE : matches);
+        var input =
+                new Input.Join(kind, key.parts.size(), first.store, second.store, inner ? Expression.TRUE : matches);
         Expression passes = inner ? Expressions.and(List.of(first.filter, matches)) : first.filter;
         return new Tap(input, passes, Expression.ONE, leaves).where(filter);
     }
@@ -75,16 +77,22 @@ record BinaryJoin(JoinKind kind, Operand left, Operand right, List<Term> shared,
     private static Expression leftToTest(Equality equality, Key key, Side first, Side second) {
         if (!key.parts.contains(equality)) {
             return new Expression.Call(
-                    equality.function, List.of(first.read.apply(equality.left), second.read.apply(equality.right)), Type.BOOLEAN);
+                    equality.function,
+                    List.of(first.read.apply(equality.left), second.read.apply(equality.right)),
+                    Type.BOOLEAN);
         }
-        if (equality.function == Function.NOT_DISTINCT || Logic.neverNull(equality.left) || Logic.neverNull(equality.right)) {
+        if (equality.function == Function.NOT_DISTINCT
+                || Logic.neverNull(equality.left)
+                || Logic.neverNull(equality.right)) {
             return Expression.TRUE;
         }
-        return Expressions.not(new Expression.Call(Function.IS_NULL, List.of(second.read.apply(equality.right)), Type.BOOLEAN));
+        return Expressions.not(
+                new Expression.Call(Function.IS_NULL, List.of(second.read.apply(equality.right)), Type.BOOLEAN));
     }
 
     private Optional<Equality> equality(Term conjunct) {
-        if (conjunct instanceof Term.Call call && (call.function() == Function.EQUAL || call.function() == Function.NOT_DISTINCT)) {
+        if (conjunct instanceof Term.Call call
+                && (call.function() == Function.EQUAL || call.function() == Function.NOT_DISTINCT)) {
             return equality(call.function(), call.argument(0), call.argument(1))
                     .or(() -> equality(call.function(), call.argument(1), call.argument(0)));
         }
@@ -98,14 +106,16 @@ record BinaryJoin(JoinKind kind, Operand left, Operand right, List<Term> shared,
                 && right.covers(second)
                 && Types.family(first.type()) == Types.family(second.type());
         return separable
-                ? Optional.of(new Equality(function, left.restate().apply(first), right.restate().apply(second)))
+                ? Optional.of(new Equality(
+                        function, left.restate().apply(first), right.restate().apply(second)))
                 : Optional.empty();
     }
 
     /** The key on which the side's own store could be joined, without pairing many rows only to reject them. */
     private Optional<Key> ownKey(Blueprint blueprint, int side, List<Equality> equalities) {
         Operand operand = side == Port.LEFT ? left : right;
-        if (operand.rows().instances().size() != 1 || (kind == JoinKind.FULL && operand.rows().isFiltered())) {
+        if (operand.rows().instances().size() != 1
+                || (kind == JoinKind.FULL && operand.rows().isFiltered())) {
             return Optional.empty();
         }
         Instance instance = operand.rows().instances().getFirst();
@@ -114,23 +124,30 @@ record BinaryJoin(JoinKind kind, Operand left, Operand right, List<Term> shared,
         }
         if (instance.atom() instanceof Atom.Group group) {
             GroupKey key = blueprint.groups(group).key();
-            List<Term.Leaf> leaves = key.terms().stream().map(term -> instance.leaf(new Attribute.Passed(term))).toList();
+            List<Term.Leaf> leaves = key.terms().stream()
+                    .map(term -> instance.leaf(new Attribute.Passed(term)))
+                    .toList();
             return prefix(leaves, key.partitionWidth(), side, equalities);
         }
         return Optional.empty();
     }
 
-    private static Optional<Key> prefix(List<Term.Leaf> storeKey, int partitionWidth, int side, List<Equality> equalities) {
+    private static Optional<Key> prefix(
+            List<Term.Leaf> storeKey, int partitionWidth, int side, List<Equality> equalities) {
         var parts = new ArrayList<Equality>();
         for (Term.Leaf column : storeKey) {
-            Optional<Equality> part = equalities.stream().filter(equality -> equality.of(side).equals(column)).findFirst();
+            Optional<Equality> part = equalities.stream()
+                    .filter(equality -> equality.of(side).equals(column))
+                    .findFirst();
             if (part.isEmpty()) {
                 break;
             }
             parts.add(part.get());
         }
         boolean selective = parts.size() == equalities.size() || (parts.size() == storeKey.size() && !parts.isEmpty());
-        return selective && parts.size() >= partitionWidth ? Optional.of(new Key(parts, partitionWidth)) : Optional.empty();
+        return selective && parts.size() >= partitionWidth
+                ? Optional.of(new Key(parts, partitionWidth))
+                : Optional.empty();
     }
 
     private Side side(Blueprint blueprint, int side, Key key, boolean asStored) {
@@ -141,7 +158,8 @@ record BinaryJoin(JoinKind kind, Operand left, Operand right, List<Term> shared,
         }
         List<Term> terms = key.parts.stream().map(part -> part.of(side)).toList();
         RowDesign index = blueprint.index(operand.rows(), terms, key.partitionWidth);
-        return new Side(index.shape().id(), Expression.TRUE, term -> on(side, index.read(term, blueprint.currentView())));
+        return new Side(
+                index.shape().id(), Expression.TRUE, term -> on(side, index.read(term, blueprint.currentView())));
     }
 
     private static Expression on(int side, Expression expression) {

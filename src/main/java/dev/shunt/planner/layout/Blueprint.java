@@ -63,8 +63,10 @@ public final class Blueprint {
         Identity id = Identity.of("check").and(hazard.rows().id()).and(failure.id());
         RowDesign check = design(id, RowDesign.class, () -> {
             List<Term> fails = List.of(Terms.present(failure));
-            List<Tap> failing = taps(hazard.rows()).stream().map(tap -> tap.where(fails)).toList();
-            return new RowDesign(id, new Store.Check(placeholder(), List.of(), Optional.empty()), view, failing, List.of(failure));
+            List<Tap> failing =
+                    taps(hazard.rows()).stream().map(tap -> tap.where(fails)).toList();
+            return new RowDesign(
+                    id, new Store.Check(placeholder(), List.of(), Optional.empty()), view, failing, List.of(failure));
         });
         if (hazard.rows().instances().size() == 1) {
             Dependencies.keyOf(hazard.rows()).orElse(List.of()).forEach(key -> check.read(key, view));
@@ -83,7 +85,9 @@ public final class Blueprint {
         if (found == null) {
             found = rows.instances().size() > 1 || rows.instances().stream().anyMatch(Instance::isAttachment)
                     ? List.of(JoinOrder.lastJoin(rows).tap(this))
-                    : unfiltered(rows).stream().map(tap -> tap.where(rows.conjuncts())).toList();
+                    : unfiltered(rows).stream()
+                            .map(tap -> tap.where(rows.conjuncts()))
+                            .toList();
             taps.put(rows.id(), found);
         }
         return found;
@@ -116,12 +120,20 @@ public final class Blueprint {
             }
             case Atom.Union union -> branches(union);
             case Atom.Ranked ranked -> List.of(passing(ranking(ranked, rankLimit(rows))));
-            case Atom.Sealed sealed -> List.of(passing(index(sealed.input(), sealed.storedBy(), sealed.storedBy().size())));
+            case Atom.Sealed sealed ->
+                List.of(passing(index(
+                        sealed.input(), sealed.storedBy(), sealed.storedBy().size())));
             case Atom.Full full ->
                 List.of(new BinaryJoin(
                                 JoinKind.FULL,
-                                Operand.within(full.left(), Attribute.Passed.Side.LEFT, rows.instances().getFirst()),
-                                Operand.within(full.right(), Attribute.Passed.Side.RIGHT, rows.instances().getFirst()),
+                                Operand.within(
+                                        full.left(),
+                                        Attribute.Passed.Side.LEFT,
+                                        rows.instances().getFirst()),
+                                Operand.within(
+                                        full.right(),
+                                        Attribute.Passed.Side.RIGHT,
+                                        rows.instances().getFirst()),
                                 List.of(),
                                 full.condition(),
                                 List.of())
@@ -145,7 +157,8 @@ public final class Blueprint {
                         tap.input(),
                         tap.filter(),
                         copies,
-                        leaf -> tap.read(((Attribute.Choice) leaf.attribute()).terms().get(position))));
+                        leaf -> tap.read(
+                                ((Attribute.Choice) leaf.attribute()).terms().get(position))));
             }
         }
         return branches.isEmpty() ? List.of(unit().where(List.of(Terms.FALSE))) : branches;
@@ -165,10 +178,12 @@ public final class Blueprint {
             var fixed = new ArrayList<>(ranked.partition());
             var order = new ArrayList<SortKey>();
             for (Atom.Ranked.Order key : ranked.order()) {
-                order.add(new SortKey(new Expression.Column(fixed.size(), key.value().type()), key.descending(), key.nullsFirst()));
+                order.add(new SortKey(
+                        new Expression.Column(fixed.size(), key.value().type()), key.descending(), key.nullsFirst()));
                 fixed.add(key.value());
             }
-            var shape = new Store.Ranking(placeholder(), ranked.partition().size(), ranked.kind(), order, limit, List.of(), Optional.empty());
+            var shape = new Store.Ranking(
+                    placeholder(), ranked.partition().size(), ranked.kind(), order, limit, List.of(), Optional.empty());
             return new RowDesign(id, shape, currentView, taps(ranked.input()), fixed);
         });
     }

@@ -40,10 +40,12 @@ public final class GroupDesign implements Design {
         this.blueprint = blueprint;
         this.group = group;
         this.key = key;
-        this.shape = new Store.Groups(placeholder, key.terms().size(), key.partitionWidth(), List.of(), List.of(), Optional.empty());
+        this.shape = new Store.Groups(
+                placeholder, key.terms().size(), key.partitionWidth(), List.of(), List.of(), Optional.empty());
         this.view = blueprint.currentView();
         // It counts the rows at the bottom, however it is fed, so that its state is the same by any route.
-        held(new Cell(Kind.BIGINT_TOTAL, Terms.ONE, List.of(), group.finer().stream().toList()));
+        held(new Cell(
+                Kind.BIGINT_TOTAL, Terms.ONE, List.of(), group.finer().stream().toList()));
     }
 
     @Override
@@ -75,7 +77,10 @@ public final class GroupDesign implements Design {
 
     /** A global group counts one more than its rows, by its last wire, so that it is there without any. */
     public boolean countsUnit(Cell cell) {
-        return group.global() && cell.kind() == Kind.BIGINT_TOTAL && cell.argument().equals(Terms.ONE) && cell.levels().isEmpty();
+        return group.global()
+                && cell.kind() == Kind.BIGINT_TOTAL
+                && cell.argument().equals(Terms.ONE)
+                && cell.levels().isEmpty();
     }
 
     Expression read(Attribute attribute) {
@@ -84,7 +89,8 @@ public final class GroupDesign implements Design {
                     case Attribute.Passed passed -> constant(passed.term());
                     case Measure measure -> measure(measure);
                     case Attribute.Slot _, Attribute.Choice _, Attribute.Rank _ ->
-                        throw new IllegalArgumentException("groups have no " + attribute.getClass().getSimpleName());
+                        throw new IllegalArgumentException(
+                                "groups have no " + attribute.getClass().getSimpleName());
                 });
     }
 
@@ -165,8 +171,11 @@ public final class GroupDesign implements Design {
     private List<Wire> fromRows(Cell cell) {
         var terms = new ArrayList<>(keysOver(cell.levels()));
         terms.add(cell.argument());
-        Rows rows = cell.levels().isEmpty() ? group.input() : Rows.of(cell.levels().getLast());
-        return blueprint.taps(rows.supplying(terms)).stream().map(tap -> tap.wire(terms)).toList();
+        Rows rows =
+                cell.levels().isEmpty() ? group.input() : Rows.of(cell.levels().getLast());
+        return blueprint.taps(rows.supplying(terms)).stream()
+                .map(tap -> tap.wire(terms))
+                .toList();
     }
 
     private List<Wire> fromFinerGroups(Cell cell) {

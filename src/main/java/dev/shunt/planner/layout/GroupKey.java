@@ -13,8 +13,8 @@ import java.util.OptionalInt;
 /** The order of a group's keys, and how many of them choose the shard. */
 public record GroupKey(List<Term> terms, int partitionWidth) {
     /** Integers, which are mostly ids, then other values, then periods. */
-    static final Comparator<Term> USUAL_ORDER =
-            Comparator.comparingInt(term -> Periods.isPeriod(term) ? 2 : term.type().kind().integral() ? 0 : 1);
+    static final Comparator<Term> USUAL_ORDER = Comparator.comparingInt(
+            term -> Periods.isPeriod(term) ? 2 : term.type().kind().integral() ? 0 : 1);
 
     private static final int GREATEST_PRECISION = 1000;
 
@@ -30,7 +30,9 @@ public record GroupKey(List<Term> terms, int partitionWidth) {
     /** The type of the key's column. Its scale shows that rounding to it loses nothing. */
     public static Type storedType(Term key) {
         OptionalInt scale = Logic.scale(key);
-        return key.type().kind() == Type.Kind.NUMERIC && scale.isPresent() && key.type().precision() == Type.UNCONSTRAINED
+        return key.type().kind() == Type.Kind.NUMERIC
+                        && scale.isPresent()
+                        && key.type().precision() == Type.UNCONSTRAINED
                 ? new Type(Type.Kind.NUMERIC, GREATEST_PRECISION, scale.getAsInt())
                 : key.type();
     }

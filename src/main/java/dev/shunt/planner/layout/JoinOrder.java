@@ -66,9 +66,11 @@ final class JoinOrder {
 
         Operand left = Operand.part(rows, step.left);
         Operand right = step.attached.isPresent()
-                ? Operand.within(attachment(step.attached.get()).right(), Attribute.Passed.Side.RIGHT, step.attached.get())
+                ? Operand.within(
+                        attachment(step.attached.get()).right(), Attribute.Passed.Side.RIGHT, step.attached.get())
                 : Operand.part(rows, step.right);
-        List<Term> rest = rows.conditions().stream().filter(term -> !left.covers(term)).toList();
+        List<Term> rest =
+                rows.conditions().stream().filter(term -> !left.covers(term)).toList();
         if (step.attached.isPresent()) {
             Atom.Attachment attachment = attachment(step.attached.get());
             return new BinaryJoin(attachment.kind(), left, right, List.of(), attachment.condition(), rest);
@@ -77,7 +79,13 @@ final class JoinOrder {
                 .<Term>map(List::getFirst)
                 .filter(leaf -> left.covers(leaf) && right.covers(leaf))
                 .toList();
-        return new BinaryJoin(JoinKind.INNER, left, right, shared, rest.stream().filter(term -> !right.covers(term)).toList(), List.of());
+        return new BinaryJoin(
+                JoinKind.INNER,
+                left,
+                right,
+                shared,
+                rest.stream().filter(term -> !right.covers(term)).toList(),
+                List.of());
     }
 
     private static Atom.Attachment attachment(Instance instance) {
@@ -86,7 +94,9 @@ final class JoinOrder {
 
     private Set<Instance> reachOf(Instance instance) {
         var own = new ArrayList<Term.Leaf>(instance.key().orElse(List.of()));
-        Terms.leaves(rows.conjuncts()).stream().filter(leaf -> leaf.instance().equals(instance)).forEach(own::add);
+        Terms.leaves(rows.conjuncts()).stream()
+                .filter(leaf -> leaf.instance().equals(instance))
+                .forEach(own::add);
         Dependencies fixed = Dependencies.of(rows, own);
         return rows.instances().stream()
                 .filter(other -> other.equals(instance) || (!other.isAttachment() && fixed.fixes(other)))
@@ -100,7 +110,9 @@ final class JoinOrder {
             joined.stream().filter(right -> !right.equals(left)).forEach(right -> steps.add(join(left, right)));
         }
         for (Set<Instance> host : joined) {
-            unattached.stream().filter(instance -> supplies(host, instance.anchors())).forEach(instance -> steps.add(attach(host, instance)));
+            unattached.stream()
+                    .filter(instance -> supplies(host, instance.anchors()))
+                    .forEach(instance -> steps.add(attach(host, instance)));
         }
         Step step = steps.stream()
                 .sorted(Comparator.comparing(Step::cost)

@@ -26,7 +26,9 @@ record Operand(Rows rows, Predicate<Term.Leaf> supplies, UnaryOperator<Term> res
         var standIns = new HashMap<Term.Leaf, Term.Leaf>();
         var conjuncts = new ArrayList<Term>();
         for (List<Term.Leaf> members : whole.classes()) {
-            List<Term.Leaf> inside = members.stream().filter(member -> instances.contains(member.instance())).toList();
+            List<Term.Leaf> inside = members.stream()
+                    .filter(member -> instances.contains(member.instance()))
+                    .toList();
             if (!inside.isEmpty()) {
                 standIns.put(members.getFirst(), inside.getFirst());
                 conjuncts.addAll(Terms.allEqual(inside));
@@ -37,7 +39,12 @@ record Operand(Rows rows, Predicate<Term.Leaf> supplies, UnaryOperator<Term> res
         whole.conditions().stream()
                 .filter(condition -> Terms.leaves(condition).stream().allMatch(supplies))
                 .forEach(condition -> conjuncts.add(local.apply(condition)));
-        var canonical = new Canonical(whole.instances().stream().filter(instances::contains).map(local::apply).toList(), conjuncts);
+        var canonical = new Canonical(
+                whole.instances().stream()
+                        .filter(instances::contains)
+                        .map(local::apply)
+                        .toList(),
+                conjuncts);
         return new Operand(canonical.rows(), supplies, term -> canonical.restate(local.apply(term)));
     }
 

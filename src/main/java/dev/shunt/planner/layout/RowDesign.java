@@ -59,7 +59,9 @@ public final class RowDesign implements Design {
         return IntStream.range(0, taps.size())
                 .mapToObj(tap -> taps.get(tap)
                         .wire(List.of())
-                        .withColumns(columns.stream().map(column -> column.values.get(tap)).toList()))
+                        .withColumns(columns.stream()
+                                .map(column -> column.values.get(tap))
+                                .toList()))
                 .toList();
     }
 
@@ -78,6 +80,7 @@ public final class RowDesign implements Design {
     }
 
     private void add(Term term, String reader) {
-        columns.add(new Column(term.id(), reader, taps.stream().map(tap -> tap.read(term)).toList()));
+        columns.add(new Column(
+                term.id(), reader, taps.stream().map(tap -> tap.read(term)).toList()));
     }
 }

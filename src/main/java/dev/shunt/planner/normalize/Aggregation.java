@@ -101,7 +101,11 @@ final class Aggregation {
         return Terms.call(
                 Function.COALESCE,
                 Type.DOUBLE,
-                Terms.call(Function.ADD, Type.DOUBLE, measurer.measure(Kind.MIN, notFinite), measurer.measure(Kind.MAX, notFinite)),
+                Terms.call(
+                        Function.ADD,
+                        Type.DOUBLE,
+                        measurer.measure(Kind.MIN, notFinite),
+                        measurer.measure(Kind.MAX, notFinite)),
                 ifAny(value, Terms.cast(measurer.measure(Kind.TOTAL, exact), Type.DOUBLE), measurer));
     }
 
@@ -120,7 +124,8 @@ final class Aggregation {
             Term part = Terms.call(Function.EXTRACT, Type.NUMERIC, Terms.literal(field.name(), Type.TEXT), value);
             Term total = Terms.cast(measurer.measure(Kind.TOTAL, part), Type.DOUBLE);
             Term unit = Terms.literal(field.unit(), Type.INTERVAL);
-            sum = Terms.call(Function.ADD, Type.INTERVAL, sum, Terms.call(Function.MULTIPLY, Type.INTERVAL, unit, total));
+            sum = Terms.call(
+                    Function.ADD, Type.INTERVAL, sum, Terms.call(Function.MULTIPLY, Type.INTERVAL, unit, total));
         }
         return ifAny(value, sum, measurer);
     }

@@ -38,16 +38,21 @@ public final class GraphNormalizer {
     public static Block blockOf(Catalog.Writable table) {
         var slots = new ArrayList<Attribute>();
         for (ColumnDefinition column : table.definition().columns()) {
-            boolean notNull = column.notNull() || table.definition().primaryKey().contains(slots.size());
+            boolean notNull =
+                    column.notNull() || table.definition().primaryKey().contains(slots.size());
             slots.add(new Attribute.Slot(table.slots().get(slots.size()), column.type(), notNull));
         }
-        var atom = new Atom.Table(table.store().id(), table.definition().primaryKey().stream().map(slots::get).toList());
-        return new Block(Rows.of(atom), slots.stream().<Term>map(Instance.of(atom)::leaf).toList());
+        var atom = new Atom.Table(
+                table.store().id(),
+                table.definition().primaryKey().stream().map(slots::get).toList());
+        return new Block(
+                Rows.of(atom), slots.stream().<Term>map(Instance.of(atom)::leaf).toList());
     }
 
     private static boolean isLarge(Block block) {
         return block.rows().instances().size() > MOST_INSTANCES
-                || (block.rows().soleAtom().orElse(null) instanceof Atom.Union union && union.branches().size() > MOST_BRANCHES)
+                || (block.rows().soleAtom().orElse(null) instanceof Atom.Union union
+                        && union.branches().size() > MOST_BRANCHES)
                 || block.columns().stream().anyMatch(GraphNormalizer::isLarge);
     }
 
@@ -63,6 +68,8 @@ public final class GraphNormalizer {
         Instance instance = Instance.of(atom);
         return new Block(
                 Rows.of(atom),
-                block.columns().stream().<Term>map(column -> instance.leaf(new Attribute.Passed(column))).toList());
+                block.columns().stream()
+                        .<Term>map(column -> instance.leaf(new Attribute.Passed(column)))
+                        .toList());
     }
 }

@@ -1,6 +1,7 @@
 package dev.shunt.planner.normalize;
 
 import dev.shunt.expression.Function;
+import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Atom.Group;
 import dev.shunt.planner.form.Attribute;
 import dev.shunt.planner.form.Attribute.Measure;
@@ -11,12 +12,10 @@ import dev.shunt.planner.form.Logic;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
-import dev.shunt.planner.form.Types;
 import dev.shunt.value.Type;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
-import dev.shunt.planner.form.Atom;
 import java.util.Optional;
 
 /**
@@ -42,7 +41,8 @@ final class Grouping {
     }
 
     static Grouping of(Rows rows, List<Term> keys) {
-        return new Grouping(rows, keys, collapsed(rows, keys).orElseGet(() -> over(rows, keys, keys.isEmpty(), Optional.empty())));
+        return new Grouping(
+                rows, keys, collapsed(rows, keys).orElseGet(() -> over(rows, keys, keys.isEmpty(), Optional.empty())));
     }
 
     private static Group over(Rows rows, List<Term> keys, boolean global, Optional<Group> finer) {
@@ -82,8 +82,9 @@ final class Grouping {
         List<Term> beneath = keys.stream().map(Grouping::beneath).toList();
         Group group = over(finer.input(), beneath, keys.isEmpty(), Optional.of(finer));
         boolean coarser = group.global() || !finer.keys().stream().allMatch(group.fixed()::determines);
-        boolean restated = group.keys().stream().allMatch(key -> finer.restate(key).isPresent())
-                && beneath.stream().allMatch(key -> group.restate(key).isPresent());
+        boolean restated =
+                group.keys().stream().allMatch(key -> finer.restate(key).isPresent())
+                        && beneath.stream().allMatch(key -> group.restate(key).isPresent());
         return coarser && restated ? Optional.of(group) : Optional.empty();
     }
 
@@ -112,12 +113,15 @@ final class Grouping {
         if (Dependencies.of(written, finerKeys).fixesRow()) {
             return new Values(argument, this::measure);
         }
-        if (!group.global() && (keys.contains(argument) || Dependencies.of(written, keys).determines(argument))) {
+        if (!group.global()
+                && (keys.contains(argument) || Dependencies.of(written, keys).determines(argument))) {
             // Each group has one value, which is therefore its greatest.
             return new Values(measure(Kind.MAX, argument), Aggregation::ofOneRow);
         }
         List<Term> ownKeys = group.keys().stream()
-                .map(key -> group.finer().map(finer -> finer.restate(key).orElseThrow()).orElse(key))
+                .map(key -> group.finer()
+                        .map(finer -> finer.restate(key).orElseThrow())
+                        .orElse(key))
                 .toList();
         Rows input = group.finer().map(Rows::of).orElseGet(group::input);
         Group level = over(input, Draft.concatenate(ownKeys, List.of(argument)), false, Optional.empty());
@@ -151,7 +155,9 @@ final class Grouping {
             return Optional.empty();
         }
         Term first = call.argument(0);
-        if (call.function() == Function.CAST && call.type().equals(Type.NUMERIC) && first.type().kind().integral()) {
+        if (call.function() == Function.CAST
+                && call.type().equals(Type.NUMERIC)
+                && first.type().kind().integral()) {
             return Optional.of(measure(Kind.SUM, first));
         }
         if (!isInteger(call.arguments().getLast(), 0)) {
@@ -181,6 +187,7 @@ final class Grouping {
 
     private static boolean isInteger(Term term, long value) {
         return term instanceof Term.Literal literal
-                && List.of(value, BigDecimal.valueOf(value)).stream().anyMatch(form -> form.equals(literal.constant().value()));
+                && List.of(value, BigDecimal.valueOf(value)).stream()
+                        .anyMatch(form -> form.equals(literal.constant().value()));
     }
 }

@@ -24,11 +24,15 @@ final class Joins {
     private Joins() {}
 
     static Block product(Block left, Block right) {
-        Substitution apart = Substitution.separating(right.rows().instances(), left.rows().instances());
+        Substitution apart =
+                Substitution.separating(right.rows().instances(), left.rows().instances());
         var canonical = new Canonical(
-                concatenate(left.rows().instances(), right.rows().instances().stream().map(apart::apply).toList()),
+                concatenate(
+                        left.rows().instances(),
+                        right.rows().instances().stream().map(apart::apply).toList()),
                 concatenate(left.rows().conjuncts(), apart.apply(right.rows().conjuncts())));
-        return new Block(canonical.rows(), canonical.restate(concatenate(left.columns(), apart.apply(right.columns()))));
+        return new Block(
+                canonical.rows(), canonical.restate(concatenate(left.columns(), apart.apply(right.columns()))));
     }
 
     /** A left, semi or anti join. Conjuncts on the right side alone filter that side before the join. */
@@ -49,8 +53,10 @@ final class Joins {
                 conjunct,
                 leaf -> isSelf(leaf) ? through(Instance.SELF, Side.RIGHT, filtered.restate(fromSelf(leaf))) : leaf));
 
-        Instance first = Instance.of(Atom.Attachment.of(kind, filtered.rows(), joining, isUnique(filtered.rows(), joining)));
-        Instance attached = Substitution.separating(List.of(first), left.rows().instances()).apply(first);
+        Instance first =
+                Instance.of(Atom.Attachment.of(kind, filtered.rows(), joining, isUnique(filtered.rows(), joining)));
+        Instance attached =
+                Substitution.separating(List.of(first), left.rows().instances()).apply(first);
         var columns = new ArrayList<>(left.columns());
         if (kind.keepsRightColumns()) {
             columns.addAll(padded(attached, Side.RIGHT, filtered.restate(right.columns()), right.risky()));
@@ -61,7 +67,8 @@ final class Joins {
 
     static Block full(Draft left, Draft right, Expression condition) {
         List<Term> seen = concatenate(throughSelf(Side.LEFT, left.columns()), throughSelf(Side.RIGHT, right.columns()));
-        var atom = Atom.Full.of(left.block().rows(), right.block().rows(), Logic.conjuncts(Terms.from(condition, seen)));
+        var atom =
+                Atom.Full.of(left.block().rows(), right.block().rows(), Logic.conjuncts(Terms.from(condition, seen)));
         Instance instance = Instance.of(atom);
         return new Block(
                 Rows.of(atom),
@@ -111,12 +118,15 @@ final class Joins {
             case Term.Call call ->
                 call.function() == Function.NULLIF
                         ? isNullIfLeavesAre(call.argument(0))
-                        : call.function().propagatesNull() && call.arguments().stream().anyMatch(Joins::isNullIfLeavesAre);
+                        : call.function().propagatesNull()
+                                && call.arguments().stream().anyMatch(Joins::isNullIfLeavesAre);
         };
     }
 
     private static List<Term> throughSelf(Side side, List<Term> columns) {
-        return columns.stream().map(column -> through(Instance.SELF, side, column)).toList();
+        return columns.stream()
+                .map(column -> through(Instance.SELF, side, column))
+                .toList();
     }
 
     private static Term through(Instance join, Side side, Term term) {

@@ -40,7 +40,8 @@ final class Rankings {
             bounds.add(Terms.test(Function.LESS, Terms.literal(offset, Type.BIGINT), rank));
         }
         if (limit.isPresent() && limit.getAsLong() < Long.MAX_VALUE - offset) {
-            bounds.add(Terms.test(Function.LESS_OR_EQUAL, rank, Terms.literal(offset + limit.getAsLong(), Type.BIGINT)));
+            bounds.add(
+                    Terms.test(Function.LESS_OR_EQUAL, rank, Terms.literal(offset + limit.getAsLong(), Type.BIGINT)));
         }
         return ranked.with(ranked.columns().subList(0, input.columns().size())).where(Terms.and(bounds));
     }
@@ -50,7 +51,8 @@ final class Rankings {
      * by a key, or failing that by every column.
      */
     private static List<Order> withoutTies(Block input, List<Term> partition, List<Order> order) {
-        List<Term> given = Draft.concatenate(partition, order.stream().map(Order::value).toList());
+        List<Term> given =
+                Draft.concatenate(partition, order.stream().map(Order::value).toList());
         Dependencies fixed = Dependencies.of(input.rows(), given);
         var complete = new ArrayList<>(order);
         for (Term term : Terms.sorted(Dependencies.keyOf(input.rows()).orElseGet(input::columns))) {

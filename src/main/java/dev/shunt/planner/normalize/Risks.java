@@ -37,7 +37,8 @@ final class Risks {
             return false;
         }
         var risks = new Risks();
-        return Facts.canFail(Expressions.substitute(expression, input.columns().stream().map(risks::standIn).toList()));
+        return Facts.canFail(Expressions.substitute(
+                expression, input.columns().stream().map(risks::standIn).toList()));
     }
 
     /** As {@link #canFail}, knowing nothing of the columns' values. */
@@ -79,7 +80,8 @@ final class Risks {
             case Measure measure ->
                 switch (measure.kind()) {
                     case COUNT -> OptionalInt.of(COUNT_DIGITS);
-                    case SUM -> measure.type().equals(Type.BIGINT) ? OptionalInt.of(INT_SUM_DIGITS) : OptionalInt.empty();
+                    case SUM ->
+                        measure.type().equals(Type.BIGINT) ? OptionalInt.of(INT_SUM_DIGITS) : OptionalInt.empty();
                     case TOTAL -> OptionalInt.empty();
                     case MIN, MAX -> digits(measure.argument());
                 };
@@ -100,7 +102,9 @@ final class Risks {
             value = new Expression.Call(Function.CAST, List.of(small), leaf.type());
         }
         if (isPositive(leaf)) {
-            Expression one = leaf.type().kind().integral() ? Expression.ONE : new Expression.Constant(BigDecimal.ONE, Type.NUMERIC);
+            Expression one = leaf.type().kind().integral()
+                    ? Expression.ONE
+                    : new Expression.Constant(BigDecimal.ONE, Type.NUMERIC);
             value = new Expression.Call(Function.GREATEST, List.of(value, one), leaf.type());
         }
         return value;

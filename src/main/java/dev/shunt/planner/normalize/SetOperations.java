@@ -35,7 +35,8 @@ final class SetOperations {
         Term shown = operation.operator() == SetOperator.EXCEPT && !operation.all()
                 ? Terms.test(Function.EQUAL, inRight, Terms.ZERO)
                 : Terms.test(Function.LESS, Terms.ZERO, copies);
-        Block kept = counted.with(Draft.concatenate(counted.columns().subList(0, width), List.of(copies))).where(shown);
+        Block kept = counted.with(Draft.concatenate(counted.columns().subList(0, width), List.of(copies)))
+                .where(shown);
         Block rows = kept.with(kept.columns().subList(0, width));
         return operation.all() ? Unions.repeated(rows, kept.columns().getLast()) : rows;
     }

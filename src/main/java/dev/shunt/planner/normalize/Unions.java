@@ -61,12 +61,17 @@ final class Unions {
                     .toList();
             Atom.Union.Branch inner = union.branches().get(branch);
             Block unfiltered = new Block(inner.rows(), Draft.concatenate(columns, List.of(inner.copies())));
-            add(unfiltered.where(inBranch(branch, Terms.and(block.rows().conjuncts()))).trimmed(), branches);
+            add(
+                    unfiltered
+                            .where(inBranch(branch, Terms.and(block.rows().conjuncts())))
+                            .trimmed(),
+                    branches);
         }
     }
 
     private static Term inBranch(int branch, Term term) {
-        return Logic.normalize(Terms.replaceLeaves(term, leaf -> ((Attribute.Choice) leaf.attribute()).terms().get(branch)));
+        return Logic.normalize(Terms.replaceLeaves(
+                term, leaf -> ((Attribute.Choice) leaf.attribute()).terms().get(branch)));
     }
 
     private static void add(Block block, List<Block> branches) {
@@ -98,8 +103,12 @@ final class Unions {
         }
         Term either = Terms.test(Function.OR, one, other);
         var conjuncts = new ArrayList<Term>();
-        first.rows().conditions().stream().filter(part -> Logic.implies(other, part)).forEach(conjuncts::add);
-        second.rows().conditions().stream().filter(part -> Logic.implies(one, part)).forEach(conjuncts::add);
+        first.rows().conditions().stream()
+                .filter(part -> Logic.implies(other, part))
+                .forEach(conjuncts::add);
+        second.rows().conditions().stream()
+                .filter(part -> Logic.implies(one, part))
+                .forEach(conjuncts::add);
         if (!Logic.implies(Terms.and(conjuncts), either)) {
             conjuncts.addAll(Logic.conjuncts(either));
         }
@@ -119,11 +128,14 @@ final class Unions {
         }
         List<Block> branches = unordered.stream().sorted(order).toList();
         var union = Atom.Union.of(branches.stream()
-                .map(branch -> new Atom.Union.Branch(branch.rows(), branch.columns().getLast()))
+                .map(branch ->
+                        new Atom.Union.Branch(branch.rows(), branch.columns().getLast()))
                 .toList());
         var columns = new ArrayList<Term>();
         for (Type type : types) {
-            List<Term> terms = branches.stream().map(branch -> branch.columns().get(columns.size())).toList();
+            List<Term> terms = branches.stream()
+                    .map(branch -> branch.columns().get(columns.size()))
+                    .toList();
             columns.add(Instance.of(union).leaf(new Attribute.Choice(terms, type)));
         }
         return new Block(Rows.of(union), columns);

@@ -59,13 +59,17 @@ final class ViewNormalizer {
 
     private Draft values(Relation.Values values) {
         Draft unit = Draft.safe(new Block(Rows.UNIT, List.of()));
-        List<Block> rows = values.rows().stream().map(row -> evaluated(project(unit, row))).toList();
+        List<Block> rows =
+                values.rows().stream().map(row -> evaluated(project(unit, row))).toList();
         return Draft.safe(Unions.of(rows, values.types()));
     }
 
     private static Draft project(Draft input, List<Expression> columns) {
         return Draft.of(
-                input.block().with(columns.stream().map(column -> term(column, input)).toList()),
+                input.block()
+                        .with(columns.stream()
+                                .map(column -> term(column, input))
+                                .toList()),
                 columns.stream().map(column -> Risks.canFail(column, input)).toList(),
                 input.pending());
     }
@@ -84,7 +88,8 @@ final class ViewNormalizer {
         Block product = Joins.product(left.carried(), right.carried());
         int split = left.carried().columns().size();
         var first = new Draft(product.with(product.columns().subList(0, split)), left.risky());
-        var second = new Draft(product.with(product.columns().subList(split, product.columns().size())), right.risky());
+        var second = new Draft(
+                product.with(product.columns().subList(split, product.columns().size())), right.risky());
         return Draft.of(
                 product.with(concatenate(first.columns(), second.columns())),
                 concatenate(left.risky(), right.risky()),
@@ -107,7 +112,8 @@ final class ViewNormalizer {
 
     private Draft aggregate(Relation.Aggregate aggregate) {
         Draft input = filtered(draft(aggregate.input()));
-        List<Term> keys = aggregate.keys().stream().map(key -> evaluate(key, input)).toList();
+        List<Term> keys =
+                aggregate.keys().stream().map(key -> evaluate(key, input)).toList();
         var calls = new ArrayList<Aggregation.Call>();
         for (AggregateCall call : aggregate.calls()) {
             Term argument = Logic.normalize(Terms.when(evaluate(call.filter(), input), term(call.argument(), input)));
@@ -121,7 +127,8 @@ final class ViewNormalizer {
 
     private Draft rank(Relation.Rank rank) {
         Draft input = Draft.safe(evaluated(rank.input()));
-        List<Term> partition = rank.partition().stream().map(key -> evaluate(key, input)).toList();
+        List<Term> partition =
+                rank.partition().stream().map(key -> evaluate(key, input)).toList();
         return Draft.safe(Rankings.rank(input.block(), rank.kind(), partition, order(rank.order(), input)));
     }
 

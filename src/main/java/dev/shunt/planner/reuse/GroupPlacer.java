@@ -116,12 +116,19 @@ final class GroupPlacer {
             Optional<Match> match = nearest(original, i);
             if (match.isPresent()) {
                 place(i, match.get().accumulator);
-                bench.add(new Step(new Part(id, placed[i].id()), Method.PATCH, design.view(), match.get().patch.wires()), wires.get(i));
+                bench.add(
+                        new Step(
+                                new Part(id, placed[i].id()),
+                                Method.PATCH,
+                                design.view(),
+                                match.get().patch.wires()),
+                        wires.get(i));
             } else {
                 add(id, i, Method.EXTEND, true);
             }
         }
-        return finish(new Store.Groups(id, keyWidth, original.partitionWidth(), List.of(placed), List.of(), Optional.of(original.id())));
+        return finish(new Store.Groups(
+                id, keyWidth, original.partitionWidth(), List.of(placed), List.of(), Optional.of(original.id())));
     }
 
     private Placement create(boolean mayRollUp) {
@@ -131,7 +138,8 @@ final class GroupPlacer {
         for (int i = 1; i < columns.size(); i++) {
             add(id, i, rolledUp ? Method.EXTEND : Method.BUILD, mayRollUp);
         }
-        return finish(new Store.Groups(id, keyWidth, design.shape().partitionWidth(), List.of(placed), List.of(), Optional.empty()));
+        return finish(new Store.Groups(
+                id, keyWidth, design.shape().partitionWidth(), List.of(placed), List.of(), Optional.empty()));
     }
 
     /** The live accumulator that is least work to turn into this column. The first has its own meaning, and stays first. */
@@ -154,11 +162,18 @@ final class GroupPlacer {
     private void add(StoreId store, int i, Method method, boolean mayRollUp) {
         GroupDesign.Column column = columns.get(i);
         place(i, new Accumulator(bench.nextNumber(), column.cell().kind()));
-        Optional<List<Wire>> rolledUp = mayRollUp ? RollUp.of(design, column.cell(), wires.get(i), bench.live()) : Optional.empty();
+        Optional<List<Wire>> rolledUp =
+                mayRollUp ? RollUp.of(design, column.cell(), wires.get(i), bench.live()) : Optional.empty();
         List<Wire> during = rolledUp.orElse(wires.get(i)).stream()
                 .map(wire -> startsAtNothing(wire, column.cell()) ? wire : bench.filled(wire))
                 .toList();
-        bench.add(new Step(new Part(store, placed[i].id()), rolledUp.isPresent() ? Method.ROLL_UP : method, column.view(), during), wires.get(i));
+        bench.add(
+                new Step(
+                        new Part(store, placed[i].id()),
+                        rolledUp.isPresent() ? Method.ROLL_UP : method,
+                        column.view(),
+                        during),
+                wires.get(i));
     }
 
     /** A total of an accumulator that starts at zero is owed nothing: all of it will arrive as changes. */
@@ -179,12 +194,24 @@ final class GroupPlacer {
     private void place(int i, Accumulator accumulator) {
         placed[i] = accumulator;
         contents.removeIf(content -> content.number() == keyWidth + accumulator.id());
-        contents.add(new Label.Column(keyWidth + accumulator.id(), columns.get(i).cell().stateId()));
+        contents.add(new Label.Column(
+                keyWidth + accumulator.id(), columns.get(i).cell().stateId()));
     }
 
     private Placement finish(Store.Groups store) {
-        bench.put(store, new Label(store.id(), design.id(), design.view(), Optional.of(design.input().id()), List.copyOf(contents)));
+        bench.put(
+                store,
+                new Label(
+                        store.id(),
+                        design.id(),
+                        design.view(),
+                        Optional.of(design.input().id()),
+                        List.copyOf(contents)));
         IntStream accumulators = Arrays.stream(placed).mapToInt(accumulator -> keyWidth + accumulator.id());
-        return new Placement(store.id(), IntStream.concat(IntStream.range(0, keyWidth), accumulators).boxed().toList());
+        return new Placement(
+                store.id(),
+                IntStream.concat(IntStream.range(0, keyWidth), accumulators)
+                        .boxed()
+                        .toList());
     }
 }

@@ -17,7 +17,10 @@ public record Label(StoreId store, Identity id, String view, Optional<Identity> 
     public record Column(int number, Identity id) {}
 
     OptionalInt find(Identity content) {
-        return columns.stream().filter(column -> column.id.equals(content)).mapToInt(Column::number).findFirst();
+        return columns.stream()
+                .filter(column -> column.id.equals(content))
+                .mapToInt(Column::number)
+                .findFirst();
     }
 
     Label withColumns(List<Column> others) {

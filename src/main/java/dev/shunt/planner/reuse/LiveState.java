@@ -39,20 +39,27 @@ public final class LiveState implements Blueprint.Precedent {
         for (Label label : all) {
             labels.put(label.store(), label);
             byIdentity.computeIfAbsent(label.id(), _ -> new ArrayList<>()).add(label);
-            label.grouped().ifPresent(rows -> byGroupedRows.computeIfAbsent(rows, _ -> new ArrayList<>()).add(label));
+            label.grouped()
+                    .ifPresent(rows -> byGroupedRows
+                            .computeIfAbsent(rows, _ -> new ArrayList<>())
+                            .add(label));
             Store.Derived store = store(label);
             circuit.wiresInto(Part.first(store)).stream()
                     .map(wire -> wire.input().stores())
                     .distinct()
-                    .forEach(input -> byInput.computeIfAbsent(input, _ -> new ArrayList<>()).add(store));
+                    .forEach(input -> byInput.computeIfAbsent(input, _ -> new ArrayList<>())
+                            .add(store));
         }
     }
 
     @Override
     public Optional<GroupKey> keyOf(Atom.Group group) {
         return holding(group.id()).stream().findFirst().map(label -> {
-            Comparator<Term> asStored = Comparator.comparingInt(key -> label.find(key.id()).orElseThrow());
-            return new GroupKey(group.keys().stream().sorted(asStored).toList(), store(label).partitionWidth());
+            Comparator<Term> asStored =
+                    Comparator.comparingInt(key -> label.find(key.id()).orElseThrow());
+            return new GroupKey(
+                    group.keys().stream().sorted(asStored).toList(),
+                    store(label).partitionWidth());
         });
     }
 
@@ -94,13 +101,16 @@ public final class LiveState implements Blueprint.Precedent {
             return Set.of();
         }
         var read = new ArrayList<>(readable.checks());
-        readable.flows().forEach(flow -> read.addAll(
-                switch (flow.source()) {
-                    case Source.Unit _ -> List.<StoreId>of();
-                    case Source.Stored stored -> List.of(stored.store());
-                    case Source.Joined join -> List.of(join.left().store(), join.right().store());
-                }));
-        List<Part> roots = read.stream().flatMap(id -> Part.of(circuit.store(id)).stream()).toList();
+        readable.flows()
+                .forEach(flow -> read.addAll(
+                        switch (flow.source()) {
+                            case Source.Unit _ -> List.<StoreId>of();
+                            case Source.Stored stored -> List.of(stored.store());
+                            case Source.Joined join ->
+                                List.of(join.left().store(), join.right().store());
+                        }));
+        List<Part> roots =
+                read.stream().flatMap(id -> Part.of(circuit.store(id)).stream()).toList();
         return circuit.upstreamOf(roots).stream().map(Part::store).collect(Collectors.toSet());
     }
 }

@@ -107,7 +107,8 @@ record Patch(List<Wire> wires, int distance, boolean isEmpty) {
     }
 
     private static int distance(Wire old, Wire wire) {
-        return without(old.filter(), wire.filter()).size() + without(wire.filter(), old.filter()).size();
+        return without(old.filter(), wire.filter()).size()
+                + without(wire.filter(), old.filter()).size();
     }
 
     private static List<Expression> without(Expression filter, Expression other) {

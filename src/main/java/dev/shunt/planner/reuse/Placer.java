@@ -24,7 +24,12 @@ public final class Placer {
     private final Map<StoreId, Placement> placements = new HashMap<>();
 
     /** The stores of the {@code refreshed} views are built anew, whatever is live. */
-    public Placer(LiveState live, Collection<Store.Table> tables, List<Design> all, Set<String> refreshed, IntSupplier numbers) {
+    public Placer(
+            LiveState live,
+            Collection<Store.Table> tables,
+            List<Design> all,
+            Set<String> refreshed,
+            IntSupplier numbers) {
         this.bench = new Workbench(live, numbers);
         this.refreshed = refreshed;
         for (Store.Table table : tables) {
@@ -46,7 +51,8 @@ public final class Placer {
     /** The same wires, over real stores. */
     public List<Wire> bind(List<Wire> wires) {
         return wires.stream()
-                .map(wire -> wire.map(this::bind, expression -> Port.move(expression, port -> bind(wire.storeAt(port), port))))
+                .map(wire -> wire.map(
+                        this::bind, expression -> Port.move(expression, port -> bind(wire.storeAt(port), port))))
                 .toList();
     }
 
@@ -79,7 +85,12 @@ public final class Placer {
         boolean anew = refreshed.contains(design.view());
         return switch (design) {
             case GroupDesign groups -> {
-                var placer = new GroupPlacer(bench, groups, groups.columns().stream().map(column -> bind(column.wires())).toList());
+                var placer = new GroupPlacer(
+                        bench,
+                        groups,
+                        groups.columns().stream()
+                                .map(column -> bind(column.wires()))
+                                .toList());
                 yield anew ? placer.build() : placer.reuse();
             }
             case RowDesign rows -> {

@@ -39,7 +39,8 @@ final class RollUp {
         return live.grouping(design.input().id()).stream()
                 .flatMap(label -> from(label, live.store(label).keyColumns().size(), design, cell).stream())
                 .min(Comparator.comparingInt(Candidate::keyWidth).thenComparingInt(Candidate::formulaSize))
-                .map(nearest -> design.countsUnit(cell) ? List.of(nearest.wire, usual.getLast()) : List.of(nearest.wire));
+                .map(nearest ->
+                        design.countsUnit(cell) ? List.of(nearest.wire, usual.getLast()) : List.of(nearest.wire));
     }
 
     private static Optional<Candidate> from(Label finer, int keyWidth, GroupDesign design, Cell cell) {
@@ -49,15 +50,22 @@ final class RollUp {
         var terms = new ArrayList<Term>();
         for (Term key : design.key().terms()) {
             Optional<Term> derived = stored(key, finer, keyWidth)
-                    .or(() -> Derivation.derive(key, part -> Logic.equalMeansSame(part) ? stored(part, finer, keyWidth) : Optional.empty()));
+                    .or(() -> Derivation.derive(
+                            key,
+                            part -> Logic.equalMeansSame(part) ? stored(part, finer, keyWidth) : Optional.empty()));
             if (derived.isEmpty()) {
                 return Optional.empty();
             }
             terms.add(derived.get());
         }
         terms.add(StoredColumns.column(finer.find(cell.id()).getAsInt(), GroupDesign.typeOf(cell)));
-        var wire = new Wire(new Input.Scan(finer.store()), Expression.TRUE, terms.stream().map(StoredColumns::read).toList(), Expression.ONE);
-        return Optional.of(new Candidate(wire, keyWidth, terms.stream().mapToInt(Term::size).sum()));
+        var wire = new Wire(
+                new Input.Scan(finer.store()),
+                Expression.TRUE,
+                terms.stream().map(StoredColumns::read).toList(),
+                Expression.ONE);
+        return Optional.of(new Candidate(
+                wire, keyWidth, terms.stream().mapToInt(Term::size).sum()));
     }
 
     private static Optional<Term> stored(Term term, Label finer, int keyWidth) {

@@ -36,7 +36,8 @@ final class RowPlacer {
 
     static Optional<Label> holderOf(RowDesign design, LiveState live) {
         return live.holding(design.id()).stream()
-                .filter(label -> design.columns().stream().allMatch(column -> label.find(column.id()).isPresent()))
+                .filter(label -> design.columns().stream()
+                        .allMatch(column -> label.find(column.id()).isPresent()))
                 .findFirst();
     }
 
@@ -51,7 +52,10 @@ final class RowPlacer {
     private Placement keep(Label label) {
         var positions = new ArrayList<Integer>();
         for (RowDesign.Column column : columns) {
-            positions.add(positions.size() < design.fixedWidth() ? positions.size() : label.find(column.id()).orElseThrow());
+            positions.add(
+                    positions.size() < design.fixedWidth()
+                            ? positions.size()
+                            : label.find(column.id()).orElseThrow());
         }
         Store.Derived store = bench.live().store(label);
         arranged(store, positions).ifPresent(preferred -> bench.keep(Part.whole(store.id()), preferred));
@@ -69,7 +73,9 @@ final class RowPlacer {
                         bench.keep(Part.whole(store.id()), match.wires);
                     } else {
                         store = Stores.like(store, new StoreId(bench.nextNumber()), List.of(), Optional.of(store.id()));
-                        bench.add(new Step(Part.whole(store.id()), Method.PATCH, design.view(), match.patch.wires()), match.wires);
+                        bench.add(
+                                new Step(Part.whole(store.id()), Method.PATCH, design.view(), match.patch.wires()),
+                                match.wires);
                     }
                     bench.put(store, label(store.id(), match.positions));
                     return new Placement(store.id(), match.positions);
@@ -84,7 +90,8 @@ final class RowPlacer {
                         .flatMap(old -> positions(old, wire).stream()))
                 .findFirst()
                 .flatMap(positions -> arranged(store, positions)
-                        .flatMap(after -> Patch.between(before, after, bench).map(patch -> new Match(store, positions, after, patch))));
+                        .flatMap(after -> Patch.between(before, after, bench)
+                                .map(patch -> new Match(store, positions, after, patch))));
     }
 
     /** Where the old wire has each column of the new one. */
@@ -94,7 +101,9 @@ final class RowPlacer {
             IntStream candidates = positions.size() < design.fixedWidth()
                     ? IntStream.of(positions.size())
                     : IntStream.range(0, old.columns().size()).filter(position -> !positions.contains(position));
-            var found = candidates.filter(position -> old.columns().get(position).equals(column)).findFirst();
+            var found = candidates
+                    .filter(position -> old.columns().get(position).equals(column))
+                    .findFirst();
             if (found.isEmpty()) {
                 return Optional.empty();
             }
@@ -141,7 +150,13 @@ final class RowPlacer {
         var id = new StoreId(bench.nextNumber());
         List<Integer> positions = IntStream.range(0, columns.size()).boxed().toList();
         bench.put(Stores.like(design.shape(), id, List.of(), Optional.empty()), label(id, positions));
-        bench.add(new Step(Part.whole(id), method, view, wires.stream().map(bench::filled).toList()), wires);
+        bench.add(
+                new Step(
+                        Part.whole(id),
+                        method,
+                        view,
+                        wires.stream().map(bench::filled).toList()),
+                wires);
         return new Placement(id, positions);
     }
 

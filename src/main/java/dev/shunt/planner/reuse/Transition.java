@@ -56,7 +56,9 @@ public final class Transition {
         live.stores().forEach(store -> running.addAll(Part.of(store)));
         Set<Part> all = meanwhile.upstreamOf(running);
         during = new Lowering(meanwhile, all, bench::nextNumber).dataflow();
-        steps = bench.steps().values().stream().filter(step -> all.contains(step.part())).toList();
+        steps = bench.steps().values().stream()
+                .filter(step -> all.contains(step.part()))
+                .toList();
     }
 
     public Dataflow during() {
@@ -78,12 +80,17 @@ public final class Transition {
 
     /** The view that a derived store, of either version, is kept for. */
     public Optional<String> viewOf(StoreId store) {
-        return Optional.ofNullable(bench.live().labels().getOrDefault(store, bench.labels().get(store))).map(Label::view);
+        return Optional.ofNullable(
+                        bench.live().labels().getOrDefault(store, bench.labels().get(store)))
+                .map(Label::view);
     }
 
     /** The labels of the stores that remain after the swap. */
     public List<Label> labels() {
-        return after().stores().stream().filter(Store.Derived.class::isInstance).map(this::label).toList();
+        return after().stores().stream()
+                .filter(Store.Derived.class::isInstance)
+                .map(this::label)
+                .toList();
     }
 
     private Label label(Store store) {

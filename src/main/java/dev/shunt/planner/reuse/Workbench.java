@@ -85,7 +85,9 @@ final class Workbench {
 
     /** The store that this one is a fork of, or else itself. */
     StoreId original(StoreId id) {
-        return circuit.store(id) instanceof Store.Derived derived ? derived.forkOf().orElse(id) : id;
+        return circuit.store(id) instanceof Store.Derived derived
+                ? derived.forkOf().orElse(id)
+                : id;
     }
 
     /** False if the wire names an accumulator that a fork has left behind. */

@@ -38,7 +38,12 @@ public sealed interface Input {
             case Unit unit -> unit;
             case Scan scan -> new Scan(stores.apply(scan.store));
             case Join join ->
-                new Join(join.kind, join.keyWidth, stores.apply(join.left), stores.apply(join.right), expressions.apply(join.condition));
+                new Join(
+                        join.kind,
+                        join.keyWidth,
+                        stores.apply(join.left),
+                        stores.apply(join.right),
+                        expressions.apply(join.condition));
         };
     }
 }

@@ -50,7 +50,9 @@ public final class Lifting {
         return switch (flow.source()) {
             case Source.Unit _ -> positional;
             case Source.Stored(StoreId store) ->
-                positional.map(id -> id, each -> toPorts(each, store, Port.LEFT)).withInput(new Input.Scan(store));
+                positional
+                        .map(id -> id, each -> toPorts(each, store, Port.LEFT))
+                        .withInput(new Input.Scan(store));
             case Source.Joined join -> joined(join, positional);
         };
     }
@@ -59,12 +61,14 @@ public final class Lifting {
         var row = new ArrayList<>(columns(join.left(), Port.LEFT));
         row.addAll(columns(join.right(), Port.RIGHT));
         Wire wire = positional.map(id -> id, each -> Expressions.substitute(each, row));
-        var filter = new ArrayList<>(List.of(toPorts(join.left().filter(), join.left().store(), Port.LEFT), wire.filter()));
+        var filter = new ArrayList<>(
+                List.of(toPorts(join.left().filter(), join.left().store(), Port.LEFT), wire.filter()));
         var condition = new ArrayList<Expression>();
         List<Expression> matching = join.kind() == JoinKind.INNER ? filter : condition;
         matching.add(toPorts(join.right().filter(), join.right().store(), Port.RIGHT));
         matching.add(Expressions.substitute(join.condition(), row));
-        var input = new Input.Join(join.kind(), join.keyWidth(), join.left().store(), join.right().store(), Expressions.and(condition));
+        var input = new Input.Join(
+                join.kind(), join.keyWidth(), join.left().store(), join.right().store(), Expressions.and(condition));
         return wire.withInput(input).withFilter(Expressions.and(filter));
     }
 
@@ -82,9 +86,15 @@ public final class Lifting {
 
     private int column(StoreId id, int position) {
         return switch (circuit.store(id)) {
-            case Store.Groups groups when position >= groups.keyWidth() ->
-                groups.keyWidth() + groups.accumulators().get(position - groups.keyWidth()).id();
-            case Store.Ranking _ when position == circuit.wiresInto(Part.whole(id)).getFirst().columns().size() -> Port.EXTRA;
+            case Store.Groups groups
+            when position >= groups.keyWidth() ->
+                groups.keyWidth()
+                        + groups.accumulators()
+                                .get(position - groups.keyWidth())
+                                .id();
+            case Store.Ranking _
+            when position
+                    == circuit.wiresInto(Part.whole(id)).getFirst().columns().size() -> Port.EXTRA;
             case Store _ -> position;
         };
     }

@@ -39,7 +39,9 @@ public final class Lowering {
         this.circuit = circuit;
         this.parts = parts;
         this.numbers = numbers;
-        circuit.stores().stream().filter(store -> parts.contains(Part.first(store))).forEach(store -> lower(store.id()));
+        circuit.stores().stream()
+                .filter(store -> parts.contains(Part.first(store)))
+                .forEach(store -> lower(store.id()));
     }
 
     public Dataflow dataflow() {
@@ -51,7 +53,8 @@ public final class Lowering {
             case Input.Unit _ -> new Flow(new Source.Unit(), wire.filter(), wire.columns(), wire.copies());
             case Input.Scan(StoreId store) -> {
                 Wire positional = wire.map(id -> id, each -> toPositions(each, store));
-                yield new Flow(new Source.Stored(store), positional.filter(), positional.columns(), positional.copies());
+                yield new Flow(
+                        new Source.Stored(store), positional.filter(), positional.columns(), positional.copies());
             }
             case Input.Join join -> joined(join, wire);
         };
@@ -66,7 +69,8 @@ public final class Lowering {
         }
         Store store = circuit.store(id);
         List<Part> own = Part.of(store).stream().filter(parts::contains).toList();
-        own.forEach(part -> circuit.wiresInto(part).forEach(wire -> wire.input().stores().forEach(this::lower)));
+        own.forEach(part ->
+                circuit.wiresInto(part).forEach(wire -> wire.input().stores().forEach(this::lower)));
         if (store instanceof Store.Derived derived) {
             derived.forkOf().ifPresent(this::lower);
         }
@@ -79,7 +83,9 @@ public final class Lowering {
                         Stores.like(
                                 rows,
                                 id,
-                                circuit.wiresInto(Part.whole(id)).stream().map(wire -> feed(wire, List.of())).toList(),
+                                circuit.wiresInto(Part.whole(id)).stream()
+                                        .map(wire -> feed(wire, List.of()))
+                                        .toList(),
                                 rows.forkOf());
                 });
     }
@@ -92,7 +98,8 @@ public final class Lowering {
                 Optional<Bundle> open = bundles.stream()
                         .filter(bundle -> bundle.keys.equals(keys) && !bundle.accumulators.contains(part.accumulator()))
                         .findFirst();
-                Bundle bundle = open.orElseGet(() -> new Bundle(keys, new ArrayList<>(), new ArrayList<>(keys.columns())));
+                Bundle bundle =
+                        open.orElseGet(() -> new Bundle(keys, new ArrayList<>(), new ArrayList<>(keys.columns())));
                 if (open.isEmpty()) {
                     bundles.add(bundle);
                 }
@@ -104,9 +111,12 @@ public final class Lowering {
                 groups.id(),
                 groups.keyWidth(),
                 groups.partitionWidth(),
-                groups.accumulators().stream().filter(each -> own.contains(new Part(groups.id(), each.id()))).toList(),
+                groups.accumulators().stream()
+                        .filter(each -> own.contains(new Part(groups.id(), each.id())))
+                        .toList(),
                 bundles.stream()
-                        .map(bundle -> feed(bundle.keys.withColumns(List.copyOf(bundle.values)), List.copyOf(bundle.accumulators)))
+                        .map(bundle -> feed(
+                                bundle.keys.withColumns(List.copyOf(bundle.values)), List.copyOf(bundle.accumulators)))
                         .toList(),
                 groups.forkOf());
     }
@@ -143,13 +153,16 @@ public final class Lowering {
         return new Flow(
                 source,
                 Expressions.remap(above.filter(), row::get),
-                above.columns().stream().map(column -> Expressions.remap(column, row::get)).toList(),
+                above.columns().stream()
+                        .map(column -> Expressions.remap(column, row::get))
+                        .toList(),
                 Expressions.remap(above.copies(), row::get));
     }
 
     private static Expression take(List<Expression> conjuncts, int side) {
         List<Expression> taken = conjuncts.stream()
-                .filter(conjunct -> Port.within(conjunct).stream().allMatch(port -> port.side() == side && port.column() != Port.EXTRA))
+                .filter(conjunct -> Port.within(conjunct).stream()
+                        .allMatch(port -> port.side() == side && port.column() != Port.EXTRA))
                 .toList();
         conjuncts.removeAll(taken);
         return Expressions.and(taken);
@@ -166,19 +179,25 @@ public final class Lowering {
     private Source.Side side(StoreId store, Expression filter, Map<Integer, Type> used) {
         var columns = new ArrayList<Expression>();
         used.forEach((index, type) -> columns.add(
-                Port.at(index).column() == Port.EXTRA ? Expression.TRUE : toPositions(new Expression.Column(index, type), store)));
+                Port.at(index).column() == Port.EXTRA
+                        ? Expression.TRUE
+                        : toPositions(new Expression.Column(index, type), store)));
         return new Source.Side(store, toPositions(filter, store), List.copyOf(columns));
     }
 
     private Expression toPositions(Expression expression, StoreId store) {
-        return Expressions.remap(expression, index -> position(lowered.get(store), Port.at(index).column()));
+        return Expressions.remap(
+                expression, index -> position(lowered.get(store), Port.at(index).column()));
     }
 
     private static int position(Store store, int column) {
         return switch (store) {
-            case Store.Groups groups when column >= groups.keyWidth() ->
+            case Store.Groups groups
+            when column >= groups.keyWidth() ->
                 groups.keyWidth() + Part.of(groups).indexOf(Part.holding(groups, column));
-            case Store.Ranking ranking when column == Port.EXTRA -> ranking.feeds().getFirst().flow().columns().size();
+            case Store.Ranking ranking
+            when column == Port.EXTRA ->
+                ranking.feeds().getFirst().flow().columns().size();
             case Store _ -> column;
         };
     }

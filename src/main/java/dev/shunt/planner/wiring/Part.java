@@ -15,7 +15,9 @@ public record Part(StoreId store, int accumulator) {
     /** The first is the one that says which rows there are. */
     public static List<Part> of(Store store) {
         return store instanceof Store.Groups groups
-                ? groups.accumulators().stream().map(each -> new Part(store.id(), each.id())).toList()
+                ? groups.accumulators().stream()
+                        .map(each -> new Part(store.id(), each.id()))
+                        .toList()
                 : List.of(whole(store.id()));
     }
 

@@ -17,13 +17,15 @@ public final class Stores {
                 new Store.Groups(id, groups.keyWidth(), groups.partitionWidth(), groups.accumulators(), feeds, forkOf);
             case Store.Index index -> new Store.Index(id, index.keyWidth(), index.partitionWidth(), feeds, forkOf);
             case Store.Ranking ranking ->
-                new Store.Ranking(id, ranking.keyWidth(), ranking.kind(), ranking.order(), ranking.limit(), feeds, forkOf);
+                new Store.Ranking(
+                        id, ranking.keyWidth(), ranking.kind(), ranking.order(), ranking.limit(), feeds, forkOf);
             case Store.Check _ -> new Store.Check(id, feeds, forkOf);
         };
     }
 
     public static Store.Groups withAccumulators(Store.Groups model, List<Accumulator> accumulators) {
-        return new Store.Groups(model.id(), model.keyWidth(), model.partitionWidth(), accumulators, model.feeds(), model.forkOf());
+        return new Store.Groups(
+                model.id(), model.keyWidth(), model.partitionWidth(), accumulators, model.feeds(), model.forkOf());
     }
 
     /** Whether one could be a fork of the other. */
