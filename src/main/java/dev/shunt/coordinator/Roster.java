@@ -98,10 +98,13 @@ final class Roster {
     }
 
     boolean holds(NodeId node, ShardId shard) {
-        if (!up.containsKey(node)) { return false; }
-CheckpointId recorded = term.state().checkpoint().id();
-Holdings known = holdings.get(node);
-return recorded.equals(CheckpointId.ORIGIN) || (known.checkpoint.equals(recorded) && known.shards.contains(shard));
+        if (!up.containsKey(node)) {
+            return false;
+        }
+        CheckpointId recorded = term.state().checkpoint().id();
+        Holdings known = holdings.get(node);
+        return recorded.equals(CheckpointId.ORIGIN)
+                || (known.checkpoint.equals(recorded) && known.shards.contains(shard));
     }
 
     List<NodeId> holders(ShardId shard, Collection<NodeId> among) {
