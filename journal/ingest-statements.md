@@ -15,8 +15,8 @@ node-wide cache of bound statements. Meanwhile JSqlParser was replaced by a pars
 The general binder takes 21 us for a lookup by key and 22 us for a join with GROUP BY, once warm.
 `COPY` of the same table, from bytes to checked and encoded changes, does 1.1M rows/s at first and 2.0M once warm.
 
-**Wrong guesses.** We expected the hand-made path to win fifty-fold; it wins about twofold, or 0.07 of a core at the
-target rate. We also expected `COPY` to need numbers parsed straight from bytes. A `String` for each field is fast enough.
+**Wrong guesses.** We took the hand-made path to be essential. Against the new parser it wins about twofold, or 0.07 of a
+core at the target rate. We also expected `COPY` to need numbers parsed straight from bytes. A `String` for each field is fast enough.
 
 **Choice.** The cache is gone: 22 us does not pay for a shared lock and a rule for staleness. A prepared statement still
 keeps its own binding until the catalog changes. The hand-made path stays, narrowly, for its cold start, which is when a
