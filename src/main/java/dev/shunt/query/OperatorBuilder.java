@@ -4,8 +4,10 @@ import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.SetOperator;
 import dev.shunt.algebra.rewrite.PushDownFilters;
 import dev.shunt.database.Snapshot;
+import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
+import dev.shunt.expression.Function;
 import dev.shunt.expression.logic.Facts;
 import dev.shunt.query.operator.Cursors;
 import dev.shunt.query.operator.HashAggregate;
@@ -16,9 +18,8 @@ import dev.shunt.query.operator.Ranker;
 import dev.shunt.query.operator.Sorter;
 import dev.shunt.query.scan.ShardRead;
 import dev.shunt.value.RowCursor;
+import dev.shunt.value.Type;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 
 /** Turns a relation into a tree of cursors, leaving to the shards all that they can do. Building reads no row. */
 final class OperatorBuilder {
@@ -50,15 +51,22 @@ final class OperatorBuilder {
         };
     }
 
-    /** The shards would turn a failure into NULL, so what can fail stays here. */
+    /** The shards would turn a failure into NULL, so they pass the rows on which a conjunct fails, to fail here. */
     private static RowCursor filter(RowCursor input, Expression condition) {
         if (!(input instanceof ShardRead read)) {
             return Cursors.filter(input, condition);
         }
-        Map<Boolean, List<Expression>> byRisk =
-                Expressions.conjuncts(condition).stream().collect(Collectors.partitioningBy(Facts::canFail));
-        ShardRead filtered = read.filter(Expressions.and(byRisk.get(false)));
-        return byRisk.get(true).isEmpty() ? filtered : Cursors.filter(filtered, Expressions.and(byRisk.get(true)));
+        List<Expression> conjuncts = Expressions.conjuncts(condition);
+        List<Expression> risky = conjuncts.stream().filter(Facts::canFail).toList();
+        ShardRead filtered = read.filter(Expressions.and(conjuncts.stream()
+                .map(conjunct -> risky.contains(conjunct) ? holdsOrFails(conjunct) : conjunct)
+                .toList()));
+        return risky.isEmpty() ? filtered : Cursors.filter(filtered, Expressions.and(risky));
+    }
+
+    private static Expression holdsOrFails(Expression predicate) {
+        var failure = new Expression.Call(Function.FAILURE_OF, List.of(predicate), Type.TEXT);
+        return Expressions.or(List.of(predicate, Expressions.not(Calls.of(Function.IS_NULL, failure))));
     }
 
     private static RowCursor project(RowCursor input, List<Expression> columns) {

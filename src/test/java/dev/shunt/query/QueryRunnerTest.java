@@ -118,6 +118,12 @@ class QueryRunnerTest {
     }
 
     @Test
+    void aFilterThatCouldFailStillSavesSendingRows() {
+        assertThat(run("SELECT 1 FROM lines WHERE item * 2 < 6")).hasSize(3);
+        assertThat(snapshot.rowsGiven()).isEqualTo(3);
+    }
+
+    @Test
     void anInterruptCancels() {
         Thread.currentThread().interrupt();
         try {
