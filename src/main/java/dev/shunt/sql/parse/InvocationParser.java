@@ -26,7 +26,7 @@ final class InvocationParser {
             case "extract" -> plain(name, tokens.parenthesized(this::extractArguments));
             case "position" -> plain(name, tokens.parenthesized(this::positionArguments));
             case "substring" -> plain(name, tokens.parenthesized(this::substringArguments));
-            case "overlay" -> plain(name, tokens.parenthesized(this::overlayArguments));
+            case "overlay" -> throw SourceError.unsupported(name.offset(), "OVERLAY");
             case "trim" -> tokens.parenthesized(() -> trim(name.offset()));
             default -> ordinary(name);
         };
@@ -81,9 +81,9 @@ final class InvocationParser {
     }
 
     private List<Term> positionArguments() {
-        Term needle = terms.term(Precedence.OTHER);
+        Term needle = terms.tighterThan(Precedence.MEMBERSHIP);
         tokens.expect("in");
-        return List.of(terms.term(Precedence.OTHER), needle);
+        return List.of(terms.tighterThan(Precedence.MEMBERSHIP), needle);
     }
 
     private List<Term> substringArguments() {
@@ -96,17 +96,6 @@ final class InvocationParser {
                 arguments.add(start.orElse(new Term.Numeral(tokens.offset(), "1")));
             }
             length.ifPresent(arguments::add);
-        }
-        return arguments;
-    }
-
-    private List<Term> overlayArguments() {
-        var arguments = new ArrayList<>(tokens.list(terms::term));
-        if (tokens.accept("placing")) {
-            arguments.add(terms.term());
-            tokens.expect("from");
-            arguments.add(terms.term());
-            tokens.after("for", terms::term).ifPresent(arguments::add);
         }
         return arguments;
     }

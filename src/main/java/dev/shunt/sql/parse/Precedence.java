@@ -5,6 +5,7 @@ import java.util.Set;
 
 /** PostgreSQL's levels, from the loosest. */
 enum Precedence {
+    NONE,
     OR,
     AND,
     NOT,
@@ -19,14 +20,9 @@ enum Precedence {
     POWER,
     COLLATE,
     SIGN,
-    CAST,
-    OPERAND;
+    CAST;
 
     private static final Set<String> NEGATABLE = Keywords.words("between in like ilike similar");
-
-    Precedence tighter() {
-        return values()[ordinal() + 1];
-    }
 
     /** The level of the infix or postfix operator that comes next, if one does. */
     static Optional<Precedence> ofNext(Tokens tokens) {

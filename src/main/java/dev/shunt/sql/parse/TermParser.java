@@ -27,15 +27,15 @@ final class TermParser {
     }
 
     Term term() {
-        return term(Precedence.OR);
+        return tighterThan(Precedence.NONE);
     }
 
-    /** Stops before any operator that is looser than the given level. */
-    Term term(Precedence loosest) {
+    /** Stops before any operator of the given level or a looser one. */
+    Term tighterThan(Precedence bound) {
         return tokens.nested(() -> {
             Term term = prefixed();
             for (var level = Precedence.ofNext(tokens);
-                    level.isPresent() && level.get().compareTo(loosest) >= 0;
+                    level.isPresent() && level.get().compareTo(bound) > 0;
                     level = Precedence.ofNext(tokens)) {
                 tokens.deepen();
                 term = extend(term, level.get());
@@ -47,11 +47,11 @@ final class TermParser {
     private Term prefixed() {
         int offset = tokens.offset();
         if (tokens.accept("not")) {
-            return new Term.Not(offset, term(Precedence.NOT));
+            return new Term.Not(offset, tighterThan(Precedence.NOT));
         }
         if (tokens.sees("-") || tokens.sees("+")) {
             String sign = tokens.next().text();
-            Term operand = term(Precedence.SIGN);
+            Term operand = tighterThan(Precedence.SIGN);
             // The sign joins the numeral, as -2147483648 is an INT although 2147483648 is not.
             if (sign.equals("-") && operand instanceof Term.Numeral numeral) {
                 String digits = numeral.digits();
@@ -61,7 +61,7 @@ final class TermParser {
         }
         if (tokens.peek().kind() == Token.Kind.OPERATOR
                 && Precedence.ofNext(tokens).orElseThrow() == Precedence.OTHER) {
-            return new Term.Operation(offset, tokens.next().text(), List.of(term(Precedence.SUM)));
+            return new Term.Operation(offset, tokens.next().text(), List.of(tighterThan(Precedence.OTHER)));
         }
         return operands.operand();
     }
@@ -76,14 +76,14 @@ final class TermParser {
             case COMPARISON, OTHER, SUM, PRODUCT, POWER -> infix(left, level, offset);
             case COLLATE -> collated(left);
             case CAST -> cast(left, offset);
-            case NOT, SIGN, OPERAND -> throw new IllegalStateException(level + " has no infix operator");
+            case NONE, NOT, SIGN -> throw new IllegalStateException(level + " has no infix operator");
         };
     }
 
     private List<Term> chain(Term first, String connective, Precedence level) {
         var terms = new ArrayList<>(List.of(first));
         while (tokens.accept(connective)) {
-            terms.add(term(level.tighter()));
+            terms.add(tighterThan(level));
         }
         return List.copyOf(terms);
     }
@@ -93,7 +93,7 @@ final class TermParser {
         if (tokens.seesAny(QUANTIFIERS)) {
             return quantified(left, symbol, offset);
         }
-        Term right = term(level.tighter());
+        Term right = tighterThan(level);
         if (level == Precedence.COMPARISON && Precedence.ofNext(tokens).equals(Optional.of(level))) {
             throw tokens.unexpected();
         }
@@ -122,7 +122,7 @@ final class TermParser {
             return new Term.IsNull(offset, left, negated);
         }
         if (tokens.accept("distinct", "from")) {
-            return negatedIf(!negated, new Term.NotDistinct(offset, left, term(Precedence.COMPARISON)));
+            return negatedIf(!negated, new Term.NotDistinct(offset, left, tighterThan(Precedence.IS)));
         }
         if (tokens.sees("true") || tokens.sees("false")) {
             return negatedIf(
@@ -151,9 +151,9 @@ final class TermParser {
 
     private Term between(Term value, int offset) {
         boolean symmetric = !tokens.accept("asymmetric") && tokens.accept("symmetric");
-        Term first = term(Precedence.COMPARISON);
+        Term first = tighterThan(Precedence.IS);
         tokens.expect("and");
-        Term second = term(Precedence.OTHER);
+        Term second = tighterThan(Precedence.MEMBERSHIP);
         Term ascending = within(value, first, second, offset);
         return symmetric ? new Term.Or(offset, List.of(ascending, within(value, second, first, offset))) : ascending;
     }
@@ -172,9 +172,10 @@ final class TermParser {
         if (tokens.seesAny(QUANTIFIERS)) {
             throw SourceError.unsupported(offset, "LIKE with ANY or ALL");
         }
-        Term pattern = term(Precedence.OTHER);
+        Term pattern = tighterThan(Precedence.MEMBERSHIP);
         if (tokens.accept("escape")) {
-            pattern = Term.Invocation.plain(offset, "like_escape", List.of(pattern, term(Precedence.OTHER)));
+            pattern =
+                    Term.Invocation.plain(offset, "like_escape", List.of(pattern, tighterThan(Precedence.MEMBERSHIP)));
         }
         return new Term.Operation(offset, ignoreCase ? "~~*" : "~~", List.of(value, pattern));
     }
