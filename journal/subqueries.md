@@ -27,7 +27,8 @@ without a key. A scalar lookup by primary key still groups the inner table, alth
 
 **How it is checked.** `TpchTest` asserts that in all 22 queries each join has an equality or a single-row side, and that
 the answers are PostgreSQL's. `SubqueryFuzzTest` draws nested and lateral subqueries through joins, groups, windows, limits
-and set operations. It runs 1,500 by default; 20,000 seeds passed once. MUTANTS
+and set operations. It runs 1,500 by default; 20,000 seeds passed once. Four bugs put in on purpose (no `COALESCE` on counts, no NULL check in
+`NOT IN`, `=` on the domain, and the domain taken from one side of a full join) were each caught by seed 65 or earlier.
 
 **The one disagreement was PostgreSQL's.** Seed 1735 reduces to this, on the test's tables:
 
