@@ -61,6 +61,15 @@ public record Rows(List<Instance> instances, List<List<Term.Leaf>> classes, List
         Set<Instance> needed = new LinkedHashSet<>();
         instances.stream().filter(instance -> !instance.isLookup()).forEach(instance -> need(instance, needed));
         Terms.leaves(conditions).forEach(leaf -> need(leaf.instance(), needed));
+        return with(needed, terms);
+    }
+
+    /** The same rows, with any further lookups that the terms need. */
+    public Rows including(List<? extends Term> terms) {
+        return with(new LinkedHashSet<>(instances), terms);
+    }
+
+    private Rows with(Set<Instance> needed, List<? extends Term> terms) {
         Terms.leaves(terms).forEach(leaf -> need(leaf.instance(), needed));
         return needed.size() == instances.size() && needed.containsAll(instances)
                 ? this

@@ -173,7 +173,7 @@ public final class GroupDesign implements Design {
         terms.add(cell.argument());
         Rows rows =
                 cell.levels().isEmpty() ? group.input() : Rows.of(cell.levels().getLast());
-        return blueprint.taps(rows.supplying(terms)).stream()
+        return blueprint.taps(rows.including(terms)).stream()
                 .map(tap -> tap.wire(terms))
                 .toList();
     }

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Orders joins from the normal form alone, so that the same meaning gets the same stores.
@@ -34,7 +35,12 @@ final class JoinOrder {
         CROSS_PRODUCT
     }
 
-    private record Step(Cost cost, int size, Set<Instance> left, Set<Instance> right, Optional<Instance> attached) {}
+    private record Step(Cost cost, int size, Set<Instance> left, Set<Instance> right, Optional<Instance> attached) {
+        /** An aggregate changes whenever any of its rows does, so it should pass through few stores. */
+        long derived() {
+            return Stream.concat(left.stream(), right.stream()).filter(instance -> !(instance.atom() instanceof Atom.Table)).count();
+        }
+    }
 
     private final Rows rows;
     private final List<Set<Instance>> joined = new ArrayList<>();
@@ -116,7 +122,7 @@ final class JoinOrder {
         }
         Step step = steps.stream()
                 .sorted(Comparator.comparing(Step::cost)
-                        .thenComparingInt(Step::size)
+                        .thenComparingInt(Step::size).thenComparingLong(Step::derived)
                         .thenComparingInt(each -> -reach(each.right).size()))
                 .findFirst()
                 .orElseThrow();
