@@ -38,7 +38,9 @@ final class JoinOrder {
     private record Step(Cost cost, int size, Set<Instance> left, Set<Instance> right, Optional<Instance> attached) {
         /** An aggregate changes whenever any of its rows does, so it should pass through few stores. */
         long derived() {
-            return Stream.concat(left.stream(), right.stream()).filter(instance -> !(instance.atom() instanceof Atom.Table)).count();
+            return Stream.concat(left.stream(), right.stream())
+                    .filter(instance -> !(instance.atom() instanceof Atom.Table))
+                    .count();
         }
     }
 
@@ -122,7 +124,8 @@ final class JoinOrder {
         }
         Step step = steps.stream()
                 .sorted(Comparator.comparing(Step::cost)
-                        .thenComparingInt(Step::size).thenComparingLong(Step::derived)
+                        .thenComparingInt(Step::size)
+                        .thenComparingLong(Step::derived)
                         .thenComparingInt(each -> -reach(each.right).size()))
                 .findFirst()
                 .orElseThrow();

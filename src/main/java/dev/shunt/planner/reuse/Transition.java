@@ -4,11 +4,14 @@ import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.expression.Expression;
 import dev.shunt.planner.wiring.Circuit;
+import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Lowering;
 import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Stores;
 import dev.shunt.planner.wiring.Wire;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -55,10 +58,32 @@ public final class Transition {
         var running = new HashSet<>(kept);
         live.stores().forEach(store -> running.addAll(Part.of(store)));
         Set<Part> all = meanwhile.upstreamOf(running);
-        during = new Lowering(meanwhile, all, bench::nextNumber).dataflow();
         steps = bench.steps().values().stream()
                 .filter(step -> all.contains(step.part()))
                 .toList();
+        makeForksWait(meanwhile);
+        during = new Lowering(meanwhile, all, bench::nextNumber).dataflow();
+    }
+
+    /**
+     * After the swap nothing says what a fork came from, so a checkpoint must hold it first. The swap waits for one only
+     * if there is a fill, so where there is none, a fork is given one of no rows.
+     */
+    private void makeForksWait(Circuit meanwhile) {
+        if (steps.stream().flatMap(step -> step.during().stream()).anyMatch(Wire::fill)) {
+            return;
+        }
+        steps.stream()
+                .filter(step -> step.method() == Step.Method.PATCH)
+                .findFirst()
+                .ifPresent(fork -> {
+                    List<Expression> nulls = fork.during().getFirst().columns().stream()
+                            .<Expression>map(column -> new Expression.Constant(null, column.type()))
+                            .toList();
+                    var wires = new ArrayList<>(fork.during());
+                    wires.add(new Wire(new Input.Unit(), Expression.FALSE, nulls, Expression.ONE, true));
+                    meanwhile.connect(fork.part(), wires);
+                });
     }
 
     public Dataflow during() {
