@@ -11,10 +11,16 @@ import java.util.stream.Stream;
 /** All the choices of one run, and its supply of names that were never used before. */
 public final class Dice {
     private final SplittableRandom random;
+    private final long seed;
     private int names;
 
     public Dice(long seed) {
-        random = new SplittableRandom(seed);
+        this.seed = seed;
+        this.random = new SplittableRandom(seed);
+    }
+
+    public long seed() {
+        return seed;
     }
 
     /** Both ends are included. */

@@ -1,0 +1,127 @@
+package dev.shunt.differential;
+
+import dev.shunt.admin.PlanOptions;
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.algebra.TableDefinition;
+import dev.shunt.database.Snapshot;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.differential.model.Dice;
+import dev.shunt.differential.model.Schema;
+import dev.shunt.differential.model.Write;
+import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.Plan;
+import dev.shunt.planner.Planner;
+import dev.shunt.testing.EngineRig;
+import dev.shunt.testing.MemoryState;
+import dev.shunt.value.ValueText;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/** The real planner and engine in this process, driven as the coordinator drives them, in step with the oracle. */
+final class LocalGraph implements AutoCloseable {
+    private final Oracle oracle;
+    private final EngineRig rig;
+    private final Planner planner = new Planner();
+    private final List<RowChange> sinceCheckpoint = new ArrayList<>();
+    private List<MemoryState> checkpoint;
+    private Schema schema;
+    private GraphVersion live = GraphVersion.EMPTY;
+    private Dataflow running = Dataflow.EMPTY;
+    private int freeNumber = 1;
+
+    LocalGraph(Dice dice, Oracle oracle, Schema first) throws SQLException {
+        this.oracle = oracle;
+        int nodes = dice.between(1, 3);
+        this.rig = EngineRig.inMemory(nodes, nodes + dice.between(0, 2), dice.between(0, 1 << 30));
+        Plan plan = begin(first, false);
+        rig.fill(running, 100);
+        checkpoint();
+        swap(plan, first);
+    }
+
+    Schema schema() {
+        return schema;
+    }
+
+    /** Plans a migration and installs its transition. */
+    Plan begin(Schema desired, boolean fullRefresh) {
+        List<String> names = desired.names();
+        List<String> statements = desired.statements();
+        var sources = new ArrayList<SourceFile>();
+        for (int i = 0; i < names.size(); i++) {
+            sources.add(new SourceFile(names.get(i) + ".sql", statements.get(i)));
+        }
+        Plan plan;
+        try {
+            plan = planner.plan(live, sources, new PlanOptions(fullRefresh, false, true, Optional.empty()), freeNumber);
+        } catch (RuntimeException e) {
+            throw new IllegalStateException("No plan for\n" + String.join("\n", statements), e);
+        }
+        freeNumber = plan.nextFreeNumber();
+        running = plan.transition();
+        return plan;
+    }
+
+    void swap(Plan plan, Schema desired) throws SQLException {
+        live = plan.next();
+        running = live.dataflow();
+        schema = desired;
+        oracle.define(desired);
+    }
+
+    void cancel() {
+        running = live.dataflow();
+    }
+
+    /** Runs one epoch, and tells whether all fills have finished. */
+    boolean epoch(List<Write> writes, long fillRowsPerShard) throws SQLException {
+        var changes = new ArrayList<RowChange>();
+        for (Write write : writes) {
+            Catalog.Writable table = live.catalog().tables().get(write.table().name());
+            for (List<String> row : oracle.write(write)) {
+                RowChange upsert = EngineRig.upsert(table, parse(row, table.definition()));
+                changes.add(write.deletes() ? RowChange.delete(upsert.table(), upsert.key()) : upsert);
+            }
+        }
+        sinceCheckpoint.addAll(changes);
+        return rig.epoch(running, changes, fillRowsPerShard).filled();
+    }
+
+    void checkpoint() {
+        checkpoint = rig.checkpoint();
+        sinceCheckpoint.clear();
+    }
+
+    /** Returns to the checkpoint, and replays the writes since under the newest dataflow. */
+    void failOver() {
+        rig.restart(checkpoint);
+        rig.write(running, sinceCheckpoint);
+    }
+
+    /** Compares every table and view, and some queries that the shards help with. */
+    void check(String moment, Dice dice) throws SQLException {
+        try (Snapshot snapshot = rig.snapshot(live.catalog())) {
+            oracle.check(moment, dice, sql -> LocalQueries.ask(snapshot, sql));
+        }
+    }
+
+    @Override
+    public void close() {
+        rig.close();
+    }
+
+    private static Object[] parse(List<String> row, TableDefinition table) {
+        var values = new Object[row.size()];
+        Arrays.setAll(
+                values,
+                i -> row.get(i) == null
+                        ? null
+                        : ValueText.parse(row.get(i), table.columns().get(i).type()));
+        return values;
+    }
+}
