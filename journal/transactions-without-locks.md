@@ -1,6 +1,6 @@
 # Transactions without locks
 
-All of this was reasoned and then tested for correctness. No alternative was built or timed.
+Except where a number is given, this was reasoned and then tested for correctness, and no alternative was timed.
 
 **Problem.** Writes are acknowledged before they are computed, so no node knows a row's newest value when a write arrives.
 Yet `UPDATE t SET n = n + 1` must lose nothing, and ingest must not pay for that.
@@ -9,6 +9,10 @@ Yet `UPDATE t SET n = n + 1` must lose nothing, and ingest must not pay for that
 flushed snapshot and name the keys that they wrote or looked up, absent ones too, and the commit fails if any has been
 written since. Locks were rejected because they would have to survive failover, and ingest would have to check them.
 The price: a contended key takes about one reading write an epoch, and a `DELETE` by key cannot say how many rows it found.
+
+**Measured** on three local nodes, on a busy machine, one run each. An `UPDATE` of one row took 90-210 ms, as it waits
+for epochs. Four clients incrementing one row did 22 a second; 5 of 95 statements ran out of retries, and none was lost.
+`ON CONFLICT DO NOTHING` of 5,000 rows took 6.6 s with one lookup after another, and 0.9 s with 128 under way at once.
 
 **Reading one's own writes.** The obvious way is to patch scans of a written table's store. But a view that only filters
 scans that same store, so some views would show uncommitted rows and others not, depending on the plan. The patch

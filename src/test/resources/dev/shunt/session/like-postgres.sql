@@ -35,6 +35,13 @@ INSERT INTO item VALUES (1, 'o', 0), (1, 'p', 0) ON CONFLICT (id) DO UPDATE SET 
 INSERT INTO item (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 2
 INSERT INTO item (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 10
 
+-- More keys than are looked up at once
+INSERT INTO item (id) VALUES (0), (1), (2), (3), (4), (5), (6)
+INSERT INTO item (id) SELECT 49 * a.id + 7 * b.id + c.id FROM item a, item b, item c ON CONFLICT DO NOTHING
+INSERT INTO item (id) SELECT 2 * id FROM item ON CONFLICT (id) DO UPDATE SET qty = item.qty + 1
+UPDATE item SET id = 684 + 342 - id WHERE id <= 342
+UPDATE item SET id = id + 1000
+
 -- UPDATE, also of keys
 INSERT INTO item VALUES (1, 'a', 1), (2, 'b', 2), (3, 'c', 3)
 INSERT INTO pair VALUES (1, 'x', 'p'), (1, 'x', 'q')

@@ -10,9 +10,11 @@ import dev.shunt.sql.BoundStatement.OnConflict;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Runs any write, by reading what it needs from a snapshot. */
@@ -47,29 +49,29 @@ public final class ReadingWrites {
     private Affected insert(BoundStatement.Insert insert) {
         var affected = new Affected(transaction, "INSERT 0", insert.returning(), parameters);
         var edit = new TableEdit(transaction, snapshot, insert.table(), affected);
-        Consumer<Object[]> action = switch (insert.onConflict()) {
-            case OnConflict.Overwrite _ -> edit::insert;
+        switch (insert.onConflict()) {
+            case OnConflict.Overwrite _ -> forEach(insert.rows(), edit::insert);
             case OnConflict.DoNothing _ ->
-                row -> {
-                    if (!edit.hasTouched(row) && edit.find(row).isEmpty()) {
-                        edit.insert(row);
+                forEachWithExisting(insert.rows(), edit, (proposed, existing) -> {
+                    if (existing.isEmpty() && !edit.hasTouched(proposed)) {
+                        edit.insert(proposed);
                     }
-                };
-            case OnConflict.DoUpdate doUpdate -> insertOrUpdate(doUpdate, edit);
-        };
-        forEach(insert.rows(), action);
+                });
+            case OnConflict.DoUpdate doUpdate ->
+                forEachWithExisting(insert.rows(), edit, insertOrUpdate(doUpdate, edit));
+        }
         edit.finish();
         return affected;
     }
 
-    private Consumer<Object[]> insertOrUpdate(OnConflict.DoUpdate clause, TableEdit edit) {
+    private BiConsumer<Object[], Optional<Object[]>> insertOrUpdate(OnConflict.DoUpdate clause, TableEdit edit) {
         Evaluator condition = RowExpressions.compile(clause.condition(), parameters);
         var newRow = new RowExpressions(clause.newRow(), parameters);
-        return proposed -> {
+        return (proposed, existing) -> {
             if (edit.hasTouched(proposed)) {
                 throw affectedTwice();
             }
-            Optional<Object[]> existing = edit.find(proposed);
+
             if (existing.isEmpty()) {
                 edit.insert(proposed);
                 return;
@@ -97,6 +99,19 @@ public final class ReadingWrites {
         var affected = new Affected(transaction, "DELETE", delete.returning(), parameters);
         forEach(delete.rows(), new TableEdit(transaction, snapshot, delete.table(), affected)::delete);
         return affected;
+    }
+
+    private void forEachWithExisting(
+            Relation relation, TableEdit edit, BiConsumer<Object[], Optional<Object[]>> action) {
+        var batch = new ArrayList<Object[]>();
+        forEach(relation, row -> {
+            batch.add(row);
+            if (batch.size() == TableEdit.LOOKUPS_AT_ONCE) {
+                edit.findEach(batch, action);
+                batch.clear();
+            }
+        });
+        edit.findEach(batch, action);
     }
 
     private void forEach(Relation relation, Consumer<Object[]> action) {

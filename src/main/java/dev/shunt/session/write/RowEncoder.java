@@ -69,7 +69,7 @@ public final class RowEncoder {
         return Arrays.stream(keyColumns).mapToObj(column -> row[column]).toList();
     }
 
-    private byte[] key(Object[] row) {
+    byte[] key(Object[] row) {
         scratch.reset();
         for (int column : keyColumns) {
             KeyCodec.write(scratch, row[column]);

@@ -6,12 +6,12 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.session.transaction.Transaction;
-import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.ValueText;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -19,13 +19,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 
 /**
  * One reading statement's changes to its table. Every key that it writes or looks up, present or not, becomes a
  * condition of the commit.
  */
 final class TableEdit {
+    /** Scans start when they are opened, so this many lookups share one wait for the network. */
+    static final int LOOKUPS_AT_ONCE = 128;
+
     /** The heap that a key takes in the sets below. */
     private static final int TRACKING_BYTES = 200;
 
@@ -53,18 +58,22 @@ final class TableEdit {
         transaction.include(table);
     }
 
-    /** Also checks the row, as PostgreSQL does even if it is then not inserted. */
     boolean hasTouched(Object[] row) {
-        ByteBuffer key = ByteBuffer.wrap(encoder.upsert(row).key());
+        ByteBuffer key = ByteBuffer.wrap(encoder.key(row));
         return occupied.contains(key) || replaced.containsKey(key);
     }
 
-    /** The row that had this row's key when the statement began. */
-    Optional<Object[]> find(Object[] row) {
-        List<Object> key = encoder.keyValues(row);
-        Optional<Object[]> found = lookUp(key);
-        transaction.dependOn(table.store().id(), KeyCodec.encode(key), snapshot.point());
-        return found;
+    /** Passes on each row with the one that had its key when the statement began. */
+    void findEach(List<Object[]> rows, BiConsumer<Object[], Optional<Object[]>> action) {
+        for (Object[] row : rows) {
+            // As in PostgreSQL, a row must be valid even if it is then not inserted.
+            transaction.dependOn(table.store().id(), encoder.upsert(row).key(), snapshot.point());
+        }
+        List<Optional<Object[]>> existing =
+                lookUp(rows.stream().map(encoder::keyValues).toList());
+        for (int i = 0; i < rows.size(); i++) {
+            action.accept(rows.get(i), existing.get(i));
+        }
     }
 
     void insert(Object[] row) {
@@ -95,11 +104,16 @@ final class TableEdit {
 
     /** Settles the rows that changed key. Uniqueness is checked only now, so that {@code SET id = id + 1} works. */
     void finish() {
-        arrivals.forEach((key, values) -> {
-            if (!replaced.containsKey(key) && lookUp(values).isPresent()) {
-                throw duplicate(values);
-            }
-        });
+        arrivals.keySet().removeAll(replaced.keySet());
+        arrivals.values().stream()
+                .gather(Gatherers.windowFixed(LOOKUPS_AT_ONCE))
+                .forEach(keys -> {
+                    for (Optional<Object[]> existing : lookUp(keys)) {
+                        if (existing.isPresent()) {
+                            throw duplicate(encoder.keyValues(existing.get()));
+                        }
+                    }
+                });
         replaced.forEach((key, removal) -> {
             if (!occupied.contains(key)) {
                 transaction.writeIfUnchanged(removal, snapshot.point());
@@ -113,14 +127,20 @@ final class TableEdit {
         return occupied.add(ByteBuffer.wrap(change.key()));
     }
 
-    private Optional<Object[]> lookUp(List<Object> key) {
+    private List<Optional<Object[]>> lookUp(List<List<Object>> keys) {
         Flow wholeTable = snapshot.catalog()
                 .relations()
                 .get(table.definition().name())
                 .flows()
                 .getFirst();
-        try (RowCursor rows = snapshot.scan(wholeTable, key)) {
-            return Optional.ofNullable(transaction.nextRow(rows));
+        var scans = new ArrayList<RowCursor>();
+        try {
+            keys.forEach(key -> scans.add(snapshot.scan(wholeTable, key)));
+            return scans.stream()
+                    .map(scan -> Optional.ofNullable(transaction.nextRow(scan)))
+                    .toList();
+        } finally {
+            scans.forEach(RowCursor::close);
         }
     }
 
