@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,7 +38,7 @@ public record SnapshotFile(Path path, Position last, LogEntryProto seats) {
     static void write(Path path, Position last, LogEntryProto seats, Content state) throws IOException {
         try (FileChannel channel = FileChannel.open(path, CREATE, WRITE, TRUNCATE_EXISTING)) {
             var checksum = new CRC32C();
-            var checked = new CheckedOutputStream(Channels.newOutputStream(channel.position(Integer.BYTES)), checksum);
+            var checked = new CheckedOutputStream(new FlushedAsItGrows(channel.position(Integer.BYTES)), checksum);
             var output = new DataOutputStream(new BufferedOutputStream(checked, BUFFER_BYTES)) {
                 @Override
                 public void close() {

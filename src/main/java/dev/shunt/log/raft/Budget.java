@@ -70,8 +70,9 @@ public record Budget(long bytes) {
         Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf(bytes / 4));
         // Ratis fills what it allocates with zeros, and flushes them too.
         Log.setPreallocatedSize(properties, SizeInBytes.valueOf(4096));
-        Log.setQueueByteLimit(properties, SizeInBytes.valueOf(pendingBytes()));
-        // Appends are limited before they reach Ratis.
+        // Appends are limited before they reach Ratis, whose own limits would block heartbeats or refuse entries.
+        Log.setQueueElementLimit(properties, Integer.MAX_VALUE);
+        Log.setQueueByteLimit(properties, SizeInBytes.valueOf(2 * pendingBytes()));
         Write.setElementLimit(properties, Integer.MAX_VALUE);
         Write.setByteLimit(properties, SizeInBytes.valueOf(4 * pendingBytes()));
     }

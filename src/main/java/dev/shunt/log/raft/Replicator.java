@@ -34,6 +34,9 @@ import org.apache.ratis.util.Timestamp;
  */
 final class Replicator extends LogAppenderBase {
     private static final int BATCH_BYTES = 4 << 20;
+    /** Reading an entry takes a lock that appends want too, and no heartbeat leaves while a batch is gathered. */
+    private static final int BATCH_ENTRIES = 500;
+
     private static final int PIECE_BYTES = 2 << 20;
     private static final long HEARTBEAT_MILLIS = 200;
     /** How long news of a commit waits for an entry to travel with. */
@@ -130,7 +133,7 @@ final class Replicator extends LogAppenderBase {
 
     private List<LogEntryProto> batchFrom(long first) throws IOException {
         var batch = new ArrayList<LogEntryProto>();
-        for (long bytes = 0; bytes < BATCH_BYTES; ) {
+        for (long bytes = 0; bytes < BATCH_BYTES && batch.size() < BATCH_ENTRIES; ) {
             LogEntryProto entry = getRaftLog().get(first + batch.size());
             if (entry == null) {
                 break;
