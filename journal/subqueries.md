@@ -29,6 +29,8 @@ without a key. A scalar lookup by primary key still groups the inner table, alth
 the answers are PostgreSQL's. `SubqueryFuzzTest` draws nested and lateral subqueries through joins, groups, windows, limits
 and set operations. It runs 1,500 by default; 20,000 seeds passed once. Four bugs put in on purpose (no `COALESCE` on counts, no NULL check in
 `NOT IN`, `=` on the domain, and the domain taken from one side of a full join) were each caught by seed 65 or earlier.
+`QueriesAsViewsTest` keeps the same queries as views, through the planner and the engine, while rows change: 200 by
+default, and 5,000 passed once.
 
 **The one disagreement was PostgreSQL's.** Seed 1735 reduces to this, on the test's tables:
 

@@ -1,4 +1,5 @@
 -- One query a line. Names, types and rows must equal PostgreSQL's, and so must the order if the line ends in "-- ordered".
+-- Each is also kept as a view, unless the line ends in "-- not a view".
 -- Tokens and precedence
 SELECT 1, -1, - -1, -2147483648, 2147483648, 9223372036854775808, 1.50, .5, 1., 1e3, 1.5e-3, 1e-2, 'x', NULL, true
 SELECT 2 * 3 ^ 2, -2 ^ 2, 2 ^ 3 ^ 2, 'a' || 1 + 2, 1 + 2 || 'a', 7 % -4, 1<-1, 2*-3, 10 - 2 - 3, 100 / 10 / 5, @ -3 + 1, +a FROM t
@@ -20,7 +21,7 @@ SELECT EXTRACT(year FROM d), EXTRACT('dow' FROM d), SUBSTRING(s FROM 2 FOR 2), S
 SELECT TRIM(s), TRIM(BOTH 'a' FROM s), TRIM(LEADING FROM s), TRIM(TRAILING 'e ' FROM s), TRIM(FROM s), trim(s, 'ae'), TRIM('a' FROM s) FROM t
 SELECT (a, b) = (1, 10), (a, b) <> (1, 10), (a, b) < (1, 20), (a, b, id) >= (1, 10, 2), (a, b) IN ((1, 10), (2, NULL)), ROW(a, b) IS NULL, (a, b) IS NOT NULL, (a, b) IS DISTINCT FROM (2, NULL) FROM t
 SELECT (SELECT 1), (SELECT max(a) FROM t), (SELECT * FROM (SELECT 2 AS two) x)::text, EXISTS (SELECT 1), NOT EXISTS (SELECT), 1 IN (SELECT 1), ((SELECT 1) + 1), ((SELECT 1) UNION (SELECT 1))
-SELECT current_date > DATE '2020-01-01', now() >= now()
+SELECT current_date > DATE '2020-01-01', now() >= now() -- not a view
 -- Joins
 SELECT * FROM t, u
 SELECT * FROM t JOIN u ON t.a = u.a AND t.id < u.id + 1
@@ -77,7 +78,7 @@ SELECT id FROM t ORDER BY id OFFSET 1 ROW FETCH FIRST 2 ROWS ONLY -- ordered
 SELECT id FROM t ORDER BY id FETCH NEXT ROW ONLY
 SELECT id FROM t ORDER BY id OFFSET 5 LIMIT ALL
 SELECT id FROM t LIMIT NULL
-SELECT id FROM t LIMIT 0
+SELECT id FROM t LIMIT 0 -- not a view
 (SELECT id FROM t ORDER BY b, id) LIMIT '2' -- ordered
 (SELECT id FROM t) ORDER BY b, id -- ordered
 SELECT * FROM (SELECT id FROM t ORDER BY id DESC LIMIT 3) x WHERE id < 7
