@@ -68,7 +68,7 @@ class QueriesAsViewsTest {
         try (EngineRig rig = EngineRig.inMemory(2, 3, sql.hashCode())) {
             rig.fill(plan.transition(), 100);
             for (Sample state : List.of(before, after, before)) {
-                rig.write(plan.next().dataflow(), changes(catalog, state == before ? after : before, state));
+                rig.write(plan.next().dataflow(), changes(catalog, state.equals(before) ? after : before, state));
                 try (var snapshot = rig.snapshot(catalog)) {
                     assertThat(MemorySnapshot.text(new QueryRunner().run(wholeView.rows(), List.of(), snapshot)))
                             .as(sql)
