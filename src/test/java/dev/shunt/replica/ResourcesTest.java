@@ -90,11 +90,9 @@ class ResourcesTest {
         StateSnapshot old = rig.state.seal();
         rig.state.drop(SPACE);
         rig.checkpoint(B);
-        rig.checkpoint(B);
         assertRows(old, SPACE, 50_000);
         old.close();
         eventually(() -> {
-            rig.checkpoint(B);
             assertThat(rig.files(A, ".*sst").getFirst().toFile().length()).isLessThan(100_000);
             assertThat(rig.files(B, ".*sst").getFirst().toFile().length()).isLessThan(100_000);
         });

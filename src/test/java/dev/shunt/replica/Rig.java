@@ -7,21 +7,21 @@ import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StateReader;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
+import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** Three nodes with one shard, which the first leads. It stands in for the log, and fills a space with known rows. */
 final class Rig implements AutoCloseable {
@@ -125,12 +125,19 @@ final class Rig implements AutoCloseable {
 
     /** The node's files whose names match, largest first. */
     List<Path> files(NodeId node, String pattern) {
-        try (Stream<Path> paths = Files.walk(folder(node))) {
-            return paths.filter(path -> path.getFileName().toString().matches(pattern))
-                    .sorted(Comparator.comparingLong(path -> -path.toFile().length()))
-                    .toList();
-        } catch (IOException | UncheckedIOException e) {
-            throw new AssertionError("Files came or went during the listing", e);
+        List<Path> found = new ArrayList<>();
+        collect(folder(node).toFile(), pattern, found);
+        found.sort(Comparator.comparingLong(path -> -path.toFile().length()));
+        return found;
+    }
+
+    /** Unlike {@code Files.walk}, this does not mind a file that a compaction deletes meanwhile. */
+    private static void collect(File folder, String pattern, List<Path> found) {
+        for (File file : Objects.requireNonNullElse(folder.listFiles(), new File[0])) {
+            if (file.getName().matches(pattern)) {
+                found.add(file.toPath());
+            }
+            collect(file, pattern, found);
         }
     }
 

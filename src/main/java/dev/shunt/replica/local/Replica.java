@@ -204,6 +204,10 @@ public final class Replica {
             closeState();
             slot.discard();
         }
+        if (!isLed()) {
+            // Its user may have closed it, and this reference would keep its caches alive.
+            closeState();
+        }
         holdings = currentHoldings();
         present = Files.exists(folder);
         if (damaged) {

@@ -2,6 +2,9 @@ package dev.shunt.storage.disk;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongPredicate;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Range;
@@ -24,42 +27,48 @@ final class Reclaimer implements AutoCloseable {
     /** Less garbage than this part of the replica is left for the next compaction that happens to reach it. */
     private static final double WORTH_COMPACTING = 0.15;
 
+    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final RocksDB database;
     private final Failures failures;
+    private final LongPredicate hasVersionBefore;
     private boolean deletionOwed = true;
-    private boolean compactionOwed = true;
-    /** The checkpoint after which the last deletion was made. Versions up to it keep the deleted entries alive. */
-    private long deletedAt = -1;
-
+    /** The last of a chain of threads, each of which first waits for the one before. Null if there never was one. */
     private Thread compaction;
 
-    Reclaimer(RocksDB database, Failures failures) {
+    private volatile boolean closed;
+
+    Reclaimer(RocksDB database, Failures failures, LongPredicate hasVersionBefore) {
         this.database = database;
         this.failures = failures;
+        this.hasVersionBefore = hasVersionBefore;
     }
 
-    /** Does what has become possible. A failure is only logged, because the next checkpoint tries again. */
-    void afterIngest(Manifest before, Manifest after, long oldestVersionInUse) {
+    /** A failure is only logged, because the next checkpoint tries again. */
+    void afterIngest(Manifest before, Manifest after) {
         deletionOwed |= !after.ceilings().keySet().containsAll(before.ceilings().keySet());
+        if (!deletionOwed) {
+            return;
+        }
         try {
-            if (deletionOwed && deleteGaps(after)) {
-                deletedAt = after.id().number();
-                compactionOwed = true;
+            deleteGaps(after);
+            if (isWorthCompacting(after)) {
+                Thread earlier = compaction;
+                compaction = Thread.ofPlatform()
+                        .name("storage-reclaim")
+                        .daemon()
+                        .start(() -> {
+                            await(earlier);
+                            compact(after);
+                        });
             }
             deletionOwed = false;
-            if (compactionOwed && oldestVersionInUse > deletedAt && (compaction == null || !compaction.isAlive())) {
-                compactionOwed = false;
-                if (garbageBytes(after) > WORTH_COMPACTING * database.getLongProperty("rocksdb.live-sst-files-size")) {
-                    compaction =
-                            Thread.ofPlatform().name("storage-reclaim").daemon().start(this::compact);
-                }
-            }
         } catch (RocksDBException e) {
-            LOG.warn(failures.of("free dropped spaces in", e).getMessage());
+            LOG.warn("{}", failures.of("free dropped spaces in", e).getMessage());
         }
     }
 
-    private boolean deleteGaps(Manifest manifest) throws RocksDBException {
+    private void deleteGaps(Manifest manifest) throws RocksDBException {
         boolean deleted = false;
         try (RocksIterator iterator = database.newIterator();
                 WriteOptions unlogged = new WriteOptions().setDisableWAL(true)) {
@@ -77,10 +86,9 @@ final class Reclaimer implements AutoCloseable {
                 database.flush(flush);
             }
         }
-        return deleted;
     }
 
-    private long garbageBytes(Manifest manifest) {
+    private boolean isWorthCompacting(Manifest manifest) throws RocksDBException {
         long bytes = 0;
         for (Gap gap : gaps(manifest)) {
             try (Slice from = new Slice(DiskKeys.start(gap.from));
@@ -89,14 +97,22 @@ final class Reclaimer implements AutoCloseable {
                 bytes += database.getApproximateSizes(range, SizeApproximationFlag.INCLUDE_FILES)[0];
             }
         }
-        return bytes;
+        return bytes > WORTH_COMPACTING * database.getLongProperty("rocksdb.live-sst-files-size");
     }
 
-    private void compact() {
+    /** Waits until no version can read the dropped layers, as a compaction would have to keep them until then. */
+    private void compact(Manifest manifest) {
+        while (!closed && hasVersionBefore.test(manifest.id().number())) {
+            LockSupport.parkNanos(POLL_NANOS);
+        }
         try (CompactRangeOptions options = new CompactRangeOptions().setExclusiveManualCompaction(false)) {
-            database.compactRange(database.getDefaultColumnFamily(), null, null, options);
+            if (!closed && isWorthCompacting(manifest)) {
+                database.compactRange(database.getDefaultColumnFamily(), null, null, options);
+            }
         } catch (RocksDBException e) {
-            LOG.info(failures.of("compact", e).getMessage());
+            if (!closed) {
+                LOG.warn("{}", failures.of("compact", e).getMessage());
+            }
         }
     }
 
@@ -114,13 +130,19 @@ final class Reclaimer implements AutoCloseable {
         return gaps;
     }
 
-    /** Waits for the compaction, which the caller must have cancelled. */
+    /** Cancels all of the database's background work for good, and waits until no thread of its own is inside it. */
     @Override
     public void close() {
+        closed = true;
+        database.cancelAllBackgroundWork(false);
+        await(compaction);
+    }
+
+    private static void await(Thread thread) {
         boolean interrupted = false;
-        while (compaction != null && compaction.isAlive()) {
+        while (thread != null && thread.isAlive()) {
             try {
-                compaction.join();
+                thread.join();
             } catch (InterruptedException e) {
                 interrupted = true;
             }

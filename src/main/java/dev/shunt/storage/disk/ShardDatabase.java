@@ -25,7 +25,7 @@ public final class ShardDatabase implements AutoCloseable {
         this.database = database;
         this.failures = failures;
         this.manifest = manifest;
-        this.reclaimer = new Reclaimer(database, failures);
+        this.reclaimer = new Reclaimer(database, failures, this::hasVersionBefore);
     }
 
     /** Makes an empty database. It is a separate step, so that one that lost its files never opens as empty. */
@@ -84,12 +84,12 @@ public final class ShardDatabase implements AutoCloseable {
         }
         Manifest before = manifest;
         manifest = readManifest(database, failures);
-        long oldestInUse = Long.MAX_VALUE;
-        for (DiskVersion version : versions) {
-            version.stopKeepingIterators();
-            oldestInUse = Math.min(oldestInUse, version.manifest().id().number());
-        }
-        reclaimer.afterIngest(before, manifest, oldestInUse);
+        versions.forEach(DiskVersion::stopKeepingIterators);
+        reclaimer.afterIngest(before, manifest);
+    }
+
+    private boolean hasVersionBefore(long checkpoint) {
+        return versions.stream().anyMatch(version -> version.manifest().id().number() < checkpoint);
     }
 
     /** Makes a copy in a new folder on the same file system, mostly of hard links. */
@@ -114,7 +114,6 @@ public final class ShardDatabase implements AutoCloseable {
     @Override
     public void close() {
         versions.forEach(DiskVersion::end);
-        database.cancelAllBackgroundWork(false);
         reclaimer.close();
         database.close();
     }

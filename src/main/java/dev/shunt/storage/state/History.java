@@ -33,6 +33,9 @@ final class History implements AutoCloseable {
     /** Null once closed. */
     private volatile View view;
 
+    /** Whether the leader has read through a view in this epoch. If not, no superseded version need wait for a seal. */
+    private volatile boolean reading;
+
     private long installedEpoch;
     /** No run may hold changes from both sides of a cut. */
     private long lastCutEpoch;
@@ -53,6 +56,15 @@ final class History implements AutoCloseable {
             throw new StorageException("The shard's state is closed");
         }
         return newest;
+    }
+
+    /** The newest view. Its version of the disk lasts until the next seal. */
+    View viewToRead() {
+        // This writes the flag and then reads the view, and an install does the reverse, so one sees the other.
+        if (!reading) {
+            reading = true;
+        }
+        return view();
     }
 
     void checkOpen() {
@@ -79,6 +91,7 @@ final class History implements AutoCloseable {
         }
         View next = new View(last.epoch() + 1, layout, images, last.disk(), last.mirrors());
         view = next;
+        reading = false;
         releaseSuperseded();
         return new ViewSnapshot(next, ledger);
     }
@@ -168,6 +181,9 @@ final class History implements AutoCloseable {
         view = new View(last.epoch(), last.layout(), images, disk, mirrors);
         last.mirrors().clear();
         superseded.add(last.disk());
+        if (!reading) {
+            releaseSuperseded();
+        }
         installedEpoch = cut.epoch();
         cuts.keySet().removeIf(id -> id.number() <= disk.manifest().id().number());
     }

@@ -101,6 +101,6 @@ final class OpenLayer implements LayerReader {
     }
 
     private SealedLayer sealed() {
-        return owner.view().layer(number);
+        return owner.sealed(number);
     }
 }

@@ -25,16 +25,16 @@ final class OpenLayers {
         this.history = history;
         this.cache = cache;
         this.mirrors = mirrors;
-        epoch = view().epoch() + 1;
-        nextNumber = view().layout().nextLayer();
+        epoch = history.view().epoch() + 1;
+        nextNumber = history.view().layout().nextLayer();
     }
 
     long epoch() {
         return epoch;
     }
 
-    View view() {
-        return history.view();
+    SealedLayer sealed(int number) {
+        return history.viewToRead().layer(number);
     }
 
     int nextNumber() {
@@ -43,7 +43,7 @@ final class OpenLayers {
 
     /** Opens a layer that the shard had when it began to be led. */
     OpenLayer open(int number) {
-        boolean empty = !view().images().containsKey(number);
+        boolean empty = !history.view().images().containsKey(number);
         return new OpenLayer(number, this, new EntryTable(cache, empty), mirrors.open(number));
     }
 
