@@ -56,12 +56,8 @@ final class LocalGraph implements AutoCloseable {
         for (int i = 0; i < names.size(); i++) {
             sources.add(new SourceFile(names.get(i) + ".sql", statements.get(i)));
         }
-        Plan plan;
-        try {
-            plan = planner.plan(live, sources, new PlanOptions(fullRefresh, false, true, Optional.empty()), freeNumber);
-        } catch (RuntimeException e) {
-            throw new IllegalStateException("No plan for\n" + String.join("\n", statements), e);
-        }
+        Plan plan =
+                planner.plan(live, sources, new PlanOptions(fullRefresh, false, true, Optional.empty()), freeNumber);
         freeNumber = plan.nextFreeNumber();
         running = plan.transition();
         return plan;

@@ -39,19 +39,23 @@ class RandomEditsTest {
                 Change change = Change.draw(dice, oracle, graph.schema());
                 String history = "Change %d of the chain: %s".formatted(link, change);
                 try {
-                    Plan plan = graph.begin(change.after(), dice.percent(3));
+                    boolean fullRefresh = dice.percent(3);
+                    Plan plan = graph.begin(change.after(), fullRefresh);
                     history += plan.tables();
-                    migrate(dice, graph, change, plan);
+                    if (migrate(dice, graph, change, plan)) {
+                        tally.countSwap(dice, change, plan, fullRefresh);
+                    }
                 } catch (Mismatch mismatch) {
                     throw mismatch.after(history);
                 } catch (RuntimeException | AssertionError e) {
-                    throw new AssertionError(history, e);
+                    throw new AssertionError(String.join("\n", change.before().statements()) + "\n" + history, e);
                 }
             }
         }
     }
 
-    private void migrate(Dice dice, LocalGraph graph, Change change, Plan plan) throws SQLException {
+    /** Returns false if the migration was cancelled. */
+    private boolean migrate(Dice dice, LocalGraph graph, Change change, Plan plan) throws SQLException {
         boolean fills = hasFill(plan);
         if (plan.tables().stream().allMatch(table -> table.changeClass() == ChangeClass.METADATA)) {
             assertThat(fills).as("a plan that is all metadata has a fill").isFalse();
@@ -60,11 +64,11 @@ class RandomEditsTest {
             tally.count("migrations cancelled", 1);
             graph.cancel();
             exercise(dice, graph, "after the migration was cancelled");
-            return;
+            return false;
         }
         graph.swap(plan, change.after());
         exercise(dice, graph, "after the swap");
-        tally.countSwap(dice, change, plan);
+        return true;
     }
 
     /** Returns false if the migration is to be cancelled. */

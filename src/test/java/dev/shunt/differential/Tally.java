@@ -23,9 +23,13 @@ final class Tally {
         events.merge(event, times, Integer::sum);
     }
 
-    synchronized void countSwap(Dice dice, Change change, Plan plan) {
+    synchronized void countSwap(Dice dice, Change change, Plan plan, boolean fullRefresh) {
         count("migrations swapped in", 1);
         count("edits swapped in", change.edits().size());
+        if (fullRefresh) {
+            count("full refreshes", 1);
+            return;
+        }
         ChangeClass dearest = plan.tables().stream()
                 .map(TableChange::changeClass)
                 .max(Comparator.naturalOrder())

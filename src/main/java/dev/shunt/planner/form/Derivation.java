@@ -32,6 +32,10 @@ public final class Derivation {
 
     /** The month of an instant is the month of its day. A period will do if the normal form shows no difference. */
     private static Optional<Term> fromFinerPeriod(Term.Call call, Function<Term, Optional<Term>> known) {
+        // The other arguments are kept as they are, so they must not need a row.
+        if (!call.arguments().reversed().stream().skip(1).allMatch(Term.Literal.class::isInstance)) {
+            return Optional.empty();
+        }
         for (Term period : Periods.around(call.arguments().getLast())) {
             Optional<Term> atHand = known.apply(period);
             if (atHand.isPresent() && Logic.normalize(over(call, period)).equals(call)) {

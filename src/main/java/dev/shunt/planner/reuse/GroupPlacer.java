@@ -56,7 +56,7 @@ final class GroupPlacer {
     Placement reuse() {
         Optional<Label> holder = holderOf(design, bench.live());
         if (holder.isPresent()) {
-            return keep(holder.get());
+            return wouldFeedItself(holder.get()) ? create(true) : keep(holder.get());
         }
         Optional<Match> nearest = bench.counterparts(design, wires.getFirst()).stream()
                 .map(Store.Groups.class::cast)
@@ -66,11 +66,21 @@ final class GroupPlacer {
             return create(true);
         }
         Store.Groups store = nearest.get().store;
-        return nearest.get().patch.isEmpty() && bench.claim(store.id()) ? extend(store) : fork(store);
+        boolean inPlace = nearest.get().patch.isEmpty()
+                && wires.stream().noneMatch(column -> bench.comesAfter(column, store.id()))
+                && bench.claim(store.id());
+        return inPlace ? extend(store) : fork(store);
     }
 
     Placement build() {
         return create(false);
+    }
+
+    /** A new accumulator cannot be fed from a fork of its own groups, as a fork comes after its original. */
+    private boolean wouldFeedItself(Label label) {
+        return IntStream.range(0, columns.size())
+                .filter(i -> label.find(columns.get(i).cell().stateId()).isEmpty())
+                .anyMatch(i -> bench.comesAfter(wires.get(i), label.store()));
     }
 
     private Placement keep(Label label) {

@@ -90,6 +90,13 @@ final class Workbench {
                 : id;
     }
 
+    /** Whether the wires read, however indirectly, a fork of the store. */
+    boolean comesAfter(List<Wire> wires, StoreId store) {
+        return circuit.upstreamOf(circuit.readBy(wires)).stream()
+                .anyMatch(part ->
+                        !part.store().equals(store) && original(part.store()).equals(store));
+    }
+
     /** False if the wire names an accumulator that a fork has left behind. */
     boolean canRead(Wire wire) {
         return circuit.readBy(List.of(wire)).stream().allMatch(circuit::has);
