@@ -47,7 +47,8 @@ public sealed interface Attribute extends Identity.Bearer {
     record Choice(List<Term> terms, Type type) implements Attribute {
         @Override
         public Identity id() {
-            return Identity.of("choice").andInOrder(terms);
+            // A union of no branches has only its types to tell its columns apart.
+            return Identity.of(terms.isEmpty() ? type.kind().name() : "choice").andInOrder(terms);
         }
     }
 

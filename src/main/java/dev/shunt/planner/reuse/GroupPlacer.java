@@ -76,7 +76,7 @@ final class GroupPlacer {
         return create(false);
     }
 
-    /** A new accumulator cannot be fed from a fork of its own groups, as a fork comes after its original. */
+    /** A new accumulator cannot be fed from state that is fed by its own groups, or is a fork of them. */
     private boolean wouldFeedItself(Label label) {
         return IntStream.range(0, columns.size())
                 .filter(i -> label.find(columns.get(i).cell().stateId()).isEmpty())
@@ -173,7 +173,7 @@ final class GroupPlacer {
         GroupDesign.Column column = columns.get(i);
         place(i, new Accumulator(bench.nextNumber(), column.cell().kind()));
         Optional<List<Wire>> rolledUp =
-                mayRollUp ? RollUp.of(design, column.cell(), wires.get(i), bench.live()) : Optional.empty();
+                mayRollUp ? RollUp.of(design, column.cell(), wires.get(i), bench.live()).filter(finer -> !bench.comesAfter(finer, store)) : Optional.empty();
         List<Wire> during = rolledUp.orElse(wires.get(i)).stream()
                 .map(wire -> startsAtNothing(wire, column.cell()) ? wire : bench.filled(wire))
                 .toList();

@@ -8,6 +8,8 @@ import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Stores;
 import dev.shunt.planner.wiring.Wire;
+import java.util.ArrayDeque;
+import java.util.stream.Stream;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -90,11 +92,23 @@ final class Workbench {
                 : id;
     }
 
-    /** Whether the wires read, however indirectly, a fork of the store. */
+    /** Whether the wires depend on the store, before or after the swap, so that they cannot also feed it. */
     boolean comesAfter(List<Wire> wires, StoreId store) {
-        return circuit.upstreamOf(circuit.readBy(wires)).stream()
-                .anyMatch(part ->
-                        !part.store().equals(store) && original(part.store()).equals(store));
+        var seen = new HashSet<StoreId>();
+        var open = new ArrayDeque<StoreId>();
+        wires.forEach(wire -> open.addAll(wire.input().stores()));
+        while (!open.isEmpty()) {
+            StoreId next = open.remove();
+            if (seen.add(next)) {
+                open.add(original(next));
+                for (Part part : Part.of(circuit.store(next))) {
+                    List<Wire> during = steps.containsKey(part) ? steps.get(part).during() : List.of();
+                    Stream.concat(circuit.wiresInto(part).stream(), during.stream())
+                            .forEach(wire -> open.addAll(wire.input().stores()));
+                }
+            }
+        }
+        return seen.contains(store);
     }
 
     /** False if the wire names an accumulator that a fork has left behind. */
