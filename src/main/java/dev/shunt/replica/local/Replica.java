@@ -278,6 +278,7 @@ public final class Replica {
                         staged.add(file.get(), copy.path());
                     }
                 }
+                slot.open();
                 if (copied.number() >= slot.checkpoint().number()) {
                     closeState();
                     slot.replaceWith(copy.path());

@@ -18,12 +18,18 @@ final class Failures {
 
     /** Reports the failure if it is damage, and returns the exception to throw. */
     StorageException of(String action, RocksDBException cause) {
-        String message = "Cannot " + action + " " + path + ": " + cause.getMessage();
-        StorageException failure = new StorageException(message, cause, isDamage(cause));
-        if (failure.isDamage()) {
-            onDamage.accept(failure);
-        }
+        return isDamage(cause) ? damage(action, cause) : new StorageException(message(action, cause), cause, false);
+    }
+
+    /** Like {@link #of}, for a failure after which the replica cannot be trusted whatever the cause. */
+    StorageException damage(String action, RocksDBException cause) {
+        StorageException failure = new StorageException(message(action, cause), cause, true);
+        onDamage.accept(failure);
         return failure;
+    }
+
+    private String message(String action, RocksDBException cause) {
+        return "Cannot " + action + " " + path + ": " + cause.getMessage();
     }
 
     private static boolean isDamage(RocksDBException failure) {

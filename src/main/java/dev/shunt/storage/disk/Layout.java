@@ -2,7 +2,7 @@ package dev.shunt.storage.disk;
 
 import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 
 /**
@@ -14,8 +14,8 @@ import java.util.TreeSet;
 public record Layout(Map<Integer, List<Integer>> chains, int nextLayer) {
     public static final Layout EMPTY = new Layout(Map.of(), 1);
 
-    public SortedSet<Integer> layers() {
-        SortedSet<Integer> layers = new TreeSet<>();
+    public NavigableSet<Integer> layers() {
+        NavigableSet<Integer> layers = new TreeSet<>();
         chains.values().forEach(layers::addAll);
         return layers;
     }

@@ -47,20 +47,19 @@ public final class ShardDatabase implements AutoCloseable {
             throw failures.of("open", e);
         }
         try {
-            return new ShardDatabase(database, failures, readManifest(database, failures));
+            return new ShardDatabase(database, failures, readManifest(database));
+        } catch (RocksDBException e) {
+            database.close();
+            throw failures.of("read", e);
         } catch (RuntimeException e) {
             database.close();
             throw e;
         }
     }
 
-    private static Manifest readManifest(RocksDB database, Failures failures) {
-        try {
-            byte[] bytes = database.get(DiskKeys.manifest());
-            return bytes == null ? Manifest.EMPTY : Manifest.decode(bytes);
-        } catch (RocksDBException e) {
-            throw failures.of("read", e);
-        }
+    private static Manifest readManifest(RocksDB database) throws RocksDBException {
+        byte[] bytes = database.get(DiskKeys.manifest());
+        return bytes == null ? Manifest.EMPTY : Manifest.decode(bytes);
     }
 
     public CheckpointId checkpoint() {
@@ -83,7 +82,12 @@ public final class ShardDatabase implements AutoCloseable {
             throw failures.of("add " + file.getFileName() + " to", e);
         }
         Manifest before = manifest;
-        manifest = readManifest(database, failures);
+        try {
+            manifest = readManifest(database);
+        } catch (RocksDBException e) {
+            // The contents have moved on, and would otherwise pass for the checkpoint before.
+            throw failures.damage("read", e);
+        }
         versions.forEach(DiskVersion::stopKeepingIterators);
         reclaimer.afterIngest(before, manifest);
     }
