@@ -133,9 +133,7 @@ final class Member {
         }
         boolean wanted = seating.includes(self) || calledByLeader();
         if (floor.isPresent() && (wanted || seat.isPresent())) {
-            if (!trusted
-                    && !own.get().leads()
-                    && own.get().last().reaches(floor.get().position())) {
+            if (own.get().last().reaches(floor.get().position())) {
                 trusted = true;
             }
             if (seat.isEmpty()) {
@@ -189,18 +187,12 @@ final class Member {
     }
 
     private void supervise(Seat open) throws IOException {
-        if (!open.isAlive()) {
-            if (open.seating().includes(self)) {
-                throw new IOException("Ratis has closed the log");
-            }
-            rest();
-        } else if (open.leads() && !trusted) {
-            // A log that is back at a time when this was the only seat lets Ratis take the lead without asking anyone.
-            close();
-            disk.discard();
-            rest();
-        } else {
+        if (open.hasFailed()) {
+            throw new IOException("Ratis has closed the log");
+        } else if (open.isAlive()) {
             open.checkLeadership();
+        } else {
+            rest();
         }
     }
 

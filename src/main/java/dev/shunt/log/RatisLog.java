@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -121,8 +122,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     @Override
     public CompletableFuture<Void> reseat(SortedSet<NodeId> seats) {
         // Ratis takes a lock for this that it also holds while it waits for the disk.
-        return on(thread, () -> member.seat().map(seat -> seat.reseat(seats)).orElseGet(Seat::notLeading))
-                .thenCompose(done -> done);
+        return on(thread, member::seat)
+                .thenComposeAsync(seat -> seat.map(open -> open.reseat(seats)).orElseGet(Seat::notLeading), thread);
     }
 
     /** For tests, which share a process among nodes. */
@@ -131,9 +132,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     private Void keepAlive(byte[] request) throws IOException {
-        Seat seat = member.seat().filter(Seat::isAlive).orElse(null);
-        if (seat != null) {
-            seat.keepAlive(request);
+        Optional<Seat> seat = member.seat().filter(Seat::isAlive);
+        if (seat.isPresent()) {
+            seat.get().keepAlive(request);
         }
         return null;
     }

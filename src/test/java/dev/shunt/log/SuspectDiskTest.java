@@ -115,15 +115,15 @@ class SuspectDiskTest {
                 rig.write(40, 1_000);
                 rig.assertHealthy(0, 1, 2);
                 rig.stop(follower);
-                Disks.wipe(rig.diskOf(follower).resolve("damaged"));
+
                 for (Path file : Disks.files(rig.diskOf(follower), pattern)) {
                     Files.writeString(file, "not what was written, and too long for a torn header");
                 }
 
                 rig.start(follower);
                 rig.assertHealthy(0, 1, 2);
-                assertThat(rig.diskOf(follower).resolve("damaged")).exists();
             }
+            assertThat(rig.diskOf(follower).resolve("damaged")).isNotEmptyDirectory();
         }
     }
 
@@ -147,7 +147,7 @@ class SuspectDiskTest {
     }
 
     @Test
-    void aDiskFromWhenThereWasOneSeatDoesNotLeadAlone() throws IOException {
+    void aDiskFromWhenThereWasOneSeatDoesNotLeadAlone() throws Exception {
         try (var rig = new LogRig(folder, 3, 1)) {
             rig.writeLittle();
             Disks.copy(rig.diskOf(0), oldCopy);
@@ -157,7 +157,12 @@ class SuspectDiskTest {
 
             rig.stop(0, 1, 2);
             Disks.copy(oldCopy, rig.diskOf(0));
+            // With no leader to hold it back, Ratis elects the old disk by itself.
+            rig.network.cut(new NodeId(1), new NodeId(2));
             rig.start(1, 2, 0);
+            rig.assertNobodyServes();
+
+            rig.network.heal();
             rig.writeLittle();
             rig.assertHealthy(0, 1, 2);
         }

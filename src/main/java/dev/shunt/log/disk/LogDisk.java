@@ -31,7 +31,7 @@ public final class LogDisk {
     private final Snapshots snapshots;
     private volatile Optional<Path> syncedSegment = Optional.empty();
 
-    /** @param seats the last entry that set the seats */
+    /** What a sound disk holds. {@code seats} is the last entry that set the seats. */
     public record Contents(
             long term, Position last, Optional<LogEntryProto> seats, Optional<SnapshotFile> snapshot, boolean intact) {}
 
@@ -70,6 +70,7 @@ public final class LogDisk {
 
     /** Leaves a snapshot and a log that continues it, either of which may be missing. Ratis must not be running. */
     public Contents repair() throws IOException {
+        discardIfCondemned();
         var damaged = new ArrayList<Path>();
         Optional<SnapshotFile> snapshot = snapshots.newestSound(damaged);
         Position base = snapshot.map(SnapshotFile::last).orElse(Position.EMPTY);
@@ -89,7 +90,7 @@ public final class LogDisk {
             LOG.warn("The log in {} has lost entries or votes, which only the other seats can make good", folder);
             markNotIntact();
         }
-        if (lost || !damaged.isEmpty() || dropped.stream().anyMatch(Segment::damaged)) {
+        if (!damaged.isEmpty() || dropped.stream().anyMatch(segment -> lost || segment.damaged())) {
             dropped.forEach(segment -> damaged.add(segment.path()));
             setAside(damaged);
         }
@@ -156,12 +157,9 @@ public final class LogDisk {
         }
     }
 
-    /** Gives up the log and the snapshots, but not the term. Ratis must not be running. */
-    public void discard() throws IOException {
-        markNotIntact();
-        var files = new ArrayList<>(Durable.list(folder.resolve("snapshots")));
-        Segment.readAll(segments).forEach(segment -> files.add(segment.path()));
-        setAside(files);
+    /** Has the next repair, even after a crash, give up the log and the snapshots. It keeps the term. */
+    public void condemn() throws IOException {
+        Durable.write(condemned(), new byte[0]);
     }
 
     /** Ratis flushes files but not their folder, so a vote or a new segment could vanish in a power cut. */
@@ -184,6 +182,18 @@ public final class LogDisk {
         syncedSegment = Optional.empty();
     }
 
+    private void discardIfCondemned() throws IOException {
+        if (Files.exists(condemned())) {
+            markNotIntact();
+            var files = new ArrayList<>(Durable.list(folder.resolve("snapshots")));
+            Segment.readAll(segments).forEach(segment -> files.add(segment.path()));
+            setAside(files);
+            syncNames();
+            Files.delete(condemned());
+            Durable.sync(folder);
+        }
+    }
+
     private void markNotIntact() throws IOException {
         Files.deleteIfExists(intact());
         Durable.sync(folder);
@@ -203,6 +213,10 @@ public final class LogDisk {
 
     private Path ballot() {
         return segments.resolve("raft-meta");
+    }
+
+    private Path condemned() {
+        return folder.resolve("condemned");
     }
 
     private Path intact() {

@@ -65,8 +65,8 @@ final class Appends implements AutoCloseable {
 
     private CompletableFuture<byte[]> enqueue(long term, byte[] entry) {
         try {
-            return CompletableFuture.supplyAsync(() -> write(term, entry), thread)
-                    .thenCompose(reply -> reply)
+            return CompletableFuture.completedFuture(entry)
+                    .thenComposeAsync(bytes -> write(term, bytes), thread)
                     .thenApply(reply ->
                             requireSuccess(reply).getMessage().getContent().toByteArray());
         } catch (RejectedExecutionException _) {

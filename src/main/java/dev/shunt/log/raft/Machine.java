@@ -16,6 +16,8 @@ import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -43,6 +45,7 @@ final class Machine extends BaseStateMachine {
 
     private volatile Optional<SnapshotFile> snapshot;
     private volatile long snapshotBytes;
+    private volatile boolean usurped;
     private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
     private long bytesSinceSnapshot;
     private Optional<LogEntryProto> seats;
@@ -74,6 +77,27 @@ final class Machine extends BaseStateMachine {
             announcedTerm.ifPresent(_ -> applier.deposed());
             announcedTerm = term;
             term.ifPresent(applier::elected);
+        }
+    }
+
+    /** Whether this seat took the lead before it was trusted, which has spoilt its log. */
+    boolean usurped() {
+        return usurped;
+    }
+
+    /**
+     * A log that is back at a time when this was the only seat lets Ratis take the lead without asking anyone, and
+     * commit an entry that no other seat has. That cannot be stopped, but this is called just before it.
+     */
+    @Override
+    public void notifyLeaderChanged(RaftGroupMemberId self, RaftPeerId leader) {
+        if (leader.equals(self.getPeerId()) && !host.trusted().getAsBoolean()) {
+            usurped = true;
+            try {
+                host.disk().condemn();
+            } catch (IOException e) {
+                host.fatal().accept(e);
+            }
         }
     }
 

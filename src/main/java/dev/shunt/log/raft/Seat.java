@@ -84,9 +84,14 @@ public final class Seat implements AutoCloseable {
         started = true;
     }
 
-    /** Ratis closes a server that fails, or that finds that it has no seat. */
+    /** False once the seat is of no more use, and should be closed. */
     public boolean isAlive() {
-        return division.getInfo().isAlive();
+        return division.getInfo().isAlive() && !machine.usurped();
+    }
+
+    /** Ratis closes a server that fails, but also one that finds that it has no seat. */
+    public boolean hasFailed() {
+        return !division.getInfo().isAlive() && seating().includes(self);
     }
 
     public boolean leads() {
@@ -216,8 +221,8 @@ public final class Seat implements AutoCloseable {
     private OptionalLong termLed() {
         DivisionInfo info = division.getInfo();
         long term = info.getCurrentTerm();
-        boolean leads = info.isAlive() && info.isLeaderReady() && info.getCurrentTerm() == term;
-        return leads && host.trusted().getAsBoolean() ? OptionalLong.of(term) : OptionalLong.empty();
+        boolean leads = info.isLeaderReady() && isAlive() && info.getCurrentTerm() == term;
+        return leads ? OptionalLong.of(term) : OptionalLong.empty();
     }
 
     private SortedSet<NodeId> selfAnd(Predicate<Replicator> test) {

@@ -19,11 +19,11 @@ public final class Wire {
 
     private Wire() {}
 
-    /** @param trusted whether the follower may vote and stand without conditions */
+    /** Ratis's reply, and whether the follower may vote and stand without conditions. */
     @SuppressWarnings("ArrayRecordComponent")
     public record Appended(byte[] reply, boolean trusted) {}
 
-    /** @param last the snapshot's last entry */
+    /** Part of the file of the snapshot that ends at the entry {@code last}. */
     @SuppressWarnings("ArrayRecordComponent")
     public record SnapshotPiece(Position last, long offset, byte[] bytes, boolean ends) {}
 }
