@@ -23,6 +23,7 @@ import java.util.concurrent.Executor;
 public final class Engine {
     private final NavigableMap<ShardId, ShardState> states;
     private final Map<ShardId, Shard> shards = new ConcurrentHashMap<>();
+    private final int shardCount;
     private final Tasks tasks;
     private final Exchange exchange;
 
@@ -41,6 +42,7 @@ public final class Engine {
             }
         }
         this.states = new TreeMap<>(led);
+        this.shardCount = leaders.size();
         this.tasks = new Tasks(executor);
         this.exchange = new Exchange(self, leaders, outbox);
     }
@@ -90,7 +92,7 @@ public final class Engine {
 
     private Shard shard(ShardId id) {
         if (!shards.containsKey(id)) {
-            shards.put(id, new Shard(id, states.get(id)));
+            shards.put(id, new Shard(id, shardCount, states.get(id)));
         }
         return shards.get(id);
     }

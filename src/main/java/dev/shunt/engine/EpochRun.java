@@ -52,7 +52,7 @@ final class EpochRun {
         if (nextLevel > program.lastLevel()) {
             return onEachShard(id -> work.apply(id).report()).thenApply(EpochRun::sum);
         }
-        return onEachShard(id -> work.apply(id).ship(nextLevel, exchange.newPacker()))
+        return onEachShard(id -> work.apply(id).ship(nextLevel))
                 .thenCompose(shipments -> exchange.trade(new Round(epoch, nextLevel), Shipment.merge(shipments)))
                 .thenCompose(arrived -> runLevel(nextLevel, arrived));
     }

@@ -2,7 +2,6 @@ package dev.shunt.engine;
 
 import dev.shunt.engine.exchange.Mailbox;
 import dev.shunt.engine.exchange.Message;
-import dev.shunt.engine.exchange.Packer;
 import dev.shunt.engine.exchange.Parcel;
 import dev.shunt.engine.exchange.Round;
 import dev.shunt.engine.exchange.Shipment;
@@ -18,17 +17,12 @@ import java.util.concurrent.CompletableFuture;
 /** This node's end of the rounds between the levels. */
 final class Exchange {
     private final List<NodeId> leaders;
-    private final boolean[] isLocal;
     private final SortedSet<NodeId> peers = new TreeSet<>();
     private final Outbox outbox;
     private final Mailbox mailbox;
 
     Exchange(NodeId self, List<NodeId> leaders, Outbox outbox) {
         this.leaders = List.copyOf(leaders);
-        this.isLocal = new boolean[leaders.size()];
-        for (int shard = 0; shard < isLocal.length; shard++) {
-            isLocal[shard] = leaders.get(shard).equals(self);
-        }
         // Nobody waits for a node that leads no shard, or sends it anything.
         if (leaders.contains(self)) {
             peers.addAll(leaders);
@@ -38,21 +32,13 @@ final class Exchange {
         this.mailbox = new Mailbox(peers);
     }
 
-    Packer newPacker() {
-        return new Packer(isLocal.length, shard -> isLocal[shard]);
-    }
-
     /** Sends what this node's shards have for others, and gives all that any shard has for this node's. */
     CompletableFuture<Shipment> trade(Round round, Shipment outgoing) {
         List<Parcel> staying = new ArrayList<>();
-        Map<NodeId, List<Parcel.Packed>> leaving = new TreeMap<>();
+        Map<NodeId, List<Parcel>> leaving = new TreeMap<>();
         peers.forEach(peer -> leaving.put(peer, new ArrayList<>()));
         for (Parcel parcel : outgoing.parcels()) {
-            switch (parcel) {
-                case Parcel.Local local -> staying.add(local);
-                case Parcel.Packed packed ->
-                    leaving.get(leaders.get(packed.shard())).add(packed);
-            }
+            leaving.getOrDefault(leaders.get(parcel.shard()), staying).add(parcel);
         }
         leaving.forEach((peer, parcels) ->
                 Message.encode(round, parcels, outgoing.busyLevel()).forEach(part -> outbox.send(peer, part)));

@@ -12,12 +12,12 @@ public record Message(Round round, int part, int parts, Shipment shipment) {
     private static final int LONGEST_PARCEL_HEADER = 10;
 
     /** Gives at least one part. */
-    public static List<byte[]> encode(Round round, List<Parcel.Packed> parcels, int busyLevel) {
-        List<List<Parcel.Packed>> parts = split(parcels);
+    public static List<byte[]> encode(Round round, List<Parcel> parcels, int busyLevel) {
+        List<List<Parcel>> parts = split(parcels);
         List<byte[]> encoded = new ArrayList<>(parts.size());
-        for (List<Parcel.Packed> part : parts) {
+        for (List<Parcel> part : parts) {
             int capacity = LONGEST_HEADER;
-            for (Parcel.Packed parcel : part) {
+            for (Parcel parcel : part) {
                 capacity += LONGEST_PARCEL_HEADER + parcel.length();
             }
             ByteWriter writer = new ByteWriter(capacity);
@@ -26,7 +26,7 @@ public record Message(Round round, int part, int parts, Shipment shipment) {
             writer.writeVarLong(encoded.size());
             writer.writeVarLong(parts.size());
             writer.writeVarLong(busyLevel);
-            for (Parcel.Packed parcel : part) {
+            for (Parcel parcel : part) {
                 writer.writeVarLong(parcel.shard());
                 writer.writeVarLong(parcel.length());
                 writer.writeBytes(parcel.bytes(), parcel.offset(), parcel.length());
@@ -36,11 +36,11 @@ public record Message(Round round, int part, int parts, Shipment shipment) {
         return encoded;
     }
 
-    private static List<List<Parcel.Packed>> split(List<Parcel.Packed> parcels) {
-        List<List<Parcel.Packed>> parts = new ArrayList<>();
+    private static List<List<Parcel>> split(List<Parcel> parcels) {
+        List<List<Parcel>> parts = new ArrayList<>();
         parts.add(new ArrayList<>());
         long bytes = 0;
-        for (Parcel.Packed parcel : parcels) {
+        for (Parcel parcel : parcels) {
             if (bytes > 0 && bytes + parcel.length() > PART_BYTES) {
                 parts.add(new ArrayList<>());
                 bytes = 0;
@@ -62,7 +62,7 @@ public record Message(Round round, int part, int parts, Shipment shipment) {
         while (reader.hasRemaining()) {
             int shard = reader.readVarInt();
             int length = reader.readVarInt();
-            parcels.add(new Parcel.Packed(shard, bytes, reader.position(), length));
+            parcels.add(new Parcel(shard, bytes, reader.position(), length));
             reader.skip(length);
         }
         return new Message(round, part, parts, new Shipment(parcels, busyLevel));

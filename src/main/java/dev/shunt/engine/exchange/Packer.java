@@ -1,95 +1,89 @@
 package dev.shunt.engine.exchange;
 
 import dev.shunt.dataflow.Partitioner;
-import dev.shunt.engine.program.Program;
 import dev.shunt.engine.program.StoreNode;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.store.Tally;
-import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
-import java.util.function.ObjIntConsumer;
 
-/** Sorts one shard's tallies for one level into parcels. Both ends do their coding on the shards' own threads. */
+/** Sorts one shard's tallies for one level into parcels, where they take a fraction of the room of objects. */
 public final class Packer {
-    private static final int PARCEL_BYTES = 256 << 10;
+    /** Just under a power of two, so that a full parcel nearly fills its buffer. */
+    private static final int PARCEL_BYTES = 120 << 10;
 
-    private final IntPredicate isLocal;
-    private final Parcel.Local[] local;
-    private final ByteWriter[] remote;
+    private static final int FIRST_BUFFER_BYTES = 512;
+
+    private final Destination[] destinations;
     private final List<Parcel> parcels = new ArrayList<>();
 
-    public Packer(int shardCount, IntPredicate isLocal) {
-        this.isLocal = isLocal;
-        this.local = new Parcel.Local[shardCount];
-        this.remote = new ByteWriter[shardCount];
+    public Packer(int shardCount) {
+        this.destinations = new Destination[shardCount];
     }
 
     public void add(StoreNode store, List<Tally> tallies) {
         int partitionWidth = store.store().partitionWidth();
         for (Tally tally : tallies) {
-            if (!tally.isEmpty()) {
-                int shard = Partitioner.shardOf(tally.key(), Keys.lengthOf(tally.key(), partitionWidth), local.length);
-                if (isLocal.test(shard)) {
-                    addLocal(shard, store.index(), tally);
-                } else {
-                    addRemote(shard, store.index(), tally);
-                }
+            if (tally.isEmpty()) {
+                continue;
+            }
+            byte[] key = tally.key();
+            int shard = Partitioner.shardOf(key, Keys.lengthOf(key, partitionWidth), destinations.length);
+            if (destinations[shard] == null) {
+                destinations[shard] = new Destination();
+            }
+            destinations[shard].add(store.index(), tally);
+            if (destinations[shard].writer.size() >= PARCEL_BYTES) {
+                seal(shard);
             }
         }
     }
 
-    private void addLocal(int shard, int store, Tally tally) {
-        if (local[shard] == null || local[shard].store() != store) {
-            local[shard] = new Parcel.Local(shard, store, new ArrayList<>());
-            parcels.add(local[shard]);
-        }
-        local[shard].tallies().add(tally);
-    }
-
-    private void addRemote(int shard, int store, Tally tally) {
-        if (remote[shard] == null) {
-            remote[shard] = new ByteWriter();
-        }
-        ByteWriter writer = remote[shard];
-        writer.writeVarLong(store);
-        writer.writeVarLong(tally.key().length);
-        writer.writeBytes(tally.key());
-        tally.writeTo(writer);
-        if (writer.size() >= PARCEL_BYTES) {
-            seal(shard);
-        }
-    }
-
     private void seal(int shard) {
-        if (remote[shard] != null) {
-            parcels.add(new Parcel.Packed(shard, remote[shard].array(), 0, remote[shard].size()));
-            remote[shard] = null;
+        Destination destination = destinations[shard];
+        if (destination != null) {
+            destination.endSection();
+            parcels.add(new Parcel(shard, destination.writer.array(), 0, destination.writer.size()));
+            destinations[shard] = null;
         }
     }
 
     public List<Parcel> finish() {
-        for (int shard = 0; shard < remote.length; shard++) {
+        for (int shard = 0; shard < destinations.length; shard++) {
             seal(shard);
         }
         return parcels;
     }
 
-    /** Hands over each tally of a parcel, with its store's index. */
-    public static void unpack(Parcel parcel, Program program, ObjIntConsumer<Tally> receiver) {
-        switch (parcel) {
-            case Parcel.Local(int _, int store, List<Tally> tallies) ->
-                tallies.forEach(tally -> receiver.accept(tally, store));
-            case Parcel.Packed(int _, byte[] bytes, int offset, int length) -> {
-                ByteReader reader = new ByteReader(bytes, offset, length);
-                while (reader.hasRemaining()) {
-                    StoreNode.Derived store =
-                            (StoreNode.Derived) program.stores().get(reader.readVarInt());
-                    byte[] key = reader.readBytes(reader.readVarInt());
-                    receiver.accept(store.operator().readTally(key, reader), store.index());
-                }
+    private static final class Destination {
+        private final ByteWriter writer = new ByteWriter(FIRST_BUFFER_BYTES);
+        private int store = -1;
+        private int sectionStart;
+        private int tallies;
+
+        void add(int next, Tally tally) {
+            if (next != store) {
+                endSection();
+                store = next;
+                writer.writeInt(store);
+                writer.writeInt(0);
+                writer.writeInt(0);
+                sectionStart = writer.size();
+            }
+            writer.writeVarLong(tally.key().length);
+            writer.writeBytes(tally.key());
+            tally.writeTo(writer);
+            tallies++;
+        }
+
+        void endSection() {
+            if (tallies > 0) {
+                ByteBuffer.wrap(writer.array())
+                        .putInt(sectionStart - 2 * Integer.BYTES, writer.size() - sectionStart)
+                        .putInt(sectionStart - Integer.BYTES, tallies);
+                tallies = 0;
             }
         }
     }

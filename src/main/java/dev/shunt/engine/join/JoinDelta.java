@@ -50,7 +50,7 @@ final class JoinDelta {
             }
             byte[] key = side.unique ? change.afterAt() : Keys.leading(change.afterAt(), join.keyWidth);
             if (wanted.test(key)) {
-                inputOf(touched.computeIfAbsent(key, key.length, Touched::new), side)
+                inputOf(touched.computeIfAbsent(key, 0, key.length, Touched::new), side)
                         .add(change);
             }
         }

@@ -10,27 +10,36 @@ import java.util.function.Function;
  * a reused buffer, so that a row which joins an existing group allocates nothing.
  */
 public final class KeyMap<V> {
-    private static final int FIRST_CAPACITY = 8;
+    private static final int LEAST_CAPACITY = 8;
 
     private final List<V> values = new ArrayList<>();
-    private byte[][] keys = new byte[FIRST_CAPACITY][];
+    private byte[][] keys;
 
     /** Open addressing. A slot holds a hash in its upper half and an index plus one in its lower, or is zero. */
-    private long[] slots = new long[2 * FIRST_CAPACITY];
+    private long[] slots;
+
+    public KeyMap() {
+        this(0);
+    }
+
+    public KeyMap(int expectedSize) {
+        keys = new byte[Math.max(LEAST_CAPACITY, 2 * Integer.highestOneBit(expectedSize))][];
+        slots = new long[2 * keys.length];
+    }
 
     public V get(byte[] key) {
-        int index = (int) slots[find(key, key.length, Keys.hash(key, key.length))] - 1;
+        int index = (int) slots[find(key, 0, key.length, Keys.hash(key, 0, key.length))] - 1;
         return index < 0 ? null : values.get(index);
     }
 
-    /** Looks up the first {@code length} bytes. If they are new, {@code create} is given a copy that it may keep. */
-    public V computeIfAbsent(byte[] buffer, int length, Function<byte[], V> create) {
-        int hash = Keys.hash(buffer, length);
-        int slot = find(buffer, length, hash);
+    /** Looks up a part of a buffer. If that is new, {@code create} is given a copy that it may keep. */
+    public V computeIfAbsent(byte[] buffer, int offset, int length, Function<byte[], V> create) {
+        int hash = Keys.hash(buffer, offset, length);
+        int slot = find(buffer, offset, length, hash);
         if (slots[slot] != 0) {
             return values.get((int) slots[slot] - 1);
         }
-        byte[] key = Arrays.copyOf(buffer, length);
+        byte[] key = Arrays.copyOfRange(buffer, offset, offset + length);
         V value = create.apply(key);
         add(slot, hash, key, value);
         return value;
@@ -38,8 +47,8 @@ public final class KeyMap<V> {
 
     /** Takes over the key. Returns the value that it already had, which stays, or null. */
     public V putIfAbsent(byte[] key, V value) {
-        int hash = Keys.hash(key, key.length);
-        int slot = find(key, key.length, hash);
+        int hash = Keys.hash(key, 0, key.length);
+        int slot = find(key, 0, key.length, hash);
         if (slots[slot] != 0) {
             return values.get((int) slots[slot] - 1);
         }
@@ -52,7 +61,7 @@ public final class KeyMap<V> {
         return values;
     }
 
-    private int find(byte[] key, int length, int hash) {
+    private int find(byte[] key, int offset, int length, int hash) {
         int mask = slots.length - 1;
         for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
             long held = slots[slot];
@@ -61,7 +70,7 @@ public final class KeyMap<V> {
             }
             if ((int) (held >>> 32) == hash) {
                 byte[] candidate = keys[(int) held - 1];
-                if (Arrays.equals(candidate, 0, candidate.length, key, 0, length)) {
+                if (Arrays.equals(candidate, 0, candidate.length, key, offset, offset + length)) {
                     return slot;
                 }
             }

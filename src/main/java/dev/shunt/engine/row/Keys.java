@@ -48,14 +48,15 @@ public final class Keys {
     }
 
     /** For tables in memory. It takes eight bytes at a step, as the keys of an index hold whole rows. */
-    static int hash(byte[] key, int length) {
+    static int hash(byte[] key, int start, int length) {
         long hash = length;
-        int offset = 0;
-        for (; offset + Long.BYTES <= length; offset += Long.BYTES) {
+        int end = start + length;
+        int offset = start;
+        for (; offset + Long.BYTES <= end; offset += Long.BYTES) {
             hash = mix(hash ^ (long) WORD.get(key, offset));
         }
         long tail = 0;
-        for (; offset < length; offset++) {
+        for (; offset < end; offset++) {
             tail = (tail << Byte.SIZE) | (key[offset] & 0xFF);
         }
         return (int) mix(mix(hash ^ tail));

@@ -1,6 +1,7 @@
 package dev.shunt.engine.shard;
 
 import dev.shunt.engine.exchange.Packer;
+import dev.shunt.engine.exchange.Parcel;
 import dev.shunt.engine.program.Program;
 import dev.shunt.engine.program.SourceNode.FeedNode;
 import dev.shunt.engine.program.StoreNode;
@@ -16,12 +17,22 @@ import java.util.List;
 
 /** The tallies that a shard's feeds have made. They wait until their store's level, so that all its feeds add up. */
 final class Outgoing {
+    /**
+     * A store's tallies are packed early once there are this many. Rows that spread so widely gain little from meeting
+     * here, and a small table stays in the processor's cache and out of the collector's way.
+     */
+    private static final int MOST_TALLIES = 4096;
+
     private final Program program;
     private final List<KeyMap<Tally>> talliesByStore;
+    private final int shardCount;
+    private final Packer[] packersByLevel;
     private final BitSet levels = new BitSet();
     private final ByteWriter scratch = new ByteWriter();
 
-    Outgoing(Program program) {
+    Outgoing(Program program, int shardCount) {
+        this.shardCount = shardCount;
+        this.packersByLevel = new Packer[program.levels().size()];
         this.program = program;
         this.talliesByStore =
                 new ArrayList<>(Collections.nCopies(program.stores().size(), null));
@@ -36,6 +47,10 @@ final class Outgoing {
             if (passed != null && passed.affects(feed.mask())) {
                 tallies = tallies == null ? talliesOf(feed.target()) : tallies;
                 feeder.add(passed, tallies, scratch);
+                if (tallies.values().size() >= MOST_TALLIES) {
+                    pack(feed.target());
+                    tallies = null;
+                }
             }
         }
     }
@@ -64,12 +79,20 @@ final class Outgoing {
         return levels;
     }
 
-    void ship(int level, Packer packer) {
-        for (StoreNode store : program.levels().get(level).stores()) {
-            KeyMap<Tally> tallies = talliesByStore.set(store.index(), null);
-            if (tallies != null) {
-                packer.add(store, tallies.values());
+    private void pack(StoreNode store) {
+        KeyMap<Tally> tallies = talliesByStore.set(store.index(), null);
+        if (tallies != null) {
+            if (packersByLevel[store.level()] == null) {
+                packersByLevel[store.level()] = new Packer(shardCount);
             }
+            packersByLevel[store.level()].add(store, tallies.values());
         }
+    }
+
+    List<Parcel> ship(int level) {
+        program.levels().get(level).stores().forEach(this::pack);
+        Packer packer = packersByLevel[level];
+        packersByLevel[level] = null;
+        return packer == null ? List.of() : packer.finish();
     }
 }

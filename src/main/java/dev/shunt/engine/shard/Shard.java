@@ -14,6 +14,7 @@ import java.util.TreeMap;
 /** What the engine knows of a led shard between epochs. All of it can be read again from the state. */
 public final class Shard {
     final ShardId id;
+    final int shardCount;
     final ShardState state;
     final Spaces spaces;
     final Cursors cursors;
@@ -25,7 +26,8 @@ public final class Shard {
     private final Map<Integer, Set<Integer>> migrating = new TreeMap<>();
 
     /** Reads the state, so it belongs on the shard's thread. */
-    public Shard(ShardId id, ShardState state) {
+    public Shard(ShardId id, int shardCount, ShardState state) {
+        this.shardCount = shardCount;
         this.id = id;
         this.state = state;
         this.spaces = new Spaces(state);

@@ -3,7 +3,7 @@ package dev.shunt.engine.shard;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.engine.exchange.Packer;
+import dev.shunt.engine.exchange.Inbox;
 import dev.shunt.engine.exchange.Parcel;
 import dev.shunt.engine.exchange.Shipment;
 import dev.shunt.engine.program.Program;
@@ -11,7 +11,6 @@ import dev.shunt.engine.program.SourceNode;
 import dev.shunt.engine.program.SourceNode.Input;
 import dev.shunt.engine.program.StoreNode;
 import dev.shunt.engine.row.Change;
-import dev.shunt.engine.row.KeyMap;
 import dev.shunt.engine.store.Tally;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -40,7 +39,7 @@ public final class ShardEpoch {
     ShardEpoch(Shard shard, Program program, long fillRows) {
         this.shard = shard;
         this.program = program;
-        this.outgoing = new Outgoing(program);
+        this.outgoing = new Outgoing(program, shard.shardCount);
         this.fills = new FillScans(shard.id, shard.state, shard.cursors, outgoing, fillRows);
         this.writtenBefore = shard.migrationWrites();
         this.unfilledLevels = shard.unfilledLevels();
@@ -67,27 +66,19 @@ public final class ShardEpoch {
 
     /** Any other level, given all that the shards sent to this one for it. */
     public void runLevel(int level, List<Parcel> parcels) {
-        Int2ObjectMap<KeyMap<Tally>> inbox = new Int2ObjectOpenHashMap<>();
-        for (Parcel parcel : parcels) {
-            Packer.unpack(parcel, program, (tally, store) -> {
-                Tally earlier =
-                        inbox.computeIfAbsent(store, _ -> new KeyMap<>()).putIfAbsent(tally.key(), tally);
-                if (earlier != null) {
-                    earlier.absorb(tally);
-                }
-            });
-        }
+        Inbox inbox = new Inbox(parcels);
         for (StoreNode node : program.levels().get(level).stores()) {
-            KeyMap<Tally> tallies = inbox.remove(node.index());
-            if (tallies != null) {
-                apply((StoreNode.Derived) node, new ArrayList<>(tallies.values()));
+            if (node instanceof StoreNode.Derived derived) {
+                apply(derived, inbox.take(derived));
             }
         }
         runSources(level);
     }
 
     private void apply(StoreNode.Derived node, List<Tally> tallies) {
-        tallies.removeIf(Tally::isEmpty);
+        if (tallies.isEmpty()) {
+            return;
+        }
         rowsChanged += tallies.size();
         StoreId id = node.store().id();
         publish(node, node.operator().apply(shard.state, tallies, extreme -> shard.spaces.overflow(id, extreme)));
@@ -176,8 +167,7 @@ public final class ShardEpoch {
     }
 
     /** What this shard sends for a level, once all the levels above it have run or been found idle. */
-    public Shipment ship(int level, Packer packer) {
-        outgoing.ship(level, packer);
+    public Shipment ship(int level) {
         BitSet busy = new BitSet();
         busy.or(outgoing.levels());
         busy.or(levelsWithChanges);
@@ -185,7 +175,7 @@ public final class ShardEpoch {
             busy.or(unfilledLevels);
         }
         int busyLevel = busy.nextSetBit(level);
-        return new Shipment(packer.finish(), busyLevel < 0 ? Shipment.IDLE : busyLevel);
+        return new Shipment(outgoing.ship(level), busyLevel < 0 ? Shipment.IDLE : busyLevel);
     }
 
     public ShardReport report() {

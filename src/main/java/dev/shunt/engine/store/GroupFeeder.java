@@ -1,6 +1,5 @@
 package dev.shunt.engine.store;
 
-import dev.shunt.dataflow.Accumulator.Kind;
 import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.KeyMap;
 import dev.shunt.engine.row.Projection;
@@ -19,7 +18,7 @@ final class GroupFeeder implements Feeder {
     private final Function<byte[], Tally> newTally;
 
     /** {@code accumulators} has, for each column after the key, its accumulator's position in the store. */
-    GroupFeeder(Projection projection, int keyWidth, int[] accumulators, Kind[] kinds) {
+    GroupFeeder(Projection projection, int keyWidth, int[] accumulators, Function<byte[], Tally> newTally) {
         this.projection = projection;
         this.keyWidth = keyWidth;
         this.accumulators = accumulators;
@@ -27,7 +26,7 @@ final class GroupFeeder implements Feeder {
                 .mapToLong(column -> projection.columnMask(column, column + 1))
                 .toArray();
         this.groupMask = projection.weightMask() | projection.columnMask(0, keyWidth);
-        this.newTally = key -> new GroupTally(key, kinds);
+        this.newTally = newTally;
     }
 
     @Override
@@ -70,6 +69,6 @@ final class GroupFeeder implements Feeder {
         for (int column = 0; column < keyWidth; column++) {
             KeyCodec.write(scratch, projection.column(column, row));
         }
-        return (GroupTally) tallies.computeIfAbsent(scratch.array(), scratch.size(), newTally);
+        return (GroupTally) tallies.computeIfAbsent(scratch.array(), 0, scratch.size(), newTally);
     }
 }

@@ -6,7 +6,6 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.Projection;
 import dev.shunt.storage.ShardState;
-import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
 import java.math.BigDecimal;
@@ -38,12 +37,12 @@ final class GroupOperator implements Operator {
             throw new IllegalArgumentException("A feed does not fit the groups " + layout.space() + ": " + feed);
         }
         int[] positions = feed.accumulators().stream().mapToInt(named::indexOf).toArray();
-        return new GroupFeeder(projection, keyWidth, positions, kinds);
+        return new GroupFeeder(projection, keyWidth, positions, this::newTally);
     }
 
     @Override
-    public Tally readTally(byte[] key, ByteReader reader) {
-        return GroupTally.read(key, kinds, reader);
+    public Tally newTally(byte[] key) {
+        return new GroupTally(key, kinds);
     }
 
     @Override

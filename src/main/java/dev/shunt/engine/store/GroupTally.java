@@ -94,20 +94,6 @@ final class GroupTally extends Tally {
         return true;
     }
 
-    @Override
-    public void absorb(Tally tally) {
-        GroupTally other = (GroupTally) tally;
-        for (int accumulator = 0; accumulator < kinds.length; accumulator++) {
-            integers[accumulator] += other.integers[accumulator];
-            Object held = other.others == null ? null : other.others[accumulator];
-            if (held instanceof BigDecimal numeric) {
-                addNumeric(accumulator, numeric, 1);
-            } else if (held instanceof ValueCounts values) {
-                valuesFor(accumulator).addAll(values);
-            }
-        }
-    }
-
     /** Each touched accumulator's position plus one and its amount, then a zero. */
     @Override
     public void writeTo(ByteWriter writer) {
@@ -124,16 +110,14 @@ final class GroupTally extends Tally {
         writer.writeVarLong(0);
     }
 
-    static GroupTally read(byte[] key, Kind[] kinds, ByteReader reader) {
-        GroupTally tally = new GroupTally(key, kinds);
+    @Override
+    public void addFrom(ByteReader reader) {
         for (int accumulator = reader.readVarInt() - 1; accumulator >= 0; accumulator = reader.readVarInt() - 1) {
             switch (kinds[accumulator]) {
-                case BIGINT_TOTAL -> tally.integers[accumulator] = reader.readSignedVarLong();
-                case NUMERIC_TOTAL -> tally.set(accumulator, RowCodec.read(reader));
-                case MINIMUM, MAXIMUM ->
-                    tally.set(accumulator, ValueCounts.read(reader, kinds[accumulator] == Kind.MAXIMUM));
+                case BIGINT_TOTAL -> integers[accumulator] += reader.readSignedVarLong();
+                case NUMERIC_TOTAL -> addNumeric(accumulator, (BigDecimal) RowCodec.read(reader), 1);
+                case MINIMUM, MAXIMUM -> valuesFor(accumulator).addFrom(reader);
             }
         }
-        return tally;
     }
 }

@@ -5,7 +5,6 @@ import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.Projection;
 import dev.shunt.storage.ShardState;
-import dev.shunt.value.ByteReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -31,8 +30,8 @@ final class MultisetOperator implements Operator {
     }
 
     @Override
-    public Tally readTally(byte[] key, ByteReader reader) {
-        return RowTally.read(key, reader);
+    public Tally newTally(byte[] key) {
+        return new RowTally(key);
     }
 
     /**

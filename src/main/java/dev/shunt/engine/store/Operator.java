@@ -5,7 +5,6 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.Projection;
 import dev.shunt.storage.ShardState;
-import dev.shunt.value.ByteReader;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -24,7 +23,7 @@ public interface Operator {
 
     Feeder feeder(Feed feed, Projection projection);
 
-    Tally readTally(byte[] key, ByteReader reader);
+    Tally newTally(byte[] key);
 
     /**
      * Writes the tallies, which have distinct keys and are not empty, into the state.

@@ -7,7 +7,6 @@ import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.Projection;
 import dev.shunt.engine.row.RowScan;
 import dev.shunt.storage.ShardState;
-import dev.shunt.value.ByteReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,8 +28,8 @@ final class RankingOperator implements Operator {
     }
 
     @Override
-    public Tally readTally(byte[] key, ByteReader reader) {
-        return RowTally.read(key, reader);
+    public Tally newTally(byte[] key) {
+        return new RowTally(key);
     }
 
     @Override

@@ -11,12 +11,6 @@ final class RowTally extends Tally {
         super(key);
     }
 
-    static RowTally read(byte[] key, ByteReader reader) {
-        RowTally tally = new RowTally(key);
-        tally.add(reader.readSignedVarLong());
-        return tally;
-    }
-
     long count() {
         return count;
     }
@@ -31,8 +25,8 @@ final class RowTally extends Tally {
     }
 
     @Override
-    public void absorb(Tally other) {
-        count += ((RowTally) other).count;
+    public void addFrom(ByteReader reader) {
+        count += reader.readSignedVarLong();
     }
 
     @Override

@@ -24,7 +24,7 @@ public final class TableOperator {
     }
 
     public List<Change> apply(ShardState state, List<RowChange> writes) {
-        KeyMap<RowChange> latest = new KeyMap<>();
+        KeyMap<RowChange> latest = new KeyMap<>(writes.size());
         for (RowChange write : writes.reversed()) {
             latest.putIfAbsent(write.key(), write);
         }

@@ -1,5 +1,6 @@
 package dev.shunt.engine.store;
 
+import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
 
 /** The sum of what an epoch's rows add to one entry of a store. */
@@ -18,9 +19,9 @@ public abstract sealed class Tally permits RowTally, GroupTally {
     /** Whether the rows cancelled out. */
     public abstract boolean isEmpty();
 
-    /** Adds another tally of the same entry, which must not be used afterwards. */
-    public abstract void absorb(Tally other);
-
-    /** Writes all but the key, for {@link Operator#readTally}. */
+    /** Writes all but the key. */
     public abstract void writeTo(ByteWriter writer);
+
+    /** Adds what another tally of the same entry wrote. */
+    public abstract void addFrom(ByteReader reader);
 }

@@ -63,9 +63,9 @@ final class ValueCounts {
         counts[size++] = count;
     }
 
-    void addAll(ValueCounts other) {
-        for (int index = 0; index < other.size; index++) {
-            add(other.values[index], other.counts[index]);
+    void addFrom(ByteReader reader) {
+        for (int left = reader.readVarInt(); left > 0; left--) {
+            add(RowCodec.read(reader), reader.readSignedVarLong());
         }
     }
 
