@@ -172,8 +172,10 @@ final class GroupPlacer {
     private void add(StoreId store, int i, Method method, boolean mayRollUp) {
         GroupDesign.Column column = columns.get(i);
         place(i, new Accumulator(bench.nextNumber(), column.cell().kind()));
-        Optional<List<Wire>> rolledUp =
-                mayRollUp ? RollUp.of(design, column.cell(), wires.get(i), bench.live()).filter(finer -> !bench.comesAfter(finer, store)) : Optional.empty();
+        Optional<List<Wire>> rolledUp = mayRollUp
+                ? RollUp.of(design, column.cell(), wires.get(i), bench.live())
+                        .filter(finer -> !bench.comesAfter(finer, store))
+                : Optional.empty();
         List<Wire> during = rolledUp.orElse(wires.get(i)).stream()
                 .map(wire -> startsAtNothing(wire, column.cell()) ? wire : bench.filled(wire))
                 .toList();

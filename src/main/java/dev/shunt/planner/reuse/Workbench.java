@@ -9,7 +9,6 @@ import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Stores;
 import dev.shunt.planner.wiring.Wire;
 import java.util.ArrayDeque;
-import java.util.stream.Stream;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 
 /** The live state, with all that has been decided so far. */
 final class Workbench {
@@ -102,7 +102,8 @@ final class Workbench {
             if (seen.add(next)) {
                 open.add(original(next));
                 for (Part part : Part.of(circuit.store(next))) {
-                    List<Wire> during = steps.containsKey(part) ? steps.get(part).during() : List.of();
+                    List<Wire> during =
+                            steps.containsKey(part) ? steps.get(part).during() : List.of();
                     Stream.concat(circuit.wiresInto(part).stream(), during.stream())
                             .forEach(wire -> open.addAll(wire.input().stores()));
                 }
