@@ -2,6 +2,7 @@ package dev.shunt.planner;
 
 import dev.shunt.admin.ChangeClass;
 import dev.shunt.admin.TableChange;
+import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Feed;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -9,6 +10,7 @@ import dev.shunt.planner.explain.Classifier;
 import dev.shunt.planner.reuse.Label;
 import dev.shunt.planner.reuse.Step;
 import dev.shunt.planner.reuse.Transition;
+import dev.shunt.planner.wiring.Lifting;
 import dev.shunt.planner.wiring.Wire;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -58,6 +60,7 @@ final class Report {
                     own,
                     scanned(own),
                     losing.contains(name),
+                    readsAsBefore(name),
                     refreshed.contains(name));
             Classifier.classify(change).ifPresent(changes::add);
         }
@@ -104,6 +107,16 @@ final class Report {
                                     .toList()));
         });
         return work;
+    }
+
+    private boolean readsAsBefore(String view) {
+        Catalog.Readable before = live.catalog().relations().get(view);
+        return before != null
+                && transition.stillReads(
+                        next.catalog().relations().get(view).flows(),
+                        before.flows().stream()
+                                .flatMap(flow -> Lifting.storesOf(flow).stream())
+                                .toList());
     }
 
     private List<String> scanned(List<Step> own) {

@@ -20,6 +20,7 @@ public final class Classifier {
     /**
      * @param steps the work on the view's account
      * @param losesState whether a store that was kept for the view is freed
+     * @param readsAsBefore whether it still reads every store that it did
      * @param refreshed whether the user asked that nothing of it be kept
      */
     public record Change(
@@ -29,6 +30,7 @@ public final class Classifier {
             List<Step> steps,
             List<String> readsFrom,
             boolean losesState,
+            boolean readsAsBefore,
             boolean refreshed) {}
 
     private final Change change;
@@ -52,7 +54,7 @@ public final class Classifier {
         if (change.refreshed) {
             return line(ChangeClass.GREEN, reason, "a full refresh was asked for");
         }
-        boolean replaced = uses(Method.BUILD) || (uses(Method.INDEX) && change.losesState);
+        boolean replaced = uses(Method.BUILD) ? !change.readsAsBefore : uses(Method.INDEX) && change.losesState;
         if (change.before.isPresent() && !same(ViewDigest::rows) && replaced) {
             return line(
                     ChangeClass.GREEN,

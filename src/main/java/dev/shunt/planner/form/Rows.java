@@ -56,6 +56,18 @@ public record Rows(List<Instance> instances, List<List<Term.Leaf>> classes, List
         return !classes.isEmpty() || !conditions.isEmpty();
     }
 
+    /** The same product under other conditions. No instance is renumbered, so terms over it keep their meaning. */
+    public Rows where(List<Term> others) {
+        return of(instances, classes, Logic.withoutImplied(others)).including(others);
+    }
+
+    /** The conditions that {@code wider} does not have. */
+    public List<Term> conditionsBeyond(Rows wider) {
+        return conditions.stream()
+                .filter(condition -> !wider.conditions.contains(condition))
+                .toList();
+    }
+
     /** The same rows, with just those lookups that they or the given terms need. */
     public Rows supplying(List<? extends Term> terms) {
         Set<Instance> needed = new LinkedHashSet<>();

@@ -119,7 +119,7 @@ public final class Blueprint {
                 yield List.of(new Tap(new Input.Scan(design.shape().id()), leaf -> design.read(leaf.attribute())));
             }
             case Atom.Union union -> branches(union);
-            case Atom.Ranked ranked -> List.of(passing(ranking(ranked, rankLimit(rows))));
+            case Atom.Ranked ranked -> List.of(passing(ranking(ranked)));
             case Atom.Sealed sealed ->
                 List.of(passing(index(
                         sealed.input(), sealed.storedBy(), sealed.storedBy().size())));
@@ -172,8 +172,8 @@ public final class Blueprint {
                         : new Port(Port.LEFT, Port.EXTRA).read(Type.BIGINT));
     }
 
-    private RowDesign ranking(Atom.Ranked ranked, OptionalLong limit) {
-        Identity id = ranked.id().and(limit.orElse(-1));
+    private RowDesign ranking(Atom.Ranked ranked) {
+        Identity id = ranked.id();
         return design(id, RowDesign.class, () -> {
             var fixed = new ArrayList<>(ranked.partition());
             var order = new ArrayList<SortKey>();
@@ -183,27 +183,15 @@ public final class Blueprint {
                 fixed.add(key.value());
             }
             var shape = new Store.Ranking(
-                    placeholder(), ranked.partition().size(), ranked.kind(), order, limit, List.of(), Optional.empty());
+                    placeholder(),
+                    ranked.partition().size(),
+                    ranked.kind(),
+                    order,
+                    OptionalLong.empty(),
+                    List.of(),
+                    Optional.empty());
             return new RowDesign(id, shape, currentView, taps(ranked.input()), fixed);
         });
-    }
-
-    /** The greatest rank that the rows' conditions let through. */
-    private static OptionalLong rankLimit(Rows rows) {
-        var limits = new ArrayList<Long>();
-        for (Term condition : rows.conditions()) {
-            if (condition instanceof Term.Call call && call.function().comparison()) {
-                int rank = call.function() == Function.EQUAL && call.argument(0) instanceof Term.Literal ? 1 : 0;
-                if (call.function() != Function.NOT_EQUAL
-                        && call.argument(rank) instanceof Term.Leaf leaf
-                        && leaf.attribute() instanceof Attribute.Rank
-                        && call.argument(1 - rank) instanceof Term.Literal literal
-                        && literal.constant().value() instanceof Long bound) {
-                    limits.add(Math.max(1, bound) - (call.function() == Function.LESS ? 1 : 0));
-                }
-            }
-        }
-        return limits.stream().mapToLong(Long::longValue).min();
     }
 
     private <D extends Design> D design(Identity id, Class<D> type, Supplier<D> create) {

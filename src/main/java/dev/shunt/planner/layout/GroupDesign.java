@@ -173,17 +173,29 @@ public final class GroupDesign implements Design {
         terms.add(cell.argument());
         Rows rows =
                 cell.levels().isEmpty() ? group.input() : Rows.of(cell.levels().getLast());
+        List<Term> filter = cell.levels().size() == 1 ? filterOver(cell.levels().getFirst()) : List.of();
         return blueprint.taps(rows.including(terms)).stream()
-                .map(tap -> tap.wire(terms))
+                .map(tap -> tap.where(filter).wire(terms))
                 .toList();
     }
 
     private List<Wire> fromFinerGroups(Cell cell) {
         Atom.Group finer = cell.route().getFirst();
-        Wire keys = blueprint.taps(Rows.of(finer)).getFirst().wire(keysOver(List.of(finer)));
+        Wire keys = blueprint
+                .taps(Rows.of(finer))
+                .getFirst()
+                .where(filterOver(finer))
+                .wire(keysOver(List.of(finer)));
         var values = new ArrayList<>(keys.columns());
         values.add(StoredColumns.read(blueprint.groups(finer).held(cell.finer())));
         return List.of(keys.withColumns(values));
+    }
+
+    /** Which of the finer groups hold this group's rows. */
+    private List<Term> filterOver(Atom.Group finer) {
+        return group.input().conditionsBeyond(finer.input()).stream()
+                .map(condition -> finer.restate(condition).orElseThrow())
+                .toList();
     }
 
     private List<Term> keysOver(List<Atom.Group> levels) {

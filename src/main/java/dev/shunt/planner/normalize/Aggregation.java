@@ -3,7 +3,9 @@ package dev.shunt.planner.normalize;
 import dev.shunt.algebra.AggregateCall;
 import dev.shunt.expression.Function;
 import dev.shunt.planner.form.Attribute.Measure.Kind;
+import dev.shunt.planner.form.Canonical;
 import dev.shunt.planner.form.Dependencies;
+import dev.shunt.planner.form.Derivation;
 import dev.shunt.planner.form.Logic;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
@@ -12,7 +14,10 @@ import dev.shunt.value.Interval;
 import dev.shunt.value.Type;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
 /** Writes each SQL aggregate as a formula over counts, sums and extremes. */
 final class Aggregation {
@@ -24,6 +29,16 @@ final class Aggregation {
         Term measure(Kind kind, Term argument);
     }
 
+    private static final Set<Function> PICKING = EnumSet.of(
+            Function.AND,
+            Function.OR,
+            Function.NOT,
+            Function.EQUAL,
+            Function.NOT_EQUAL,
+            Function.NOT_DISTINCT,
+            Function.IN,
+            Function.IS_NULL);
+
     private Aggregation() {}
 
     static Block of(Rows rows, List<Term> keys, List<Call> calls) {
@@ -32,6 +47,12 @@ final class Aggregation {
             columns.addAll(keys);
             calls.forEach(call -> columns.add(formula(call, call.argument(), Aggregation::ofOneRow)));
             return new Block(rows, columns);
+        }
+        List<Term> lifted = rows.conditions().stream()
+                .filter(condition -> picksCategories(condition, keys))
+                .toList();
+        if (!lifted.isEmpty()) {
+            return filteredAfter(rows, keys, calls, lifted);
         }
         Grouping grouping = Grouping.of(rows, keys);
         keys.forEach(key -> columns.add(grouping.restate(key)));
@@ -45,6 +66,47 @@ final class Aggregation {
             columns.add(formula(call, values.value(), values.measurer()));
         }
         return new Block(Rows.of(grouping.group()), columns);
+    }
+
+    /**
+     * Whether the condition only picks some values of one key that is text or a flag. Such a key has few values, so it is
+     * cheap to keep the groups of all, and then views that pick differently share them.
+     */
+    private static boolean picksCategories(Term condition, List<Term> keys) {
+        return keys.stream()
+                .filter(key -> key.type().kind().textual() || key.type().kind() == Type.Kind.BOOLEAN)
+                .anyMatch(key -> picksValuesOf(key, condition) && !(key instanceof Term.Literal));
+    }
+
+    private static boolean picksValuesOf(Term key, Term condition) {
+        return condition.equals(key)
+                || (condition instanceof Term.Call call
+                        && PICKING.contains(call.function())
+                        && call.arguments().stream()
+                                .allMatch(part -> part instanceof Term.Literal || picksValuesOf(key, part)));
+    }
+
+    /** A condition on the keys passes or fails each group whole, so it may as well be tested on the groups. */
+    private static Block filteredAfter(Rows rows, List<Term> keys, List<Call> calls, List<Term> lifted) {
+        var canonical = new Canonical(
+                rows.instances(),
+                rows.conjuncts().stream()
+                        .filter(conjunct -> !lifted.contains(conjunct))
+                        .toList());
+        Block groups = of(
+                canonical.rows(),
+                canonical.restate(keys),
+                calls.stream()
+                        .map(call ->
+                                new Call(call.kind(), canonical.restate(call.argument()), call.distinct(), call.type()))
+                        .toList());
+        Term condition = Derivation.derive(
+                        Terms.and(lifted),
+                        part -> Optional.of(keys.indexOf(part))
+                                .filter(key -> key >= 0)
+                                .map(groups.columns()::get))
+                .orElseThrow();
+        return groups.where(condition);
     }
 
     static Term ofOneRow(Kind kind, Term argument) {

@@ -23,8 +23,7 @@ import java.util.Optional;
  *
  * <p>Groups of whole groups are groups of the rows beneath: each of those rows is in one finer group, whose keys decide
  * its coarser group. Counts, sums and extremes of the finer groups add up to those of the rows. So a reader that rolls a
- * view up to some grain is the same whatever grain the view has. A filter on the finer groups, as in HAVING, or a key
- * that uses one of their measures, breaks that argument, and then the finer groups are the input.
+ * view up to some grain is the same whatever grain the view has. A filter on the finer keys is one on the rows. A filter or a key that uses one of the finer measures, as HAVING does, breaks that argument, and then the finer groups are the input.
  */
 final class Grouping {
     /** A value and the rows over which to measure it. */
@@ -72,19 +71,23 @@ final class Grouping {
 
     private static Optional<Group> collapsed(Rows rows, List<Term> keys) {
         Rows needed = inputFor(rows, keys);
-        if (needed.isFiltered()
+        List<Term> used = Draft.concatenate(keys, needed.conditions());
+        if (!needed.classes().isEmpty()
                 || !(needed.soleAtom().orElse(null) instanceof Group finer)
                 || finer.global()
                 || !finer.keys().stream().allMatch(Logic::equalMeansSame)
-                || !Terms.leaves(keys).stream().allMatch(leaf -> leaf.attribute() instanceof Attribute.Passed)) {
+                || !Terms.leaves(used).stream().allMatch(leaf -> leaf.attribute() instanceof Attribute.Passed)) {
             return Optional.empty();
         }
         List<Term> beneath = keys.stream().map(Grouping::beneath).toList();
-        Group group = over(finer.input(), beneath, keys.isEmpty(), Optional.of(finer));
+        Rows input = finer.input()
+                .where(Draft.concatenate(
+                        finer.input().conditions(), Logic.conjuncts(beneath(Terms.and(needed.conditions())))));
+        Group group = over(input, beneath, keys.isEmpty(), Optional.of(finer));
         boolean coarser = group.global() || !finer.keys().stream().allMatch(group.fixed()::determines);
-        boolean restated =
-                group.keys().stream().allMatch(key -> finer.restate(key).isPresent())
-                        && beneath.stream().allMatch(key -> group.restate(key).isPresent());
+        boolean restated = Draft.concatenate(group.keys(), input.conditionsBeyond(finer.input())).stream()
+                        .allMatch(term -> finer.restate(term).isPresent())
+                && beneath.stream().allMatch(key -> group.restate(key).isPresent());
         return coarser && restated ? Optional.of(group) : Optional.empty();
     }
 
@@ -123,7 +126,7 @@ final class Grouping {
                         .map(finer -> finer.restate(key).orElseThrow())
                         .orElse(key))
                 .toList();
-        Rows input = group.finer().map(Rows::of).orElseGet(group::input);
+        Rows input = group.finer().isPresent() ? written : group.input();
         Group level = over(input, Draft.concatenate(ownKeys, List.of(argument)), false, Optional.empty());
         List<Group> levels = Draft.concatenate(group.finer().stream().toList(), List.of(level));
         return new Values(level.restate(argument).orElseThrow(), (kind, value) -> leaf(kind, value, levels));

@@ -9,7 +9,6 @@ import dev.shunt.planner.layout.Cell;
 import dev.shunt.planner.layout.GroupDesign;
 import dev.shunt.planner.reuse.Step.Method;
 import dev.shunt.planner.wiring.Part;
-import dev.shunt.planner.wiring.Port;
 import dev.shunt.planner.wiring.Stores;
 import dev.shunt.planner.wiring.Wire;
 import java.util.ArrayList;
@@ -166,7 +165,8 @@ final class GroupPlacer {
             return Optional.empty();
         }
         List<Wire> before = bench.circuit().wiresInto(new Part(store.id(), accumulator.id()));
-        return Patch.between(before, wires.get(column), bench).map(patch -> new Match(store, accumulator, patch));
+        return Patch.between(before, wires.get(column), keyWidth, bench)
+                .map(patch -> new Match(store, accumulator, patch));
     }
 
     private void add(StoreId store, int i, Method method, boolean mayRollUp) {
@@ -194,13 +194,8 @@ final class GroupPlacer {
         while (value instanceof Expression.Call call && call.function() == Function.ROUND) {
             value = call.argument(0);
         }
-        if (!cell.isTotal() || !(value instanceof Expression.Column column)) {
-            return false;
-        }
-        Port port = Port.at(column.index());
-        return bench.circuit().store(wire.storeAt(port)) instanceof Store.Groups source
-                && port.column() >= source.keyWidth()
-                && bench.startsEmpty(Part.holding(source, port.column()));
+        return cell.isTotal()
+                && bench.accumulatorRead(wire, value).filter(bench::startsEmpty).isPresent();
     }
 
     private void place(int i, Accumulator accumulator) {

@@ -2,7 +2,6 @@ package dev.shunt.planner.reuse;
 
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.form.Atom;
@@ -101,14 +100,7 @@ public final class LiveState implements Blueprint.Precedent {
             return Set.of();
         }
         var read = new ArrayList<>(readable.checks());
-        readable.flows()
-                .forEach(flow -> read.addAll(
-                        switch (flow.source()) {
-                            case Source.Unit _ -> List.<StoreId>of();
-                            case Source.Stored stored -> List.of(stored.store());
-                            case Source.Joined join ->
-                                List.of(join.left().store(), join.right().store());
-                        }));
+        readable.flows().forEach(flow -> read.addAll(Lifting.storesOf(flow)));
         List<Part> roots =
                 read.stream().flatMap(id -> Part.of(circuit.store(id)).stream()).toList();
         return circuit.upstreamOf(roots).stream().map(Part::store).collect(Collectors.toSet());

@@ -4,7 +4,9 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.expression.Expression;
 import dev.shunt.planner.form.Derivation;
 import dev.shunt.planner.form.Logic;
+import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
+import dev.shunt.planner.form.Terms;
 import dev.shunt.planner.layout.Cell;
 import dev.shunt.planner.layout.GroupDesign;
 import dev.shunt.planner.layout.GroupKey;
@@ -13,8 +15,10 @@ import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Wire;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * Fills a total from finer live groups, in place of the rows beneath them.
@@ -26,7 +30,13 @@ import java.util.Optional;
 final class RollUp {
     private record Candidate(Wire wire, int keyWidth, int formulaSize) {}
 
-    private RollUp() {}
+    private final Label finer;
+    private final int keyWidth;
+
+    private RollUp(Label finer, int keyWidth) {
+        this.finer = finer;
+        this.keyWidth = keyWidth;
+    }
 
     /** The wires to use until the swap, if some live groups are nearer than what {@code usual} reads. */
     static Optional<List<Wire>> of(GroupDesign design, Cell cell, List<Wire> usual, LiveState live) {
@@ -36,39 +46,59 @@ final class RollUp {
         if (!cell.isTotal() || readsLiveGroups) {
             return Optional.empty();
         }
-        return live.grouping(design.input().id()).stream()
-                .flatMap(label -> from(label, live.store(label).keyColumns().size(), design, cell).stream())
+        return filtersToLift(design.input()).stream()
+                .flatMap(filter -> live.grouping(without(design.input(), filter).id()).stream()
+                        .flatMap(label -> new RollUp(
+                                        label, live.store(label).keyColumns().size())
+                                .candidate(design, cell, filter).stream()))
                 .min(Comparator.comparingInt(Candidate::keyWidth).thenComparingInt(Candidate::formulaSize))
                 .map(nearest ->
                         design.countsUnit(cell) ? List.of(nearest.wire, usual.getLast()) : List.of(nearest.wire));
     }
 
-    private static Optional<Candidate> from(Label finer, int keyWidth, GroupDesign design, Cell cell) {
-        if (keyWidth == 0 || finer.find(cell.id()).isEmpty()) {
+    /** Groups of more rows will do if their key tells which. Tried are no conditions, and those on each set of leaves. */
+    private static List<List<Term>> filtersToLift(Rows rows) {
+        var filters = new ArrayList<List<Term>>(List.of(List.of()));
+        filters.addAll(rows.conditions().stream()
+                .collect(Collectors.groupingBy(Terms::leaves, LinkedHashMap::new, Collectors.toList()))
+                .values());
+        return filters;
+    }
+
+    private static Rows without(Rows rows, List<Term> filter) {
+        return filter.isEmpty()
+                ? rows
+                : rows.where(rows.conditions().stream()
+                        .filter(condition -> !filter.contains(condition))
+                        .toList());
+    }
+
+    private Optional<Candidate> candidate(GroupDesign design, Cell cell, List<Term> filter) {
+        Optional<Term> passes = derive(Terms.and(filter));
+        List<Term> terms = design.key().terms().stream()
+                .flatMap(key -> stored(key).or(() -> derive(key)).stream())
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (keyWidth == 0
+                || finer.find(cell.id()).isEmpty()
+                || passes.isEmpty()
+                || terms.size() < design.key().terms().size()) {
             return Optional.empty();
-        }
-        var terms = new ArrayList<Term>();
-        for (Term key : design.key().terms()) {
-            Optional<Term> derived = stored(key, finer, keyWidth)
-                    .or(() -> Derivation.derive(
-                            key,
-                            part -> Logic.equalMeansSame(part) ? stored(part, finer, keyWidth) : Optional.empty()));
-            if (derived.isEmpty()) {
-                return Optional.empty();
-            }
-            terms.add(derived.get());
         }
         terms.add(StoredColumns.column(finer.find(cell.id()).getAsInt(), GroupDesign.typeOf(cell)));
         var wire = new Wire(
                 new Input.Scan(finer.store()),
-                Expression.TRUE,
+                StoredColumns.read(passes.get()),
                 terms.stream().map(StoredColumns::read).toList(),
                 Expression.ONE);
         return Optional.of(new Candidate(
                 wire, keyWidth, terms.stream().mapToInt(Term::size).sum()));
     }
 
-    private static Optional<Term> stored(Term term, Label finer, int keyWidth) {
+    private Optional<Term> derive(Term term) {
+        return Derivation.derive(term, part -> Logic.equalMeansSame(part) ? stored(part) : Optional.empty());
+    }
+
+    private Optional<Term> stored(Term term) {
         return finer.find(term.id()).stream()
                 .filter(column -> column < keyWidth)
                 .mapToObj(column -> GroupKey.restore(term, StoredColumns.column(column, GroupKey.storedType(term))))

@@ -9,9 +9,11 @@ import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Stores;
 import dev.shunt.planner.wiring.Wire;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -58,7 +60,8 @@ final class RowPlacer {
                             : label.find(column.id()).orElseThrow());
         }
         Store.Derived store = bench.live().store(label);
-        arranged(store, positions).ifPresent(preferred -> bench.keep(Part.whole(store.id()), preferred));
+        arranged(store, positions, (old, wire) -> old.input().equals(wire.input()))
+                .ifPresent(preferred -> bench.keep(Part.whole(store.id()), preferred));
         bench.put(store, label(store.id(), positions).withColumns(label.columns()));
         return new Placement(store.id(), positions);
     }
@@ -86,38 +89,53 @@ final class RowPlacer {
         List<Wire> before = bench.circuit().wiresInto(Part.whole(store.id()));
         return wires.stream()
                 .flatMap(wire -> before.stream()
-                        .filter(old -> Patch.sameInput(old, wire, bench))
+                        .filter(old -> Difference.readSameStores(old, wire, bench))
                         .flatMap(old -> positions(old, wire).stream()))
-                .findFirst()
-                .flatMap(positions -> arranged(store, positions)
-                        .flatMap(after -> Patch.between(before, after, bench)
-                                .map(patch -> new Match(store, positions, after, patch))));
+                .distinct()
+                .flatMap(positions -> match(store, positions).stream())
+                .min(Comparator.comparingInt(match -> match.patch.distance()));
     }
 
-    /** Where the old wire has each column of the new one. */
+    private Optional<Match> match(Store.Derived store, List<Integer> positions) {
+        List<Wire> before = bench.circuit().wiresInto(Part.whole(store.id()));
+        return arranged(store, positions, (old, wire) -> Difference.readSameStores(old, wire, bench))
+                .flatMap(after -> Patch.between(before, after, Integer.MAX_VALUE, bench)
+                        .map(patch -> new Match(store, positions, after, patch)));
+    }
+
+    /** Where the old wire has each column of the new one, or failing that, one that resembles it. */
     private Optional<List<Integer>> positions(Wire old, Wire wire) {
-        var positions = new ArrayList<Integer>();
-        for (Expression column : wire.columns()) {
-            IntStream candidates = positions.size() < design.fixedWidth()
-                    ? IntStream.of(positions.size())
-                    : IntStream.range(0, old.columns().size()).filter(position -> !positions.contains(position));
-            var found = candidates
-                    .filter(position -> old.columns().get(position).equals(column))
-                    .findFirst();
-            if (found.isEmpty()) {
-                return Optional.empty();
-            }
-            positions.add(found.getAsInt());
+        var positions = new ArrayList<Integer>(Collections.nCopies(columns.size(), null));
+        for (int i = 0; i < design.fixedWidth(); i++) {
+            positions.set(i, i);
         }
-        return Optional.of(positions);
+        assign(old, wire, Expression::equals, positions);
+        assign(old, wire, new Resemblance(wire, bench)::holds, positions);
+        return positions.contains(null) || old.columns().size() < positions.size()
+                ? Optional.empty()
+                : Optional.of(positions);
+    }
+
+    private static void assign(Wire old, Wire wire, BiPredicate<Expression, Expression> fits, List<Integer> positions) {
+        for (int i = 0; i < positions.size(); i++) {
+            for (int position = 0;
+                    positions.get(i) == null && position < old.columns().size();
+                    position++) {
+                if (!positions.contains(position)
+                        && fits.test(old.columns().get(position), wire.columns().get(i))) {
+                    positions.set(i, position);
+                }
+            }
+        }
     }
 
     /** The new wires with the store's columns. Unread ones are taken from the only old wire, if it has the same input. */
-    private Optional<List<Wire>> arranged(Store.Derived store, List<Integer> positions) {
+    private Optional<List<Wire>> arranged(
+            Store.Derived store, List<Integer> positions, BiPredicate<Wire, Wire> sameInput) {
         List<Wire> before = bench.circuit().wiresInto(Part.whole(store.id()));
         Wire old = before.getFirst();
         boolean hasUnread = old.columns().size() > positions.size();
-        if (hasUnread && (before.size() > 1 || wires.size() > 1 || !Patch.sameInput(old, wires.getFirst(), bench))) {
+        if (hasUnread && (before.size() > 1 || wires.size() > 1 || !sameInput.test(old, wires.getFirst()))) {
             return Optional.empty();
         }
         var arranged = new ArrayList<Wire>();

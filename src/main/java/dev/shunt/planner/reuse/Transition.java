@@ -7,8 +7,10 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
 import dev.shunt.planner.wiring.Circuit;
 import dev.shunt.planner.wiring.Input;
+import dev.shunt.planner.wiring.Lifting;
 import dev.shunt.planner.wiring.Lowering;
 import dev.shunt.planner.wiring.Part;
+import dev.shunt.planner.wiring.RankLimits;
 import dev.shunt.planner.wiring.Stores;
 import dev.shunt.planner.wiring.Wire;
 import java.util.ArrayList;
@@ -51,6 +53,10 @@ public final class Transition {
             }
         }
         kept = next.upstreamOf(roots);
+        var limits = new RankLimits();
+        limits.admit(readers);
+        kept.forEach(part -> limits.admit(next.wiresInto(part)));
+        limits.applyTo(next);
         after = new Lowering(next, kept, bench::nextNumber);
 
         Circuit meanwhile = bench.circuit().copy();
@@ -62,6 +68,9 @@ public final class Transition {
                 .filter(step -> all.contains(step.part()))
                 .toList();
         makeForksWait(meanwhile);
+        live.stores().forEach(limits::admit);
+        steps.forEach(step -> limits.admit(step.during()));
+        limits.applyTo(meanwhile);
         during = new Lowering(meanwhile, all, bench::nextNumber).dataflow();
     }
 
@@ -101,6 +110,15 @@ public final class Transition {
 
     public List<Step> steps() {
         return steps;
+    }
+
+    /** Whether the readers still read each of these live stores, or a fork of it. */
+    public boolean stillReads(List<Flow> readers, List<StoreId> stores) {
+        return readers.stream()
+                .flatMap(flow -> Lifting.storesOf(flow).stream())
+                .map(bench::original)
+                .toList()
+                .containsAll(stores);
     }
 
     /** The view that a derived store, of either version, is kept for. */

@@ -2,10 +2,12 @@ package dev.shunt.planner.reuse;
 
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.expression.Expression;
 import dev.shunt.planner.layout.Design;
 import dev.shunt.planner.wiring.Circuit;
 import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Part;
+import dev.shunt.planner.wiring.Port;
 import dev.shunt.planner.wiring.Stores;
 import dev.shunt.planner.wiring.Wire;
 import java.util.ArrayDeque;
@@ -14,6 +16,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
@@ -141,6 +144,23 @@ final class Workbench {
                             case FULL -> startsWithRows(join.left()) || startsWithRows(join.right());
                         };
                 });
+    }
+
+    /** The accumulator that the expression reads, if that is all that it does. */
+    Optional<Part> accumulatorRead(Wire wire, Expression expression) {
+        if (!(expression instanceof Expression.Column column)) {
+            return Optional.empty();
+        }
+        Port port = Port.at(column.index());
+        return circuit.store(wire.storeAt(port)) instanceof Store.Groups groups && port.column() >= groups.keyWidth()
+                ? Optional.of(Part.holding(groups, port.column()))
+                : Optional.empty();
+    }
+
+    boolean hasUniqueKey(StoreId id, int width) {
+        Store store = circuit.store(id);
+        return (store instanceof Store.Table || store instanceof Store.Groups)
+                && store.keyColumns().size() == width;
     }
 
     boolean startsEmpty(Part part) {

@@ -24,6 +24,14 @@ public final class Lifting {
         return lifting.circuit;
     }
 
+    public static List<StoreId> storesOf(Flow flow) {
+        return switch (flow.source()) {
+            case Source.Unit _ -> List.of();
+            case Source.Stored stored -> List.of(stored.store());
+            case Source.Joined join -> List.of(join.left().store(), join.right().store());
+        };
+    }
+
     private void add(Store store) {
         circuit.put(store);
         Part.of(store).forEach(part -> circuit.connect(part, new ArrayList<>()));

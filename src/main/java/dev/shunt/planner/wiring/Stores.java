@@ -6,6 +6,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** Copies stores with some of their fields changed. */
 public final class Stores {
@@ -28,6 +29,11 @@ public final class Stores {
                 model.id(), model.keyWidth(), model.partitionWidth(), accumulators, model.feeds(), model.forkOf());
     }
 
+    static Store.Ranking withLimit(Store.Ranking model, OptionalLong limit) {
+        return new Store.Ranking(
+                model.id(), model.keyWidth(), model.kind(), model.order(), limit, model.feeds(), model.forkOf());
+    }
+
     /** Whether one could be a fork of the other. */
     public static boolean sameShape(Store.Derived first, Store.Derived second) {
         return bare(first, first.id()).equals(bare(second, first.id()));
@@ -35,6 +41,10 @@ public final class Stores {
 
     private static Store bare(Store.Derived store, StoreId id) {
         Store.Derived unfed = like(store, id, List.of(), Optional.empty());
-        return unfed instanceof Store.Groups groups ? withAccumulators(groups, List.of()) : unfed;
+        return switch (unfed) {
+            case Store.Groups groups -> withAccumulators(groups, List.of());
+            case Store.Ranking ranking -> withLimit(ranking, OptionalLong.empty());
+            case Store.Index _, Store.Check _ -> unfed;
+        };
     }
 }

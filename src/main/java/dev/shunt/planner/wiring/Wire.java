@@ -2,6 +2,8 @@ package dev.shunt.planner.wiring;
 
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.Function;
+import dev.shunt.value.Type;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,8 +31,12 @@ public record Wire(Input input, Expression filter, List<Expression> columns, Exp
         return new Wire(input, filter, others, copies, fill);
     }
 
-    public Wire withCopies(Expression other) {
-        return new Wire(input, filter, columns, other, fill);
+    /** The wire that takes back what this one gives. */
+    public Wire negated() {
+        Expression opposite = copies.equals(Expression.ONE)
+                ? new Expression.Constant(-1L, Type.BIGINT)
+                : new Expression.Call(Function.NEGATE, List.of(copies), Type.BIGINT);
+        return new Wire(input, filter, columns, opposite, fill);
     }
 
     public Wire withFill(boolean owed) {

@@ -1,0 +1,66 @@
+package dev.shunt.planner.wiring;
+
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
+import dev.shunt.expression.Function;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/**
+ * Sets how many ranks each ranking shows. It keeps all of its rows anyway, and each reader filters by rank itself, so the
+ * limit only saves work, and may change from one dataflow to the next.
+ */
+public final class RankLimits {
+    private static final long ALL = Long.MAX_VALUE;
+
+    private final Map<StoreId, Long> limits = new HashMap<>();
+
+    /** Makes room for the ranks that these wires pass. */
+    public void admit(List<Wire> readers) {
+        for (Wire wire : readers) {
+            if (wire.input() instanceof Input.Scan scan) {
+                long limit = Expressions.conjuncts(wire.filter()).stream()
+                        .mapToLong(RankLimits::bound)
+                        .min()
+                        .orElse(ALL);
+                limits.merge(scan.store(), limit, Math::max);
+            }
+        }
+    }
+
+    /** Makes room for all that the store shows now. */
+    public void admit(Store store) {
+        if (store instanceof Store.Ranking ranking) {
+            limits.merge(store.id(), ranking.limit().orElse(ALL), Math::max);
+        }
+    }
+
+    public void applyTo(Circuit circuit) {
+        for (Store store : List.copyOf(circuit.stores())) {
+            if (store instanceof Store.Ranking ranking) {
+                long limit = limits.getOrDefault(store.id(), ALL);
+                circuit.put(Stores.withLimit(ranking, limit == ALL ? OptionalLong.empty() : OptionalLong.of(limit)));
+            }
+        }
+    }
+
+    /** Terms are spelt with LESS and never with GREATER. */
+    private static long bound(Expression conjunct) {
+        if (!(conjunct instanceof Expression.Call call)
+                || !List.of(Function.LESS, Function.LESS_OR_EQUAL, Function.EQUAL)
+                        .contains(call.function())) {
+            return ALL;
+        }
+        int rank = call.function() == Function.EQUAL && call.argument(0) instanceof Expression.Constant ? 1 : 0;
+        return call.argument(rank) instanceof Expression.Column column
+                        && Port.at(column.index()).column() == Port.EXTRA
+                        && call.argument(1 - rank) instanceof Expression.Constant constant
+                        && constant.value() instanceof Long bound
+                ? Math.max(1, bound) - (call.function() == Function.LESS ? 1 : 0)
+                : ALL;
+    }
+}
