@@ -32,6 +32,7 @@ final class Workbench {
     private final Map<Part, List<Wire>> rewirings = new LinkedHashMap<>();
     private final Map<StoreId, Label> labels;
     private final Set<StoreId> claimed = new HashSet<>();
+    private final Set<StoreId> filling = new HashSet<>();
 
     Workbench(LiveState live, IntSupplier numbers) {
         this.live = live;
@@ -85,6 +86,9 @@ final class Workbench {
 
     void add(Step step, List<Wire> after) {
         steps.put(step.part(), step);
+        if (step.during().stream().anyMatch(Wire::fill)) {
+            filling.add(step.part().store());
+        }
         circuit.connect(step.part(), after);
     }
 
@@ -131,17 +135,20 @@ final class Workbench {
                 .toList();
     }
 
-    /** With a fill, unless the input starts empty, in which case all of its rows will arrive as changes. */
+    /**
+     * With a fill, unless the input has no rows yet to give. An input that is itself being filled could pass its rows on
+     * as changes, but then nothing would pace them, and each piece would rewrite all the stores below.
+     */
     Wire filled(Wire wire) {
         return wire.withFill(
                 switch (wire.input()) {
                     case Input.Unit _ -> true;
-                    case Input.Scan scan -> startsWithRows(scan.store());
+                    case Input.Scan scan -> owesRows(scan.store());
                     case Input.Join join ->
                         switch (join.kind()) {
-                            case INNER, SEMI -> startsWithRows(join.left()) && startsWithRows(join.right());
-                            case LEFT, ANTI -> startsWithRows(join.left());
-                            case FULL -> startsWithRows(join.left()) || startsWithRows(join.right());
+                            case INNER, SEMI -> owesRows(join.left()) && owesRows(join.right());
+                            case LEFT, ANTI -> owesRows(join.left());
+                            case FULL -> owesRows(join.left()) || owesRows(join.right());
                         };
                 });
     }
@@ -167,7 +174,7 @@ final class Workbench {
         return steps.containsKey(part) && steps.get(part).method() != Step.Method.PATCH;
     }
 
-    private boolean startsWithRows(StoreId store) {
-        return live.circuit().has(original(store));
+    private boolean owesRows(StoreId store) {
+        return live.circuit().has(original(store)) || filling.contains(store);
     }
 }
