@@ -124,6 +124,7 @@ final class Report {
                 .flatMap(step -> step.during().stream())
                 .filter(Wire::fill)
                 .flatMap(wire -> wire.input().stores().stream())
+                .filter(transition::startsWithRows)
                 .map(store -> transition.viewOf(store).orElseGet(() -> tableNames.get(store)))
                 .distinct()
                 .sorted()

@@ -95,6 +95,11 @@ public final class Transition {
                 });
     }
 
+    /** Whether the store is live, or a fork of a live one. */
+    public boolean startsWithRows(StoreId store) {
+        return bench.startsWithRows(store);
+    }
+
     public Dataflow during() {
         return during;
     }

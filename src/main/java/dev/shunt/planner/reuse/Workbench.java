@@ -174,7 +174,11 @@ final class Workbench {
         return steps.containsKey(part) && steps.get(part).method() != Step.Method.PATCH;
     }
 
+    boolean startsWithRows(StoreId store) {
+        return live.circuit().has(original(store));
+    }
+
     private boolean owesRows(StoreId store) {
-        return live.circuit().has(original(store)) || filling.contains(store);
+        return startsWithRows(store) || filling.contains(store);
     }
 }
