@@ -10,14 +10,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** One or more edits that are applied together. */
+/** Edits that are applied together. A revert lists none. */
 record Change(List<Edit> edits, Schema before, Schema after) {
     /** The oracle must hold the graph that is to be changed. */
     static Change draw(Dice dice, Oracle oracle, Schema before) throws SQLException {
         var edits = new ArrayList<Edit>();
         Schema after = before;
         for (int wanted = dice.oneOf(1, 1, 1, 1, 2, 3); edits.size() < wanted; ) {
-            Edit edit = dice.pick(Edit.ALL);
+            Edit edit = dice.pick(Edit.all());
             Optional<Schema> edited = edit.apply(dice, after);
             if (edited.isPresent() && !edited.get().views().isEmpty() && oracle.accepts(edited.get())) {
                 edits.add(edit);
@@ -25,6 +25,12 @@ record Change(List<Edit> edits, Schema before, Schema after) {
             }
         }
         return new Change(edits, before, after);
+    }
+
+    /** The way back, if the rows of the base tables can go it. */
+    Optional<Change> reverted() {
+        return Optional.of(new Change(List.of(), after, before))
+                .filter(_ -> before.tables().equals(after.tables()));
     }
 
     @Override

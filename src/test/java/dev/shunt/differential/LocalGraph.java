@@ -15,6 +15,7 @@ import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.testing.MemoryState;
+import dev.shunt.transport.Codec;
 import dev.shunt.value.ValueText;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -50,17 +51,15 @@ final class LocalGraph implements AutoCloseable {
 
     /** Plans a migration and installs its transition. */
     Plan begin(Schema desired, boolean fullRefresh) {
-        List<String> names = desired.names();
-        List<String> statements = desired.statements();
-        var sources = new ArrayList<SourceFile>();
-        for (int i = 0; i < names.size(); i++) {
-            sources.add(new SourceFile(names.get(i) + ".sql", statements.get(i)));
-        }
-        Plan plan =
-                planner.plan(live, sources, new PlanOptions(fullRefresh, false, true, Optional.empty()), freeNumber);
+        Plan plan = plan(planner, live, desired, fullRefresh);
         freeNumber = plan.nextFreeNumber();
         running = plan.transition();
         return plan;
+    }
+
+    /** Plans as a new coordinator would, with an empty cache and a version that has been through the log. */
+    Plan planAfresh(Schema desired) {
+        return plan(new Planner(), Codec.decode(Codec.encode(live), GraphVersion.class), desired, false);
     }
 
     void swap(Plan plan, Schema desired) throws SQLException {
@@ -109,6 +108,16 @@ final class LocalGraph implements AutoCloseable {
     @Override
     public void close() {
         rig.close();
+    }
+
+    private Plan plan(Planner with, GraphVersion from, Schema desired, boolean fullRefresh) {
+        List<String> names = desired.names();
+        List<String> statements = desired.statements();
+        var sources = new ArrayList<SourceFile>();
+        for (int i = 0; i < names.size(); i++) {
+            sources.add(new SourceFile(names.get(i) + ".sql", statements.get(i)));
+        }
+        return with.plan(from, sources, new PlanOptions(fullRefresh, false, true, Optional.empty()), freeNumber);
     }
 
     private static Object[] parse(List<String> row, TableDefinition table) {

@@ -9,6 +9,7 @@ import dev.shunt.differential.model.Write;
 import dev.shunt.planner.Plan;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -35,8 +36,11 @@ class RandomEditsTest {
         try (var graph = new LocalGraph(dice, oracle, scenario.schema())) {
             graph.epoch(scenario.load(), 0);
             graph.check("before any edit", dice);
+            Optional<Change> back = Optional.empty();
             for (int link = 1; link <= CHAIN_LENGTH; link++) {
-                Change change = Change.draw(dice, oracle, graph.schema());
+                Change change =
+                        back.isPresent() && dice.percent(12) ? back.get() : Change.draw(dice, oracle, graph.schema());
+                back = Optional.empty();
                 String history = "Change %d of the chain: %s".formatted(link, change);
                 try {
                     boolean fullRefresh = dice.percent(3);
@@ -44,6 +48,7 @@ class RandomEditsTest {
                     history += plan.tables();
                     if (migrate(dice, graph, change, plan)) {
                         tally.countSwap(dice, change, plan, fullRefresh);
+                        back = change.reverted();
                     }
                 } catch (Mismatch mismatch) {
                     throw mismatch.after(history);
@@ -68,6 +73,11 @@ class RandomEditsTest {
         }
         graph.swap(plan, change.after());
         exercise(dice, graph, "after the swap");
+        Plan again = graph.planAfresh(change.after());
+        assertThat(again.tables()).as("the plan for the graph that is live").isEmpty();
+        assertThat(hasFill(again))
+                .as("the plan for the graph that is live has a fill")
+                .isFalse();
         return true;
     }
 

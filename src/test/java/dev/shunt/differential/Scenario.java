@@ -1,6 +1,7 @@
 package dev.shunt.differential;
 
 import dev.shunt.differential.model.Dice;
+import dev.shunt.differential.model.RuleEdit;
 import dev.shunt.differential.model.Schema;
 import dev.shunt.differential.model.Write;
 import java.sql.SQLException;
@@ -22,6 +23,9 @@ record Scenario(Schema schema, List<Write> load) {
                 oracle.add(larger);
                 schema = larger;
             }
+        }
+        for (int copies = dice.between(0, 2); copies > 0; copies--) {
+            schema = RuleEdit.COPY_VIEW.apply(dice, schema).orElseThrow();
         }
         oracle.clear();
         return new Scenario(schema, load);

@@ -34,14 +34,20 @@ final class Tally {
                 .map(TableChange::changeClass)
                 .max(Comparator.naturalOrder())
                 .orElse(ChangeClass.METADATA);
-        String edit = change.edits().size() == 1 ? change.edits().getFirst().name() : "(several)";
+        String edit = switch (change.edits().size()) {
+            case 0 -> "(revert)";
+            case 1 -> change.edits().getFirst().name();
+            default -> "(several)";
+        };
         dearestClassByEdit.computeIfAbsent(edit, _ -> new TreeMap<>()).merge(dearest, 1, Integer::sum);
         for (TableChange table : plan.tables()) {
             for (String rule : table.reason().split("; ", -1)) {
                 rules.merge(table.changeClass() + ": " + rule, 1, Integer::sum);
             }
         }
-        if (dearest != ChangeClass.METADATA && change.edits().stream().allMatch(HarmlessEdit.class::isInstance)) {
+        if (dearest != ChangeClass.METADATA
+                && !change.edits().isEmpty()
+                && change.edits().stream().allMatch(HarmlessEdit.class::isInstance)) {
             needlessWork.add("seed %d, %s%s".formatted(dice.seed(), change, plan.tables()));
         }
     }

@@ -19,6 +19,14 @@ public final class Dice {
         this.random = new SplittableRandom(seed);
     }
 
+    /**
+     * Every third seed draws what analysts mostly write: plain columns, and groups on groups, many views deep. Wilder SQL
+     * seldom lets the planner keep state, and so would leave its rules untried.
+     */
+    boolean tame() {
+        return seed % 3 == 0;
+    }
+
     public long seed() {
         return seed;
     }

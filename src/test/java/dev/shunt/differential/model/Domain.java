@@ -19,8 +19,20 @@ public enum Domain {
     MIXED("m", List.of("NUMERIC"), "0", "1", "1.0", "1.5", "1.500", "2.00", "-0.125"),
     /** One of several equal numbers was picked, so only its value is determined. */
     PICKED("p", List.of("NUMERIC"), "1.0", "1.5", "2"),
-    /** Quarters, whose sums are exact in any order. */
-    DOUBLE("f", List.of("DOUBLE PRECISION"), "0", "0.5", "1", "2.25", "-1.75"),
+    /** Their sums are the same in any order. */
+    DOUBLE(
+            "f",
+            List.of("DOUBLE PRECISION"),
+            "0",
+            "0.5",
+            "1",
+            "2.25",
+            "-1.75",
+            "3",
+            "1.5",
+            "NaN",
+            "Infinity",
+            "-Infinity"),
     TEXT("s", List.of("TEXT", "TEXT", "VARCHAR(8)"), "", "a", "ab", "B", "b c", "é", "7"),
     BOOLEAN("b", List.of("BOOLEAN"), "true", "false"),
     DATE("day", List.of("DATE"), "2024-01-31", "2024-02-01", "2024-02-29", "2024-03-04", "2023-12-31"),

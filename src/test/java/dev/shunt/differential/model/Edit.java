@@ -7,9 +7,11 @@ import java.util.stream.Stream;
 
 /** One kind of change to a graph. It may break a reader of the view, which PostgreSQL is asked to tell. */
 public sealed interface Edit permits HarmlessEdit, RuleEdit, TrapEdit {
-    List<Edit> ALL = Stream.of(HarmlessEdit.values(), RuleEdit.values(), TrapEdit.values())
-            .<Edit>flatMap(Arrays::stream)
-            .toList();
+    static List<Edit> all() {
+        return Stream.of(HarmlessEdit.values(), RuleEdit.values(), TrapEdit.values())
+                .<Edit>flatMap(Arrays::stream)
+                .toList();
+    }
 
     String name();
 

@@ -8,16 +8,21 @@ import java.util.Optional;
 
 /** Draws one query over a schema. */
 final class QueryGenerator {
-    private static final int MAX_SIZE = 250;
+    static final int MAX_SIZE = 250;
     private static final int MAX_NESTING = 2;
 
     private final Dice dice;
     private final Schema schema;
-    private int nesting;
+    private final int nesting;
     /** About how many rows the query that was drawn last can have. */
     private int size;
 
     QueryGenerator(Dice dice, Schema schema) {
+        this(dice, schema, 0);
+    }
+
+    private QueryGenerator(Dice dice, Schema schema, int nesting) {
+        this.nesting = nesting;
         this.dice = dice;
         this.schema = schema;
     }
@@ -30,7 +35,7 @@ final class QueryGenerator {
                 List<Item> rest = select.items().subList(0, dice.between(0, 1));
                 query = select.withForm(new Form.Star()).withItems(rest);
             } else if (dice.percent(12)) {
-                Optional<Select> failing = withFailure(select);
+                Optional<Select> failing = Failures.addTo(select, dice, schema);
                 return new View(dice.name("view"), failing.orElse(select), failing.isPresent(), rows);
             }
         }
@@ -87,7 +92,9 @@ final class QueryGenerator {
 
     String wherePredicate(Select select) {
         Scope rows = rows(select);
-        return nesting < MAX_NESTING && dice.percent(25) ? subqueryPredicate(rows) : rows.predicate();
+        return nesting < MAX_NESTING && dice.percent(dice.tame() ? 5 : 25)
+                ? subqueries(rows).predicate()
+                : rows.predicate();
     }
 
     private Select withJoin(Select select, int room) {
@@ -100,7 +107,7 @@ final class QueryGenerator {
         String how = dice.oneOf("JOIN", "JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN");
         var on = new ArrayList<String>();
         for (int keys = dice.oneOf(1, 1, 1, 1, 1, 1, 2, 0); keys > 0; keys--) {
-            equality(left, right, how.equals("FULL JOIN")).ifPresent(on::add);
+            left.equalityWith(right, how.equals("FULL JOIN")).ifPresent(on::add);
         }
         // PostgreSQL cannot run a full join whose condition has no equality.
         if (dice.percent(30) && !(on.isEmpty() && how.equals("FULL JOIN"))) {
@@ -116,7 +123,6 @@ final class QueryGenerator {
 
     private Select select() {
         Select select = body();
-        int rows = size;
         var items = new ArrayList<Item>();
         for (Scope.Term term : dice.shuffled(outputs(select).terms())) {
             if (select.grouping().isPresent() ? dice.percent(90) : items.size() < 2) {
@@ -126,18 +132,18 @@ final class QueryGenerator {
         items.addAll(dice.several(1, 3, () -> newItem(select)));
         if (nesting < MAX_NESTING && select.grouping().isEmpty() && dice.percent(10)) {
             Domain domain = dice.oneOf(Domain.INTEGER, Domain.MIXED, Domain.BOOLEAN);
-            Scope scope = rows(select);
-            String subquery = domain == Domain.BOOLEAN ? subqueryPredicate(scope) : scalar(scope, domain);
-            items.add(new Item(subquery, domain.newColumn(dice)));
-            size = rows;
-            return select.withItems(items);
+            SubqueryGenerator subqueries = subqueries(rows(select));
+            String subquery = domain == Domain.BOOLEAN ? subqueries.predicate() : subqueries.scalar(domain);
+            return select.withItems(Lists.plus(items, new Item(subquery, domain.newColumn(dice))));
         }
-        return switch (dice.between(0, 15)) {
+        return switch (dice.between(0, dice.tame() ? 50 : 19)) {
             case 0, 1 ->
                 select.withForm(new Form.Distinct()).withItems(merged(items.subList(0, (items.size() + 1) / 2)));
             case 2 ->
                 select.withItems(items).withForm(new Form.Top(direction(), dice.between(1, 4), dice.oneOf(0, 0, 1)));
             case 3, 4 -> ranked(select.withItems(items));
+            case 5 -> select.withItems(items).withForm(new Form.FirstOfEach());
+            case 6 -> select.withItems(select.grouping().isPresent() ? items : Lists.plus(items, windowed(select)));
             default -> select.withItems(items);
         };
     }
@@ -146,50 +152,58 @@ final class QueryGenerator {
     private Select body() {
         Select select = Select.of(List.of(), source(MAX_SIZE));
         int rows = size;
-        for (int joins = dice.oneOf(0, 0, 0, 1, 1, 2); joins > 0 && rows * Schema.TABLE_SIZE <= MAX_SIZE; joins--) {
+        for (int joins = dice.tame() && dice.percent(50) ? 0 : dice.oneOf(0, 0, 0, 1, 1, 2);
+                joins > 0 && rows * Schema.TABLE_SIZE <= MAX_SIZE;
+                joins--) {
             select = withJoin(select, MAX_SIZE / rows);
             boolean keyed = !select.from().getLast().on().isEmpty();
             rows = Math.max(rows, rows * size / (keyed ? 4 : 1));
         }
-        for (int predicates = dice.oneOf(0, 0, 0, 1, 1, 2); predicates > 0; predicates--) {
+        for (int predicates = dice.tame() && dice.percent(50) ? 0 : dice.oneOf(0, 0, 0, 1, 1, 2);
+                predicates > 0;
+                predicates--) {
             select = select.withWhere(Lists.plus(select.where(), wherePredicate(select)));
         }
         size = rows;
-        if (dice.percent(60)) {
+        if (dice.percent(dice.tame() ? 35 : 60)) {
             return select;
         }
         Scope scope = rows(select);
-        List<String> keys = dice.percent(15) ? List.of() : dice.several(1, 2, scope::groupingKey);
+        List<String> keys = dice.percent(15) ? List.of() : dice.several(1, dice.tame() ? 3 : 2, scope::groupingKey);
         size = Math.min(rows, 1 + keys.size() * 6);
-        return select.withGrouping(
-                keys, dice.percent(25) ? List.of(scope.groupedBy(keys).aggregatePredicate()) : List.of());
+        Scope groups = scope.groupedBy(keys);
+        List<String> having = dice.percent(25) ? List.of(groups.aggregatePredicate()) : List.of();
+        if (nesting < MAX_NESTING && dice.percent(4)) {
+            // An uncorrelated subquery, as none of the enclosing columns is offered to it.
+            Scope none = Scope.of(dice, List.of());
+            having = List.of("(COUNT(*) >= %s)".formatted(subqueries(none).scalar(Domain.INTEGER)));
+        }
+        return select.withGrouping(keys, having);
     }
 
-    private Source source(int room) {
-        if (nesting < MAX_NESTING && dice.percent(14)) {
-            nesting++;
-            Query query = query();
-            nesting--;
+    Source source(int room) {
+        if (nesting < MAX_NESTING && dice.percent(dice.tame() ? 3 : 14)) {
+            var nested = new QueryGenerator(dice, schema, nesting + 1);
+            Query query = nested.query();
+            size = nested.size;
             if (size <= room) {
                 Source derived = Source.derived(query, dice.name("r"));
                 return dice.percent(40) ? derived.reading(dice.name("cte"), derived.subquery()) : derived;
             }
         }
-        String name = dice.pick(schema.names().stream()
+        List<String> fitting = schema.names().stream()
                 .filter(relation -> schema.size(relation) <= Math.max(room, Schema.TABLE_SIZE))
-                .toList());
+                .toList();
+        String name = dice.tame() && dice.percent(50) ? fitting.getLast() : dice.pick(fitting);
         size = schema.size(name);
         return Source.named(name, dice.name("r"));
     }
 
-    private Optional<String> equality(Scope left, Scope right, boolean plain) {
-        Domain domain = dice.percent(50) ? Domain.INTEGER : left.likelyDomain();
-        Domain other = domain == Domain.INTEGER && dice.percent(10) ? Domain.MIXED : domain;
-        String template = plain || dice.percent(88)
-                ? "(%s = %s)"
-                : domain == Domain.INTEGER && dice.percent(60) ? "((%s + 1) = %s)" : "(%s IS NOT DISTINCT FROM %s)";
-        return left.column(domain)
-                .flatMap(first -> right.column(other).map(second -> template.formatted(first, second)));
+    private Item windowed(Select select) {
+        Scope rows = rows(select);
+        String call = dice.oneOf("COUNT(%s)", "SUM(%s)", "MAX(%s)").formatted(rows.expression(Domain.INTEGER));
+        String partition = dice.percent(80) ? "PARTITION BY " + rows.groupingKey() : "";
+        return new Item("%s OVER (%s)".formatted(call, partition), Domain.MIXED.newColumn(dice));
     }
 
     private Select ranked(Select select) {
@@ -212,61 +226,8 @@ final class QueryGenerator {
         return Select.passing(ranked.columns(schema), source).withWhere(List.of(top));
     }
 
-    private String subqueryPredicate(Scope outer) {
-        Domain domain = outer.likelyDomain();
-        String not = dice.oneOf("", "NOT ");
-        String test = switch (dice.between(0, 2)) {
-            case 0 -> not + "EXISTS " + subquery(outer, 90, Domain.INTEGER, false);
-            case 1 -> outer.expression(domain) + " " + not + "IN " + subquery(outer, 25, domain, false);
-            default -> outer.expression(domain) + dice.oneOf(" = ", " < ", " >= ") + scalar(outer, domain);
-        };
-        return dice.percent(15) ? "(%s OR %s)".formatted(test, outer.predicate()) : "(" + test + ")";
-    }
-
-    private String scalar(Scope outer, Domain domain) {
-        return subquery(outer, 60, domain, true);
-    }
-
-    private String subquery(Scope outer, int correlatedPercent, Domain domain, boolean aggregated) {
-        nesting++;
-        Select select = Select.of(List.of(), source(MAX_SIZE / 4));
-        Scope inner = rows(select);
-        var where = new ArrayList<String>();
-        if (dice.percent(correlatedPercent)) {
-            equality(inner, outer, false).filter(_ -> dice.percent(90)).ifPresent(where::add);
-            equality(inner, outer, true)
-                    .filter(_ -> dice.percent(25))
-                    .ifPresent(equality -> where.add(equality.replace("=", dice.oneOf("<", "<>", ">="))));
-        }
-        if (dice.percent(40)) {
-            where.add(wherePredicate(select));
-        }
-        nesting--;
-        String value = aggregated ? inner.groupedBy(List.of()).aggregate(domain) : inner.expression(domain);
-        Select whole = select.withWhere(where).withItems(List.of(new Item(value, domain.newColumn(dice))));
-        return "(" + whole.sql() + ")";
-    }
-
-    /** Adds something that fails on some rows, in a place where SQL leaves no doubt which rows reach it. */
-    private Optional<Select> withFailure(Select select) {
-        if (select.from().stream().anyMatch(source -> source.subquery().isPresent())
-                || select.sql().contains(" OVER ")) {
-            return Optional.empty();
-        }
-        return rows(select).column(Domain.INTEGER).map(column -> {
-            String value = dice.oneOf("(12 / (%s - 4))", "CAST(%s * 9000::BIGINT AS SMALLINT)", "(7 %% (%s + 1))")
-                    .formatted(column);
-            if (select.grouping().isPresent()) {
-                value = dice.percent(50) ? "MAX(" + value + ")" : "(6 / (COUNT(*) - 3))";
-            } else if (select.from().size() == 1 && dice.percent(25)) {
-                return select.withWhere(List.of("(" + value + " <> 0)"));
-            } else if (dice.percent(25)) {
-                Table table = dice.pick(schema.tables());
-                value = "(SELECT 1 FROM %s one WHERE one.%s = %s)"
-                        .formatted(table.name(), table.columnNames().get(table.keyWidth()), column);
-            }
-            return select.withItems(Lists.plus(select.items(), new Item(value, Domain.INTEGER.newColumn(dice))));
-        });
+    private SubqueryGenerator subqueries(Scope outer) {
+        return new SubqueryGenerator(dice, new QueryGenerator(dice, schema, nesting + 1), outer);
     }
 
     private boolean isFlat(Select select) {

@@ -18,10 +18,13 @@ public enum RuleEdit implements Edit {
     NARROW_FILTER,
     WIDEN_FILTER,
     CHANGE_HAVING,
+    ADD_FAILURE,
+    REFILTER_FAILING_VIEW,
     ADD_BRANCH,
     DROP_BRANCH,
     ADD_VIEW,
     ADD_ROLLUP_VIEW,
+    COPY_VIEW,
     DROP_VIEW,
     REPLACE_QUERY,
     ADD_BASE_COLUMN,
@@ -49,6 +52,12 @@ public enum RuleEdit implements Edit {
             case WIDEN_FILTER ->
                 site.select().filter(it -> !it.where().isEmpty()).map(it -> widen(it, site));
             case CHANGE_HAVING -> site.grouped().map(it -> site.with(changeHaving(it, site)));
+            case ADD_FAILURE ->
+                site.plain()
+                        .flatMap(it -> Failures.addTo(it, site.dice(), schema))
+                        .map(site::withFailing);
+            case REFILTER_FAILING_VIEW -> refilterFailing(site);
+            case COPY_VIEW -> Optional.of(schema.withCopyOf(site.view(), site.dice()));
             case ADD_BRANCH -> addBranch(site);
             case DROP_BRANCH -> site.combined().map(it -> site.with(site.dice().oneOf(it.left(), it.right())));
             case ADD_VIEW -> Optional.of(schema.inserting(site.position(), generator.view()));
@@ -147,6 +156,15 @@ public enum RuleEdit implements Edit {
         List<String> rest = Lists.minus(select.where(), old);
         String wider = "(%s OR %s)".formatted(old, site.generator().rows(select).predicate());
         return site.with(select.withWhere(site.dice().oneOf(rest, Lists.plus(rest, wider))));
+    }
+
+    private static Optional<Schema> refilterFailing(Site site) {
+        if (!site.view().mayFail() || !(site.view().query() instanceof Select select) || Failures.inWhere(select)) {
+            return Optional.empty();
+        }
+        String predicate = site.generator().rows(select).predicate();
+        return Optional.of(site.with(
+                select.withWhere(site.dice().oneOf(List.of(), Lists.plus(select.where(), predicate)))));
     }
 
     private static Select changeHaving(Select select, Site site) {

@@ -22,6 +22,11 @@ public record Schema(List<Table> tables, List<View> views) {
         return inserting(views.size(), new QueryGenerator(dice, this).view());
     }
 
+    /** Views that are nearly the same share state, and so make each other's edits harder. */
+    Schema withCopyOf(View view, Dice dice) {
+        return inserting(views.size(), new View(dice.name("view"), view.query(), view.mayFail(), view.size()));
+    }
+
     /** A read of one table or view by the values of some columns, which are likely to be its key. */
     public String drawLookup(Dice dice, String name) {
         var conditions = new ArrayList<String>();

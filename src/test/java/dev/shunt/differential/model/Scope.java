@@ -10,6 +10,7 @@ import static dev.shunt.differential.model.Domain.PICKED;
 import static dev.shunt.differential.model.Domain.TEXT;
 import static dev.shunt.differential.model.Domain.TIMESTAMP;
 
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,8 +18,11 @@ import java.util.regex.Pattern;
 
 /** Draws expressions that never fail, over the columns of a FROM clause or over keys and aggregates. */
 final class Scope {
-    /** In a template, a hole names the domain of an operand. A '#' asks for a literal, and '*' is any one domain. */
-    private static final Pattern HOLE = Pattern.compile("\\{(#?)([A-Z]+|\\*)}");
+    /**
+     * In a template, a hole names the domain of an operand, and '*' is any one domain. A '#' asks for a literal, and all
+     * holes with '@' get the same operand.
+     */
+    private static final Pattern HOLE = Pattern.compile("\\{([#@]?)([A-Z]+|\\*)}");
 
     private static final List<String> OF_ANY_DOMAIN = List.of(
             "COALESCE({*}, {*})",
@@ -32,7 +36,8 @@ final class Scope {
             templates("""
                     ({INTEGER} + {INTEGER}); ({INTEGER} - {INTEGER}); ({INTEGER} * 2); ({INTEGER} / 2); ({INTEGER} % 3)
                     ABS({INTEGER}); (- {INTEGER}); LENGTH({TEXT}); GREATEST({INTEGER}, {INTEGER}); {MONEY}::BIGINT
-                    CAST(EXTRACT(MONTH FROM {DATE}) AS INT); ({DATE} - {DATE}); ({INTEGER} / NULLIF({INTEGER}, 0))"""),
+                    CAST(EXTRACT(MONTH FROM {DATE}) AS INT); ({DATE} - {DATE}); ({INTEGER} / NULLIF({INTEGER}, 0))
+                    CASE WHEN {@INTEGER} <> 0 THEN 12 / {@INTEGER} ELSE 0 END; CASE WHEN {BOOLEAN} THEN 1 ELSE 0 END"""),
             MONEY,
             templates("""
                     ({MONEY} + {MONEY}); ({MONEY} - {INTEGER}); ({MONEY} * {INTEGER}); ROUND({PICKED}::NUMERIC, 2)
@@ -40,7 +45,8 @@ final class Scope {
             MIXED,
             templates("""
                     ({MIXED} + {MIXED}); ({MIXED} * {MONEY}); ({MONEY} / 3); ({MIXED} / NULLIF({MONEY}, 0))
-                    ({INTEGER} * 0.5); ROUND({MONEY}, 1); FLOOR({MONEY}); EXTRACT(DAY FROM {TIMESTAMP})"""),
+                    ({INTEGER} * 0.5); ROUND({MONEY}, 1); FLOOR({MONEY}); EXTRACT(DAY FROM {TIMESTAMP})
+                    EXTRACT(YEAR FROM {DATE}); EXTRACT(EPOCH FROM {INTERVAL}); COALESCE({MONEY}, 0); ({MIXED} * 1)"""),
             DOUBLE,
             templates("({DOUBLE} + {DOUBLE}); ({DOUBLE} - {INTEGER}); ABS({DOUBLE}); {INTEGER}::FLOAT8"),
             TEXT,
@@ -53,13 +59,16 @@ final class Scope {
                     ({*} IS NULL); ({*} IS NOT NULL); ({*} IS DISTINCT FROM {*}); ({*} IS NOT DISTINCT FROM {#*})
                     ({*} IN ({#*}, {#*}, {#*})); ({*} NOT IN ({#*}, {*})); ({*} BETWEEN {#*} AND {*})
                     ({BOOLEAN} OR {BOOLEAN}); ({BOOLEAN} OR {BOOLEAN}); ({BOOLEAN} AND {BOOLEAN}); (NOT {BOOLEAN})
-                    ({BOOLEAN} IS NOT TRUE); ({TEXT} LIKE 'a%'); ({TEXT} NOT LIKE '_'); ({INTEGER} <= {MONEY})"""),
+                    ({BOOLEAN} IS NOT TRUE); ({TEXT} LIKE 'a%'); ({TEXT} NOT LIKE '_'); ({INTEGER} <= {MONEY})
+                    ({@*} < {#*} OR {@*} > {#*}); ({@*} IS NULL OR {@*} = {#*}); ({@*} >= {#*} AND {@*} < {#*})
+                    ({INTEGER} > 1.5); (({@BOOLEAN} AND {BOOLEAN}) OR ({@BOOLEAN} AND {BOOLEAN}))"""),
             DATE,
             templates("({DATE} + 1); {TIMESTAMP}::DATE; CAST(date_trunc('month', {DATE}::TIMESTAMP) AS DATE)"),
             TIMESTAMP,
             templates("""
                     date_trunc('day', {TIMESTAMP}); date_trunc('month', {TIMESTAMP}); date_trunc('hour', {TIMESTAMP})
-                    ({TIMESTAMP} + {INTERVAL}); ({DATE} - {INTERVAL})"""),
+                    ({TIMESTAMP} + {INTERVAL}); ({DATE} - {INTERVAL}); date_trunc('week', {TIMESTAMP})
+                    date_trunc('year', {TIMESTAMP}); {DATE}::TIMESTAMP"""),
             Domain.INTERVAL,
             templates("({TIMESTAMP} - {TIMESTAMP})"));
 
@@ -110,7 +119,7 @@ final class Scope {
         String template = switch (domainOfKey(key)) {
             case INTEGER -> dice.oneOf("(%s %% 2)", "COALESCE(%s, 0)");
             case TEXT -> "LEFT(%s, 1)";
-            case TIMESTAMP -> dice.oneOf("date_trunc('day', %s)", "date_trunc('month', %s)");
+            case TIMESTAMP -> "date_trunc('" + dice.oneOf("day", "week", "month", "year") + "', %s)";
             case DATE -> "CAST(date_trunc('month', %s::TIMESTAMP) AS DATE)";
             default -> "%s";
         };
@@ -133,11 +142,11 @@ final class Scope {
                     ? dice.oneOf(INTEGER, INTEGER, MIXED)
                     : aggregated.get().likelyDomain();
         }
-        return dice.percent(90) ? dice.pick(terms).domain() : Domain.draw(dice);
+        return dice.percent(90) && !terms.isEmpty() ? dice.pick(terms).domain() : Domain.draw(dice);
     }
 
     String expression(Domain domain) {
-        return expression(domain, dice.oneOf(0, 0, 0, 1, 1, 2));
+        return expression(domain, dice.tame() && dice.percent(80) ? 0 : dice.oneOf(0, 0, 0, 1, 1, 2));
     }
 
     String predicate() {
@@ -153,12 +162,32 @@ final class Scope {
     String aggregate(Domain domain) {
         Scope rows = aggregated.orElseThrow();
         if (domain == MONEY && dice.percent(10) && rows.column(DOUBLE).isPresent()) {
-            return "ROUND(AVG(%s)::NUMERIC, 2)".formatted(rows.expression(DOUBLE));
+            return rows.fill("ROUND(AVG({@DOUBLE}) FILTER (WHERE ABS({@DOUBLE}) < 1000)::NUMERIC, 2)", DOUBLE, 0);
+        }
+        if (domain == TEXT && dice.percent(40) && rows.column(Domain.INTERVAL).isPresent()) {
+            return rows.fill(dice.oneOf("CAST(SUM({*}) AS TEXT)", "CAST(AVG({*}) AS TEXT)"), Domain.INTERVAL, 0);
+        }
+        Optional<String> column =
+                rows.column(domain).or(() -> domain == MIXED ? rows.column(INTEGER) : Optional.empty());
+        if (dice.tame() && column.isPresent() && (domain == MIXED || domain == MONEY) && dice.percent(70)) {
+            return "SUM(" + column.get() + ")";
         }
         List<String> templates =
                 AGGREGATES.getOrDefault(domain, List.of("MIN({%s})".formatted(domain), "MAX({%s})".formatted(domain)));
         String call = rows.fill(dice.pick(templates), rows.likelyDomain(), dice.oneOf(0, 0, 0, 1));
         return dice.percent(15) ? "%s FILTER (WHERE %s)".formatted(call, rows.predicate()) : call;
+    }
+
+    /** Equates a column here with one there, often the first, which is likely to be a key. */
+    Optional<String> equalityWith(Scope other, boolean plain) {
+        Optional<Term> first = other.terms.stream().findFirst().filter(_ -> dice.percent(dice.tame() ? 80 : 35));
+        Domain domain = first.map(Term::domain).orElse(dice.percent(50) ? INTEGER : likelyDomain());
+        Domain otherDomain = domain == INTEGER && dice.percent(10) ? MIXED : domain;
+        String template = plain || dice.percent(88)
+                ? "(%s = %s)"
+                : domain == INTEGER && dice.percent(60) ? "((%s + 1) = %s)" : "(%s IS NOT DISTINCT FROM %s)";
+        Optional<String> there = first.map(Term::sql).or(() -> other.column(otherDomain));
+        return column(domain).flatMap(here -> there.map(it -> template.formatted(here, it)));
     }
 
     Optional<String> column(Domain domain) {
@@ -192,9 +221,14 @@ final class Scope {
     }
 
     private String fill(String template, Domain any, int depth) {
+        var shared = new EnumMap<Domain, String>(Domain.class);
         return HOLE.matcher(template).replaceAll(hole -> {
             Domain domain = hole.group(2).equals("*") ? any : Domain.valueOf(hole.group(2));
-            return hole.group(1).isEmpty() ? expression(domain, depth) : domain.literal(dice);
+            return switch (hole.group(1)) {
+                case "#" -> domain.literal(dice);
+                case "@" -> shared.computeIfAbsent(domain, _ -> expression(domain, depth));
+                default -> expression(domain, depth);
+            };
         });
     }
 

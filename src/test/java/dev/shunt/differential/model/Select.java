@@ -28,6 +28,9 @@ record Select(Form form, List<Item> items, List<Source> from, List<String> where
         /** All columns of the first source come before the items. */
         record Star() implements Form {}
 
+        /** DISTINCT ON the first item. */
+        record FirstOfEach() implements Form {}
+
         record Top(String direction, int limit, int offset) implements Form {}
     }
 
@@ -102,25 +105,35 @@ record Select(Form form, List<Item> items, List<Source> from, List<String> where
                 .flatMap(source -> source.commonTableSql().stream())
                 .toList();
         return (commonTables.isEmpty() ? "" : "WITH " + String.join(", ", commonTables) + " ")
-                + clause(form instanceof Form.Distinct ? "SELECT DISTINCT " : "SELECT ", ", ", shown)
+                + clause(keyword(), ", ", shown)
                 + IntStream.range(0, from.size())
                         .mapToObj(i -> from.get(i).sql(i == 0))
                         .collect(joining("", " FROM ", ""))
                 + clause(" WHERE ", " AND ", where)
                 + grouping.map(it -> clause(" GROUP BY ", ", ", it.keys()) + clause(" HAVING ", " AND ", it.having()))
                         .orElse("")
-                + (form instanceof Form.Top top ? topClause(top) : "");
+                + ordering();
     }
 
-    private String topClause(Form.Top top) {
-        return " ORDER BY %s%s%s%s LIMIT %d%s"
-                .formatted(
-                        items.getLast().name(),
-                        top.direction(),
-                        IntStream.range(1, items.size()).mapToObj(i -> ", " + i).collect(joining()),
-                        spellings(),
-                        top.limit(),
-                        top.offset() == 0 ? "" : " OFFSET " + top.offset());
+    private String keyword() {
+        return switch (form) {
+            case Form.Distinct _ -> "SELECT DISTINCT ";
+            case Form.FirstOfEach _ -> "SELECT DISTINCT ON (1) ";
+            case Form.Plain _, Form.Star _, Form.Top _ -> "SELECT ";
+        };
+    }
+
+    /** Where only some rows are kept, they are ordered by every item, so that a tie makes no difference. */
+    private String ordering() {
+        String all =
+                IntStream.rangeClosed(1, items.size()).mapToObj(String::valueOf).collect(joining(", ")) + spellings();
+        return switch (form) {
+            case Form.FirstOfEach _ -> " ORDER BY " + all;
+            case Form.Top(String direction, int limit, int offset) ->
+                " ORDER BY %s%s, %s LIMIT %d OFFSET %d"
+                        .formatted(items.getLast().name(), direction, all, limit, offset);
+            case Form.Plain _, Form.Star _, Form.Distinct _ -> "";
+        };
     }
 
     private String tieBreakers() {

@@ -38,6 +38,10 @@ record Site(Dice dice, Schema schema, int position) {
         return schema.replacing(position, view().withQuery(query));
     }
 
+    Schema withFailing(Query query) {
+        return schema.replacing(position, new View(view().name(), query, true, view().size()));
+    }
+
     /** Moves a query into a view of its own, and defines this view over that. */
     Schema withViewAbove(Query above, java.util.function.Function<Source, Query> reader) {
         var extracted = new View(dice.name("view"), above, false, view().size());
