@@ -69,13 +69,14 @@ final class Tpch {
         return views;
     }
 
-    /** Three parameters are loosened, because at this scale they would leave next to no rows. */
+    /** Four parameters are loosened, because at this scale they would leave next to no rows. */
     private static String text(int number) throws IOException {
         try (InputStream file = TpchTable.class.getResourceAsStream("queries/q" + number + ".sql")) {
             return new String(file.readAllBytes(), UTF_8)
                     .replaceFirst("^--.*", "")
                     .replace("p_container = 'MED BOX'", "p_container = 'MED BAG'")
                     .replace("p_type = 'ECONOMY ANODIZED STEEL'", "p_type LIKE 'ECONOMY%'")
+                    .replace("l_shipinstruct = ", "l_shipinstruct <> ")
                     .replace("> 300", "> 250");
         }
     }
