@@ -15,6 +15,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StateSnapshot;
 import dev.shunt.storage.StorageException;
+import dev.shunt.storage.disk.RocksEnvironment;
+import dev.shunt.storage.disk.ShardDatabase;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -133,6 +135,23 @@ class ResourcesTest {
         rig.state.delete(3, key(50_000));
         rig.checkpoint();
         assertRows(rig.lead(A), 3, 40_000);
+    }
+
+    @Test
+    void noLayersPileUpOverAHundredMigrations() {
+        for (int space = SPACE; space <= 100; space++) {
+            rig.state.fork(space + 1, space);
+            rig.state.put(space + 1, key(space - 1), value(space - 1));
+            rig.state.drop(space);
+            rig.state.seal().close();
+        }
+        rig.checkpoint();
+        assertRows(rig.state, 101, 100);
+        rig.stop(A);
+        try (var rocks = new RocksEnvironment(folder, 1 << 20, 1);
+                var database = ShardDatabase.open(rocks, rig.files(A, "db-1").getFirst(), _ -> {})) {
+            assertThat(database.version().manifest().layout().layers()).hasSize(1);
+        }
     }
 
     @ParameterizedTest

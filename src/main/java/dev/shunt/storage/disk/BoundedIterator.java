@@ -20,8 +20,8 @@ final class BoundedIterator implements AutoCloseable {
     private final ReadOptions options;
     private final RocksIterator iterator;
 
-    BoundedIterator(RocksDB database, ReadOptions version) {
-        options = new ReadOptions(version).setIterateUpperBound(bound);
+    BoundedIterator(RocksDB database, ReadOptions version, boolean fillsCache) {
+        options = new ReadOptions(version).setIterateUpperBound(bound).setFillCache(fillsCache);
         iterator = database.newIterator(options);
     }
 

@@ -25,7 +25,10 @@ public final class DiskVersion {
     private final Consumer<DiskVersion> onEnd;
     private final Snapshot snapshot;
     private final ReadOptions options;
-    private final IteratorPool iterators;
+    private final IteratorPool probes;
+    /** For scans without a prefix. They are mostly long, and would push everything else out of the block cache. */
+    private final IteratorPool sweeps;
+
     private final StampedLock lock = new StampedLock();
     private final AtomicInteger holders = new AtomicInteger(1);
     private volatile boolean ended;
@@ -37,7 +40,8 @@ public final class DiskVersion {
         this.onEnd = onEnd;
         this.snapshot = database.getSnapshot();
         this.options = new ReadOptions().setSnapshot(snapshot);
-        this.iterators = new IteratorPool(() -> new BoundedIterator(database, options));
+        this.probes = new IteratorPool(() -> new BoundedIterator(database, options, /* fillsCache= */ true));
+        this.sweeps = new IteratorPool(() -> new BoundedIterator(database, options, /* fillsCache= */ false));
     }
 
     public Manifest manifest() {
@@ -77,7 +81,7 @@ public final class DiskVersion {
     }
 
     public Cursor cursor(int layer, KeyRange range) {
-        return new DiskCursor(this, iterators, layer, range);
+        return new DiskCursor(this, range.prefix().length == 0 ? sweeps : probes, layer, range);
     }
 
     <T> T read(NativeRead<T> read) {
@@ -105,7 +109,8 @@ public final class DiskVersion {
     }
 
     void stopKeepingIterators() {
-        unlessEnded(iterators::stopKeeping);
+        unlessEnded(probes::stopKeeping);
+        unlessEnded(sweeps::stopKeeping);
     }
 
     void end() {
@@ -113,7 +118,8 @@ public final class DiskVersion {
         try {
             if (!ended) {
                 ended = true;
-                iterators.close();
+                probes.close();
+                sweeps.close();
                 options.close();
                 database.releaseSnapshot(snapshot);
                 onEnd.accept(this);

@@ -6,7 +6,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Supplier;
 
-/** One version's iterators. Making one costs more than a short scan does, so a few are kept for the next. */
+/** One version's iterators. Making one adds half to the cost of a short scan, so a few are kept for the next. */
 final class IteratorPool implements AutoCloseable {
     private final Supplier<BoundedIterator> factory;
     private final Set<BoundedIterator> open = new HashSet<>();

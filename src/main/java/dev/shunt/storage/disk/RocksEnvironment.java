@@ -60,7 +60,7 @@ public final class RocksEnvironment implements AutoCloseable {
     private BlockBasedTableConfig tableFormat() {
         return new BlockBasedTableConfig()
                 .setBlockCache(blockCache)
-                .setBlockSize(4 * KIB)
+                .setBlockSize(16 * KIB)
                 .setFilterPolicy(filter)
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setPartitionFilters(true)
@@ -84,7 +84,7 @@ public final class RocksEnvironment implements AutoCloseable {
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL);
     }
 
-    /** See journal/storage-compaction.md. RocksDB's own stalls are off, as a stalled install holds memory back. */
+    /** See journal/storage-rocksdb.md. RocksDB's own stalls are off, as a stalled install holds memory back. */
     private void configureCompaction() {
         try (CompactionOptionsUniversal universal = new CompactionOptionsUniversal()) {
             options.setCompactionStyle(CompactionStyle.UNIVERSAL)

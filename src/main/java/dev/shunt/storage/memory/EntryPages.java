@@ -1,6 +1,5 @@
 package dev.shunt.storage.memory;
 
-import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -9,7 +8,7 @@ import java.util.Arrays;
 
 /**
  * Entries packed into pages, and known by their positive addresses. An entry is four integers, its key, and room for its
- * value. Pages are freed whole, oldest first. An entry that outgrows its room moves, and leaves behind its key and its new address.
+ * value. Pages are freed whole. An entry that outgrows its room moves, and leaves behind its key and its new address.
  */
 final class EntryPages {
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
@@ -32,14 +31,16 @@ final class EntryPages {
 
     private final ShardCache cache;
     private final EntryTable owner;
-    private final IntArrayFIFOQueue oldestFirst = new IntArrayFIFOQueue();
     private final IntArrayList freeNumbers = new IntArrayList();
     /** Page 0 has no room, so that no address is 0 or 1. */
     private byte[][] pages = {new byte[0]};
     /** How much of each page is filled. */
     private int[] used = {0};
 
+    private int highestPage;
+    /** The page that is being filled. */
     private int lastPage;
+
     private long heapBytes;
 
     EntryPages(ShardCache cache, EntryTable owner) {
@@ -77,7 +78,7 @@ final class EntryPages {
     }
 
     private void addPage(int leastBytes) {
-        lastPage = freeNumbers.isEmpty() ? oldestFirst.size() + 1 : freeNumbers.popInt();
+        lastPage = freeNumbers.isEmpty() ? ++highestPage : freeNumbers.popInt();
         if (lastPage == MOST_PAGES) {
             throw new IllegalStateException("One space has more in memory than a table can hold");
         }
@@ -88,15 +89,13 @@ final class EntryPages {
         int size = Math.max(leastBytes, Math.clamp(heapBytes / 4, FIRST_PAGE_BYTES, LARGEST_PAGE_BYTES));
         pages[lastPage] = new byte[size];
         used[lastPage] = 0;
-        oldestFirst.enqueue(lastPage);
         heapBytes += size;
         cache.charge(size);
-        cache.pageAdded(owner);
+        cache.pageAdded(owner, lastPage, size);
     }
 
-    /** Adds nothing more to the oldest page, and returns those of its entries that have not moved. */
-    int[] closeOldestPage() {
-        int number = oldestFirst.firstInt();
+    /** Adds nothing more to a page, and returns those of its entries that have not moved. */
+    int[] closePage(int number) {
         if (number == lastPage) {
             lastPage = 0;
         }
@@ -112,8 +111,7 @@ final class EntryPages {
         return entries.toIntArray();
     }
 
-    void freeOldestPage() {
-        int number = oldestFirst.dequeueInt();
+    void freePage(int number) {
         heapBytes -= pages[number].length;
         cache.charge(-pages[number].length);
         pages[number] = null;

@@ -175,12 +175,12 @@ public final class EntryTable {
     }
 
     /** Frees a page, and returns how many bytes of it were moved to the newest instead of being forgotten. */
-    long evictOldestPage(long epoch, boolean spareReused) {
+    long evictPage(int page, long epoch, boolean spareReused) {
         if (writes != null) {
             throw new IllegalStateException("Open writes cannot be evicted");
         }
         long spared = 0;
-        for (int entry : pages.closeOldestPage()) {
+        for (int entry : pages.closePage(page)) {
             int slot = slots.slotOf(entry);
             int mark = pages.mark(entry);
             if (spareReused && (mark & REUSED) != 0) {
@@ -195,7 +195,7 @@ public final class EntryTable {
                 forgottenUpTo = Math.max(forgottenUpTo, epoch - age);
             }
         }
-        pages.freeOldestPage();
+        pages.freePage(page);
         return spared;
     }
 

@@ -17,14 +17,12 @@ public final class ShardCache implements AutoCloseable {
     /** If nearly everything is in use, one round of second chances would copy the whole cache and free nothing. */
     private static final long MOST_BYTES_SPARED_AT_ONCE = 16 << 20;
 
-    private static final int PAGES_FOR_EACH_ON_PROBATION = 8;
+    private static final int BYTES_FOR_EACH_ON_PROBATION = 8;
 
     private final MemoryBudget.Pool pool;
     private final AtomicInteger caches;
-    /** The table of each page, oldest first. */
-    private final Deque<EntryTable> pageOwners = new ArrayDeque<>();
-
-    private final Deque<EntryTable> onProbation = new ArrayDeque<>();
+    private final PageQueue proven = new PageQueue();
+    private final PageQueue onProbation = new PageQueue();
     private boolean hasDroppedOwners;
     private long bytes;
     private boolean closed;
@@ -43,20 +41,25 @@ public final class ShardCache implements AutoCloseable {
     /** Brings the cache back within its budget. No table may have open writes. */
     public void shrink(long epoch) {
         if (hasDroppedOwners) {
-            pageOwners.removeIf(EntryTable::isDropped);
-            onProbation.removeIf(EntryTable::isDropped);
+            proven.removeDropped();
+            onProbation.removeDropped();
             hasDroppedOwners = false;
         }
         long spared = 0;
-        while (pageOwners.size() + onProbation.size() > 0 && isTooLarge()) {
-            Deque<EntryTable> owners =
-                    onProbation.size() * PAGES_FOR_EACH_ON_PROBATION > pageOwners.size() ? onProbation : pageOwners;
-            spared += owners.removeFirst().evictOldestPage(epoch, spared < MOST_BYTES_SPARED_AT_ONCE);
+        while (proven.bytes + onProbation.bytes > 0 && isTooLarge()) {
+            boolean probation = onProbation.bytes * BYTES_FOR_EACH_ON_PROBATION > proven.bytes;
+            Page page = probation ? onProbation.take() : proven.take();
+            if (probation && !page.owner().isRarelyReused()) {
+                // Every table is on probation while it is first filled.
+                proven.add(page);
+            } else {
+                spared += page.owner().evictPage(page.number(), epoch, spared < MOST_BYTES_SPARED_AT_ONCE);
+            }
         }
     }
 
-    void pageAdded(EntryTable owner) {
-        (owner.isRarelyReused() ? onProbation : pageOwners).addLast(owner);
+    void pageAdded(EntryTable owner, int number, int pageBytes) {
+        (owner.isRarelyReused() ? onProbation : proven).add(new Page(owner, number, pageBytes));
     }
 
     void tableDropped() {
@@ -80,6 +83,29 @@ public final class ShardCache implements AutoCloseable {
             charge(-bytes);
             closed = true;
             caches.decrementAndGet();
+        }
+    }
+
+    private record Page(EntryTable owner, int number, int bytes) {}
+
+    private static final class PageQueue {
+        private final Deque<Page> oldestFirst = new ArrayDeque<>();
+        private long bytes;
+
+        void add(Page page) {
+            oldestFirst.addLast(page);
+            bytes += page.bytes();
+        }
+
+        Page take() {
+            Page page = oldestFirst.removeFirst();
+            bytes -= page.bytes();
+            return page;
+        }
+
+        void removeDropped() {
+            oldestFirst.removeIf(page -> page.owner().isDropped());
+            bytes = oldestFirst.stream().mapToLong(Page::bytes).sum();
         }
     }
 }
