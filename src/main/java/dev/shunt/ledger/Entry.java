@@ -19,7 +19,7 @@ public record Entry(long term, Step step) {
                 .array();
     }
 
-    static Entry decode(byte[] bytes) {
+    public static Entry decode(byte[] bytes) {
         byte[] body = Arrays.copyOfRange(bytes, 1, bytes.length);
         return bytes[0] == COMPRESSED ? Codec.decodeCompressed(body, Entry.class) : Codec.decode(body, Entry.class);
     }

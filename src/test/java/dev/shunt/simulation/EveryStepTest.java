@@ -1,0 +1,148 @@
+package dev.shunt.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.admin.Protocol.MigrationReport;
+import dev.shunt.admin.Protocol.Phase;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Each fault at each step of each class of change. The audits check every read, write and cursor throughout. */
+class EveryStepTest {
+    enum Fault {
+        COORDINATOR_CRASHES_BEFORE,
+        COORDINATOR_CRASHES_AFTER,
+        SHARD_LEADER_CRASHES_BEFORE,
+        SHARD_LEADER_CRASHES_AFTER,
+        DEPOSED_COORDINATOR_REPLAYS
+    }
+
+    enum Rollback {
+        UNDISTURBED,
+        COORDINATOR_CRASHES_ONCE_IT_IS_RECORDED,
+        COORDINATOR_CRASHES_WHILE_STATE_IS_FREED,
+        SHARD_LEADER_CRASHES_WHILE_STATE_IS_FREED
+    }
+
+    static Stream<Arguments> faults() {
+        return Stream.of(Change.values())
+                .flatMap(change -> change.steps().stream()
+                        .flatMap(step -> Stream.of(Fault.values()).map(fault -> Arguments.of(change, step, fault))));
+    }
+
+    static Stream<Arguments> cancels() {
+        return Stream.of(Change.values())
+                .filter(change -> change != Change.FAILING)
+                .flatMap(change -> change.steps().stream()
+                        .flatMap(step -> rollbacks(change, step).stream()
+                                .map(rollback -> Arguments.of(change, step, rollback))));
+    }
+
+    @ParameterizedTest(name = "{0}, {1}: {2}")
+    @MethodSource("faults")
+    void aMigrationEndsAsItWouldHaveAndRedoesNoSavedWork(Change change, MigrationStep step, Fault fault) {
+        var rehearsal = new Rehearsal(seed(change, step, fault));
+        Ambush.Moment moment = fault == Fault.COORDINATOR_CRASHES_AFTER || fault == Fault.SHARD_LEADER_CRASHES_AFTER
+                ? Ambush.Moment.AFTER
+                : Ambush.Moment.BEFORE;
+        var savedAtFault = new AtomicLong();
+        var scannedAtFault = new AtomicLong();
+        CompletableFuture<Void> struck = rehearsal.ambush(step, moment, caught -> {
+            savedAtFault.set(rehearsal.rowsSaved());
+            scannedAtFault.set(rehearsal.rowsScanned());
+            strike(rehearsal, fault, caught);
+        });
+
+        MigrationReport report = rehearsal.migrate(change.target());
+        rehearsal.finish();
+
+        assertThat(struck).isDone();
+        change.checkPlan(rehearsal.migration().plan());
+        assertThat(report.phase()).isEqualTo(change == Change.FAILING ? Phase.ROLLED_BACK : Phase.DONE);
+        if (step == MigrationStep.SCAN || step == MigrationStep.CUT) {
+            assertThat(savedAtFault).as("rows saved before the fault").hasPositiveValue();
+        }
+        if (change != Change.FAILING && followsTheFills(step, moment)) {
+            assertThat(rehearsal.rowsScanned()).isEqualTo(scannedAtFault.get());
+        }
+        if (fault == Fault.DEPOSED_COORDINATOR_REPLAYS) {
+            assertThat(rehearsal.await(rehearsal.cluster.operator.history()).migrations())
+                    .anyMatch(each -> each.refusedSteps() > 0);
+        }
+    }
+
+    @ParameterizedTest(name = "{0}, {1}: {2}")
+    @MethodSource("cancels")
+    void aCancelUpToTheSwapLeavesNoTraceAndALaterOneIsTooLate(Change change, MigrationStep step, Rollback rollback) {
+        var rehearsal = new Rehearsal(seed(change, step, rollback));
+        Ambush.Moment moment = step == MigrationStep.BEGIN ? Ambush.Moment.AFTER : Ambush.Moment.BEFORE;
+        CompletableFuture<Void> cancelled = rehearsal.ambush(step, moment, _ -> rehearsal.cancelNow());
+        CompletableFuture<Void> struck = disturb(rehearsal, rollback);
+
+        MigrationReport report = rehearsal.migrate(change.target());
+        rehearsal.finish();
+
+        assertThat(List.of(cancelled, struck)).allMatch(CompletableFuture::isDone);
+        assertThat(report.phase()).isEqualTo(isPastTheSwap(step) ? Phase.DONE : Phase.ROLLED_BACK);
+        if (!isPastTheSwap(step)) {
+            assertThat(rehearsal.migrate(change.target()).phase())
+                    .as("a second try")
+                    .isEqualTo(Phase.DONE);
+            rehearsal.finish();
+        }
+    }
+
+    private static void strike(Rehearsal rehearsal, Fault fault, Ambush.Caught caught) {
+        switch (fault) {
+            case COORDINATOR_CRASHES_BEFORE, COORDINATOR_CRASHES_AFTER -> rehearsal.crashAWhile(caught.coordinator());
+            case SHARD_LEADER_CRASHES_BEFORE, SHARD_LEADER_CRASHES_AFTER ->
+                rehearsal.crashAWhile(rehearsal.shardLeaderOtherThan(caught.coordinator()));
+            case DEPOSED_COORDINATOR_REPLAYS -> rehearsal.freezeAndReplay(caught);
+        }
+    }
+
+    private static CompletableFuture<Void> disturb(Rehearsal rehearsal, Rollback rollback) {
+        Consumer<Ambush.Caught> coordinator = caught -> strike(rehearsal, Fault.COORDINATOR_CRASHES_AFTER, caught);
+        Consumer<Ambush.Caught> leader = caught -> strike(rehearsal, Fault.SHARD_LEADER_CRASHES_AFTER, caught);
+        return switch (rollback) {
+            case UNDISTURBED -> CompletableFuture.completedFuture(null);
+            case COORDINATOR_CRASHES_ONCE_IT_IS_RECORDED ->
+                rehearsal.ambush(MigrationStep.ROLL_BACK, Ambush.Moment.AFTER, coordinator);
+            case COORDINATOR_CRASHES_WHILE_STATE_IS_FREED ->
+                rehearsal.ambush(MigrationStep.FREE, Ambush.Moment.AFTER, coordinator);
+            case SHARD_LEADER_CRASHES_WHILE_STATE_IS_FREED ->
+                rehearsal.ambush(MigrationStep.FREE, Ambush.Moment.AFTER, leader);
+        };
+    }
+
+    private static List<Rollback> rollbacks(Change change, MigrationStep step) {
+        if (isPastTheSwap(step)) {
+            return List.of(Rollback.UNDISTURBED);
+        }
+        boolean hasHiddenState = change != Change.METADATA && step != MigrationStep.BEGIN;
+        return hasHiddenState
+                ? List.of(Rollback.values())
+                : List.of(Rollback.UNDISTURBED, Rollback.COORDINATOR_CRASHES_ONCE_IT_IS_RECORDED);
+    }
+
+    private static boolean isPastTheSwap(MigrationStep step) {
+        return step == MigrationStep.ADOPT || step == MigrationStep.PUBLISH;
+    }
+
+    private static boolean followsTheFills(MigrationStep step, Ambush.Moment moment) {
+        return step == MigrationStep.SWAP
+                || isPastTheSwap(step)
+                || (step == MigrationStep.RECORD_FILLED && moment == Ambush.Moment.AFTER);
+    }
+
+    private static long seed(Enum<?>... names) {
+        return Arrays.toString(names).hashCode();
+    }
+}

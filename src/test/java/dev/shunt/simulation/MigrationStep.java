@@ -1,0 +1,60 @@
+package dev.shunt.simulation;
+
+import dev.shunt.admin.Protocol.Phase;
+import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.Step;
+import dev.shunt.protocol.ToWorker;
+
+/** The steps of a migration. Each is a record in the log or an order to the workers. */
+enum MigrationStep {
+    BEGIN,
+    /** An epoch in which the fills scan a piece. */
+    SCAN,
+    /** The workers cut a checkpoint that holds some of the fills' work. */
+    CUT,
+    RECORD_PROGRESS,
+    /** The checkpoint that holds all fills finished is recorded. */
+    RECORD_FILLED,
+    SWAP,
+    /** The workers take up the dataflow of the new version, and free what only the old one needed. */
+    ADOPT,
+    PUBLISH,
+    ROLL_BACK,
+    /** The workers go back to the live dataflow, and free the hidden state. */
+    FREE;
+
+    /** {@code action} is a {@link Step} or a request, and {@code journal} is as it stood before. */
+    boolean matches(Object action, Journal journal) {
+        boolean swapped = journal.running().filter(Journal.Running::swapped).isPresent();
+        boolean rolledBack = journal.running().isEmpty()
+                && !journal.history().isEmpty()
+                && journal.history().getLast().report().phase() == Phase.ROLLED_BACK;
+        return switch (this) {
+            case BEGIN -> action instanceof Step.BeginMigration;
+            case SCAN -> action instanceof ToWorker.RunEpoch order && order.fillRowsPerShard() > 0;
+            case CUT ->
+                action instanceof ToWorker.CutCheckpoint && journal.filling().isPresent();
+            case RECORD_PROGRESS -> records(action, false);
+            case RECORD_FILLED -> records(action, true);
+            case SWAP -> action instanceof Step.Swap;
+            case ADOPT -> swapped && bringsDataflow(action);
+            case PUBLISH ->
+                swapped
+                        && action instanceof Step.Publish step
+                        && step.publication().version() == journal.live().number();
+            case ROLL_BACK -> action instanceof Step.RollBack;
+            case FREE -> rolledBack && bringsDataflow(action);
+        };
+    }
+
+    private static boolean records(Object action, boolean finished) {
+        return action instanceof Step.RecordCheckpoint step
+                && step.progress()
+                        .filter(progress -> progress.finished() == finished)
+                        .isPresent();
+    }
+
+    private static boolean bringsDataflow(Object action) {
+        return action instanceof ToWorker.RunEpoch order && order.dataflow().isPresent();
+    }
+}

@@ -1,0 +1,42 @@
+package dev.shunt.simulation;
+
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class RandomFaultsTest {
+    private static final long FIRST = Long.getLong("simulation.first", 1);
+    private static final long SEEDS = Long.getLong("simulation.seeds", 300);
+    private static final int THREADS = Integer.getInteger("simulation.threads", 2);
+
+    @Test
+    void everyPromiseHoldsThroughAStormAndTheClusterMendsItselfAfterIt() {
+        var failures = new ConcurrentSkipListMap<Long, Throwable>();
+        var seedsThatReached = new ConcurrentSkipListMap<String, Long>();
+        try (ExecutorService pool = Executors.newFixedThreadPool(THREADS)) {
+            LongStream.range(FIRST, FIRST + SEEDS)
+                    .forEach(seed -> pool.execute(() -> {
+                        try {
+                            RandomRun.of(seed)
+                                    .counts()
+                                    .keySet()
+                                    .forEach(what -> seedsThatReached.merge(what, 1L, Long::sum));
+                        } catch (RuntimeException | Error failure) {
+                            System.err.println("Seed " + seed + " failed: " + failure);
+                            failures.put(seed, failure);
+                        }
+                    }));
+        }
+        if (System.getProperty("simulation.seeds") != null) {
+            seedsThatReached.forEach((what, seeds) -> System.out.printf("%7d %s%n", seeds, what));
+        }
+        if (!failures.isEmpty()) {
+            throw new AssertionError(
+                    "%d of %d seeds failed. Replay the first with -Dsimulation.first=%d -Dsimulation.seeds=1 -Dsimulation.trace=true"
+                            .formatted(failures.size(), SEEDS, failures.firstKey()),
+                    failures.firstEntry().getValue());
+        }
+    }
+}

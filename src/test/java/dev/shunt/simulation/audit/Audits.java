@@ -1,0 +1,15 @@
+package dev.shunt.simulation.audit;
+
+import dev.shunt.simulation.world.World;
+import java.util.List;
+
+/** All the audits of one run. */
+public record Audits(WriteAudit writes, ReadAudit reads, MigrationAudit migrations, ScanAudit scans) {
+    public static Audits watching(World world) {
+        var writes = new WriteAudit(world);
+        var migrations = new MigrationAudit(world);
+        var scans = new ScanAudit(world);
+        List.of(new FenceAudit(world), writes, migrations, scans).forEach(world::watch);
+        return new Audits(writes, new ReadAudit(world, writes, migrations), migrations, scans);
+    }
+}

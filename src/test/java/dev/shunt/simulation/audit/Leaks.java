@@ -1,0 +1,51 @@
+package dev.shunt.simulation.audit;
+
+import dev.shunt.dataflow.Accumulator;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Store;
+import dev.shunt.ledger.ClusterState;
+import dev.shunt.simulation.disk.SimulatedDisk;
+import dev.shunt.simulation.disk.SimulatedReplicas;
+import dev.shunt.testing.MemoryState;
+import dev.shunt.topology.NodeId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What a node that has been quiet since the last checkpoint should no longer have. */
+public final class Leaks {
+    /** Those for the cursors and for the directory of overflow spaces. */
+    private static final int ENGINE_SPACES = 2;
+
+    private Leaks() {}
+
+    public static List<String> on(NodeId node, SimulatedDisk disk, SimulatedReplicas replicas, ClusterState state) {
+        var leaks = new ArrayList<String>();
+        int led = Collections.frequency(state.generation().leaders(), node);
+        if (replicas.openStates() != led || replicas.openSnapshots() != led) {
+            leaks.add("%s leads %d shards with %d states and %d snapshots"
+                    .formatted(node, led, replicas.openStates(), replicas.openSnapshots()));
+        }
+        disk.copies().forEach((shard, copy) -> {
+            if (!state.placement().of(shard).contains(node)) {
+                leaks.add(node + " has a surplus copy of " + shard);
+            } else if (!copy.installed().id().equals(state.checkpoint().id())) {
+                leaks.add(node + " has not installed the checkpoint of " + shard);
+            } else if (!isExactly(copy.installed().contents(), state.journal().dataflow())) {
+                leaks.add(node + " has a migration's leavings in " + shard);
+            }
+        });
+        return leaks;
+    }
+
+    private static boolean isExactly(MemoryState contents, Dataflow dataflow) {
+        long overflows = dataflow.stores().stream()
+                .flatMap(
+                        store -> store instanceof Store.Groups groups ? groups.accumulators().stream() : Stream.empty())
+                .filter(each -> each.kind() == Accumulator.Kind.MINIMUM || each.kind() == Accumulator.Kind.MAXIMUM)
+                .count();
+        return contents.spaces().size() == dataflow.stores().size() + overflows + ENGINE_SPACES
+                && !ScanAudit.hasCursors(contents);
+    }
+}

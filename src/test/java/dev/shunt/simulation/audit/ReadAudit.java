@@ -1,0 +1,66 @@
+package dev.shunt.simulation.audit;
+
+import dev.shunt.database.CommitPoint;
+import dev.shunt.protocol.Publication;
+import dev.shunt.simulation.model.Tables;
+import dev.shunt.simulation.world.World;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** Every read equals one definition over exactly the writes up to its point, and no read goes back. */
+public final class ReadAudit {
+    /** What a read that starts now must show at least. */
+    public record Floor(CommitPoint point, long version) {}
+
+    private final World world;
+    private final WriteAudit writes;
+    private final MigrationAudit migrations;
+    private CommitPoint point = CommitPoint.START;
+    private long version;
+
+    ReadAudit(World world, WriteAudit writes, MigrationAudit migrations) {
+        this.world = world;
+        this.writes = writes;
+        this.migrations = migrations;
+    }
+
+    public Floor floor(boolean flush) {
+        return new Floor(
+                flush ? Collections.max(List.of(point, writes.acknowledged())) : point,
+                Math.max(version, migrations.versionReportedDone()));
+    }
+
+    public void pinned(Floor floor, Publication publication) {
+        world.check(
+                publication.point().covers(floor.point) && publication.version() >= floor.version,
+                "a read went back from %s to %s",
+                floor,
+                publication);
+        point = Collections.max(List.of(point, publication.point()));
+        version = Math.max(version, publication.version());
+    }
+
+    public void scanned(Publication publication, String relation, List<List<Integer>> rows) {
+        world.count("read: checked", relation, publication);
+        Optional<Tables> tables = writes.at(publication.point());
+        world.check(tables.isPresent(), "%s is not at the end of a transaction", publication);
+        tables.ifPresent(base -> {
+            List<List<Integer>> expected =
+                    migrations.expected(publication.version()).rows(relation, base);
+            world.check(
+                    multiset(rows).equals(multiset(expected)),
+                    "%s at %s%n   was %s%n   not %s",
+                    relation,
+                    publication,
+                    rows,
+                    expected);
+        });
+    }
+
+    private static Map<List<Integer>, Long> multiset(List<List<Integer>> rows) {
+        return rows.stream().collect(Collectors.groupingBy(row -> row, Collectors.counting()));
+    }
+}

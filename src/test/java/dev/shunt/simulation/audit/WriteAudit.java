@@ -1,0 +1,95 @@
+package dev.shunt.simulation.audit;
+
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Database.Outcome;
+import dev.shunt.ledger.Step;
+import dev.shunt.protocol.WritePart;
+import dev.shunt.protocol.WriteResult;
+import dev.shunt.simulation.model.Put;
+import dev.shunt.simulation.model.Tables;
+import dev.shunt.simulation.world.Observer;
+import dev.shunt.simulation.world.World;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Each write applies once and whole, is acknowledged only after that, and loses no other's update. */
+public final class WriteAudit implements Observer {
+    private record Sent(List<Put> puts, int pieces) {}
+
+    private final World world;
+    private final Map<WritePart.Id, Sent> sent = new HashMap<>();
+    private final Map<WritePart.Id, Outcome> decided = new HashMap<>();
+    private final NavigableMap<CommitPoint, Tables> tables = new TreeMap<>(Map.of(CommitPoint.START, Tables.EMPTY));
+    private CommitPoint acknowledged = CommitPoint.START;
+
+    WriteAudit(World world) {
+        this.world = world;
+    }
+
+    public void sent(WritePart.Id id, List<Put> puts, int pieces) {
+        sent.put(id, new Sent(puts, pieces));
+    }
+
+    public void answered(WritePart.Id id, Outcome outcome) {
+        world.check(
+                outcome.equals(decided.get(id)), "%s was told %s, but the log has %s", id, outcome, decided.get(id));
+        if (outcome instanceof Outcome.Committed(CommitPoint point) && point.covers(acknowledged)) {
+            acknowledged = point;
+        }
+    }
+
+    CommitPoint acknowledged() {
+        return acknowledged;
+    }
+
+    /** Empty unless a transaction ends there. */
+    Optional<Tables> at(CommitPoint point) {
+        return Optional.ofNullable(tables.get(point));
+    }
+
+    @Override
+    public void committed(Commit commit) {
+        if (commit.entry().step() instanceof Step.AcceptWrites(List<WritePart> parts)
+                && commit.verdict().applied()) {
+            for (int i = 0; i < parts.size(); i++) {
+                switch (commit.verdict().writes().get(i)) {
+                    case WriteResult.Decided(Outcome outcome) ->
+                        decide(parts.get(i).transaction(), outcome);
+                    case WriteResult.Staged _ -> world.count("write: piece staged");
+                    case WriteResult.NotTaken _ -> world.count("write: piece out of turn");
+                }
+            }
+        }
+        world.check(
+                commit.end().equals(tables.lastKey()),
+                "the log ends at %s, its writes at %s",
+                commit.end(),
+                tables.lastKey());
+    }
+
+    private void decide(WritePart.Id id, Outcome outcome) {
+        Outcome earlier = decided.putIfAbsent(id, outcome);
+        if (earlier != null) {
+            world.count("write: sent again after its outcome", id);
+            world.check(earlier.equals(outcome), "%s was %s and then %s", id, earlier, outcome);
+            return;
+        }
+        world.count("write: " + outcome.getClass().getSimpleName(), id, outcome, sent.get(id));
+        if (outcome instanceof Outcome.Committed(CommitPoint point)) {
+            Sent write = sent.get(id);
+            Tables before = tables.lastEntry().getValue();
+            world.check(point.position() == tables.lastKey().position() + write.pieces, "%s is not whole", id);
+            for (Put put : write.puts) {
+                world.check(
+                        !put.table().equals("counters") || put.values().getFirst() == before.counter(put.id()) + 1,
+                        "%s loses an update",
+                        put);
+            }
+            tables.put(point, before.after(write.puts));
+        }
+    }
+}

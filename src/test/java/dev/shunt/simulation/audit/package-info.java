@@ -1,0 +1,2 @@
+/** The promises, checked as things happen. */
+package dev.shunt.simulation.audit;

@@ -1,0 +1,134 @@
+package dev.shunt.simulation.client;
+
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Database.Outcome;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.gateway.EventDrivenGateway;
+import dev.shunt.loop.Futures;
+import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.Publication;
+import dev.shunt.protocol.ToCoordinator.FindFrontier;
+import dev.shunt.protocol.WritePart;
+import dev.shunt.simulation.audit.Audits;
+import dev.shunt.simulation.audit.ReadAudit;
+import dev.shunt.simulation.model.Put;
+import dev.shunt.simulation.world.World;
+import dev.shunt.testing.EngineRig;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Reads and writes through one node, and reports all that it sends and gets to the audits. */
+public final class Client {
+    /** What a read saw. */
+    public record Reading(Publication publication, Catalog catalog, Map<String, List<List<Integer>>> rows) {}
+
+    private final World world;
+    private final Audits audits;
+    private final EventDrivenGateway gateway;
+
+    public Client(World world, Audits audits, EventDrivenGateway gateway) {
+        this.world = world;
+        this.audits = audits;
+        this.gateway = gateway;
+    }
+
+    public EventDrivenGateway gateway() {
+        return gateway;
+    }
+
+    /** Pins a point, holds it for a while, and scans the chosen relations. Fails if the point is lost. */
+    public CompletableFuture<Reading> read(boolean flush, Duration hold, Predicate<String> chosen) {
+        ReadAudit.Floor floor = audits.reads().floor(flush);
+        Executor later = task -> gateway.loop().schedule(hold, task);
+        return gateway.pin(new FindFrontier(CommitPoint.START, flush)).thenCompose(pinned -> {
+            audits.reads().pinned(floor, pinned.frontier().publication());
+            return CompletableFuture.completedFuture(pinned)
+                    .thenComposeAsync(_ -> scan(pinned, chosen), later)
+                    .whenComplete((_, _) -> gateway.release(pinned));
+        });
+    }
+
+    /** Writes rows in a few pieces. A counter is written only if it has not changed since {@code basis}. */
+    public CompletableFuture<Outcome> write(Reading basis, List<Put> puts) {
+        Map<String, Catalog.Writable> tables = basis.catalog.tables();
+        var blocks = new ArrayList<>(List.of(new ChangeBlock.Builder()));
+        var keysRead = new ArrayList<Long>();
+        for (Put put : puts) {
+            RowChange change = encode(tables.get(put.table()), put);
+            if (blocks.getLast().size() > 0 && world.chance(0.15)) {
+                blocks.add(new ChangeBlock.Builder());
+            }
+            blocks.getLast().add(change);
+            if (put.table().equals("counters")) {
+                keysRead.add(WritePart.keyHash(change.table(), change.key()));
+            }
+        }
+        var conditions = new WritePart.Conditions(
+                puts.stream()
+                        .map(Put::table)
+                        .distinct()
+                        .map(tables::get)
+                        .mapToLong(WritePart::fingerprint)
+                        .toArray(),
+                keysRead.stream().mapToLong(key -> key).toArray(),
+                keysRead.stream()
+                        .mapToLong(_ -> basis.publication.point().position())
+                        .toArray());
+        WritePart.Id id = gateway.begin();
+        audits.writes().sent(id, puts, blocks.size());
+        return gateway.commit(
+                        id, blocks.stream().map(ChangeBlock.Builder::build).toList(), conditions)
+                .thenApply(outcome -> {
+                    audits.writes().answered(id, outcome);
+                    return outcome;
+                });
+    }
+
+    private CompletableFuture<Reading> scan(EventDrivenGateway.Pinned pinned, Predicate<String> chosen) {
+        Publication publication = pinned.frontier().publication();
+        var reading = new Reading(publication, pinned.catalog(), new TreeMap<>());
+        var scans = new ArrayList<CompletableFuture<Void>>();
+        pinned.catalog().relations().forEach((name, relation) -> {
+            world.check(
+                    publication.failures().stream()
+                            .noneMatch(failure -> relation.checks().contains(failure.check())),
+                    "%s fails at %s",
+                    name,
+                    publication);
+            if (chosen.test(name)) {
+                scans.add(gateway.scan(pinned, name).thenAccept(rows -> {
+                    reading.rows.put(name, rows.stream().map(Client::numbers).toList());
+                    audits.reads().scanned(publication, name, reading.rows.get(name));
+                }));
+            }
+        });
+        return Futures.all(scans).thenApply(_ -> reading);
+    }
+
+    private static List<Integer> numbers(Object[] row) {
+        return Arrays.stream(row)
+                .map(value -> value == null ? null : (Integer) ((Number) value).intValue())
+                .toList();
+    }
+
+    private static RowChange encode(Catalog.Writable table, Put put) {
+        if (put.values().isEmpty()) {
+            return EngineRig.delete(table.store(), (long) put.id());
+        }
+        return EngineRig.upsert(
+                table,
+                Stream.concat(Stream.of(put.id()), put.values().stream())
+                        .limit(table.slots().size())
+                        .map(Integer::longValue)
+                        .toArray());
+    }
+}

@@ -1,0 +1,65 @@
+package dev.shunt.simulation.client;
+
+import dev.shunt.simulation.model.Put;
+import dev.shunt.simulation.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Draws rows. There are few keys, so that writes keep meeting each other and the scans' cursors. */
+public final class Rows {
+    private static final int CUSTOMERS = 8;
+
+    private final World world;
+    private final int orders;
+
+    public Rows(World world, int orders) {
+        this.world = world;
+        this.orders = orders;
+    }
+
+    /** It includes the one order of no amount, which nothing ever changes. */
+    List<Put> firstLoad(long version) {
+        var puts = new ArrayList<>(List.of(new Put("orders", 0, List.of(0, 0, 0), version)));
+        IntStream.range(0, CUSTOMERS).forEach(id -> puts.add(customer(id, version)));
+        IntStream.rangeClosed(1, orders).forEach(id -> puts.add(order(id, version)));
+        return puts;
+    }
+
+    List<Put> transaction(Client.Reading basis) {
+        return Stream.generate(() -> change(basis)).limit(world.between(1, 6)).toList();
+    }
+
+    List<Put> increment(Client.Reading basis) {
+        int id = world.between(1, 2);
+        int seen = basis.rows().get("counters").stream()
+                .filter(row -> row.getFirst() == id)
+                .mapToInt(List::getLast)
+                .sum();
+        return List.of(
+                new Put("counters", id, List.of(seen + 1), basis.publication().version()), change(basis));
+    }
+
+    private Put change(Client.Reading basis) {
+        long version = basis.publication().version();
+        Put put;
+        if (basis.catalog().tables().containsKey("notes") && world.chance(0.3)) {
+            put = new Put("notes", world.between(1, 8), List.of(world.between(1, 3)), version);
+        } else if (world.chance(0.2)) {
+            put = customer(world.between(0, CUSTOMERS - 1), version);
+        } else {
+            put = order(world.between(1, orders + orders / 4), version);
+        }
+        return world.chance(0.2) ? new Put(put.table(), put.id(), List.of(), version) : put;
+    }
+
+    private Put customer(int id, long version) {
+        return new Put("customers", id, List.of(world.between(1, 3)), version);
+    }
+
+    private Put order(int id, long version) {
+        return new Put(
+                "orders", id, List.of(world.between(0, CUSTOMERS), world.between(1, 99), world.between(1, 9)), version);
+    }
+}

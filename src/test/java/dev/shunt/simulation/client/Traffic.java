@@ -1,0 +1,101 @@
+package dev.shunt.simulation.client;
+
+import static java.time.Duration.ofSeconds;
+
+import dev.shunt.database.Database.Outcome;
+import dev.shunt.simulation.model.Put;
+import dev.shunt.simulation.world.World;
+import dev.shunt.transport.TransportException;
+import dev.shunt.value.SqlException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Keeps a reader and a writer going on each node, for as long as that node's process lives. */
+public final class Traffic {
+    private static final Duration LONGEST_READ = ofSeconds(2);
+
+    private final World world;
+    private final Rows rows;
+    private final Duration longestThought;
+    private boolean stopped;
+
+    public Traffic(World world, Rows rows, Duration longestThought) {
+        this.world = world;
+        this.rows = rows;
+        this.longestThought = longestThought;
+    }
+
+    public void join(Client client) {
+        later(client, () -> read(client));
+        later(client, () -> refresh(client));
+    }
+
+    /** What is under way is still finished. */
+    public void stop() {
+        stopped = true;
+    }
+
+    private void read(Client client) {
+        Duration hold = world.chance(0.1) ? world.upTo(LONGEST_READ) : Duration.ZERO;
+        afterReading(
+                client,
+                client.read(world.chance(0.2), hold, _ -> world.chance(0.4)),
+                _ -> later(client, () -> read(client)),
+                () -> read(client));
+    }
+
+    /** Learns the catalog and the counters, and adds to one of them. */
+    private void refresh(Client client) {
+        afterReading(
+                client,
+                client.read(world.chance(0.3), Duration.ZERO, "counters"::equals),
+                basis -> {
+                    if (basis.catalog().tables().isEmpty()) {
+                        later(client, () -> refresh(client));
+                    } else {
+                        write(client, basis, rows.increment(basis));
+                    }
+                },
+                () -> refresh(client));
+    }
+
+    private void write(Client client, Client.Reading basis, List<Put> puts) {
+        client.gateway()
+                .loop()
+                .await(
+                        client.write(basis, puts),
+                        outcome -> later(client, () -> {
+                            if (outcome instanceof Outcome.StaleCatalog || world.chance(0.2)) {
+                                refresh(client);
+                            } else {
+                                write(client, basis, rows.transaction(basis));
+                            }
+                        }),
+                        Traffic::bug);
+    }
+
+    private void afterReading(
+            Client client, CompletableFuture<Client.Reading> read, Consumer<Client.Reading> then, Runnable again) {
+        client.gateway().loop().await(read, then, failure -> {
+            if (!(failure instanceof SqlException || failure instanceof TransportException)) {
+                bug(failure);
+            }
+            world.count("read: lost its point", failure);
+            later(client, again);
+        });
+    }
+
+    private void later(Client client, Runnable task) {
+        client.gateway().loop().schedule(world.upTo(longestThought), () -> {
+            if (!stopped) {
+                task.run();
+            }
+        });
+    }
+
+    private static void bug(Throwable failure) {
+        throw new AssertionError("a client failed", failure);
+    }
+}

@@ -1,0 +1,2 @@
+/** Writers, readers and the person who runs migrations. */
+package dev.shunt.simulation.client;

@@ -1,0 +1,204 @@
+package dev.shunt.simulation.disk;
+
+import dev.shunt.loop.EventLoop;
+import dev.shunt.loop.Futures;
+import dev.shunt.replica.ShardReplicas;
+import dev.shunt.simulation.world.Weather;
+import dev.shunt.simulation.world.World;
+import dev.shunt.storage.CheckpointId;
+import dev.shunt.storage.ShardState;
+import dev.shunt.storage.StorageException;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.ShardId;
+import dev.shunt.transport.Endpoint;
+import dev.shunt.transport.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/** Disk operations take time, keep their order and may fail. Files travel over the simulated network. */
+public final class SimulatedReplicas implements ShardReplicas {
+    private static final Endpoint<Stage, Boolean> STAGE = new Endpoint<>("stage", Stage.class, Boolean.class);
+    private static final Endpoint<ShardId, Copy> EXPORT = new Endpoint<>("export", ShardId.class, Copy.class);
+
+    /** A leader's request that a follower flush a checkpoint file. */
+    public record Stage(ShardId shard, Image file) {}
+
+    /** {@code unsavedWrites} is how many writes to led shards fit in memory. */
+    public record Hardware(Duration slowestOperation, Duration slowestCopy, int unsavedWrites) {}
+
+    private final World world;
+    private final Supplier<Weather> weather;
+    private final Transport transport;
+    private final SimulatedDisk disk;
+    private final Hardware hardware;
+    private final EventLoop thread;
+    private final SortedMap<ShardId, List<LedState>> led = new TreeMap<>();
+    private Duration busyUntil = Duration.ZERO;
+
+    public SimulatedReplicas(
+            World world,
+            Supplier<Weather> weather,
+            EventLoop thread,
+            Transport transport,
+            SimulatedDisk disk,
+            Hardware hardware) {
+        this.world = world;
+        this.weather = weather;
+        this.thread = thread;
+        this.transport = transport;
+        this.disk = disk;
+        this.hardware = hardware;
+        transport.serve(STAGE, (_, stage) -> stage(stage));
+        transport.serve(EXPORT, (_, shard) -> unreliably(() -> disk.get(shard)));
+    }
+
+    @Override
+    public boolean holds(ShardId shard, CheckpointId checkpoint) {
+        return disk.holds(shard, checkpoint);
+    }
+
+    @Override
+    public CompletableFuture<Void> install(CheckpointId recorded) {
+        return unreliably(() -> {
+            present().forEach(shard -> disk.put(shard, disk.get(shard).install(recorded)));
+            return null;
+        });
+    }
+
+    @Override
+    public CompletableFuture<ShardState> lead(ShardId shard, CheckpointId recorded) {
+        return unreliably(() -> {
+            statesOf(shard).forEach(LedState::close);
+            if (!holds(shard, recorded)) {
+                throw new StorageException("the replica does not hold the checkpoint");
+            }
+            disk.put(shard, disk.get(shard).install(recorded));
+            statesOf(shard).add(new LedState(world, shard, disk.get(shard).installed()));
+            return statesOf(shard).getLast();
+        });
+    }
+
+    @Override
+    public CompletableFuture<SortedSet<NodeId>> save(
+            ShardId shard, CheckpointId parent, CheckpointId checkpoint, Set<NodeId> followers) {
+        if (!statesOf(shard).getLast().isOpen()) {
+            return CompletableFuture.failedFuture(new StorageException("the shard is not led"));
+        }
+        var stage = new Stage(shard, statesOf(shard).getLast().cut(parent, checkpoint));
+        var holders = new TreeSet<>(List.of(transport.self()));
+        var copies = new ArrayList<CompletableFuture<Boolean>>();
+        for (NodeId follower : followers) {
+            copies.add(transport
+                    .call(follower, STAGE, stage)
+                    .handle((holds, failure) -> failure == null && holds && holders.add(follower)));
+        }
+        return stage(stage).thenCombine(Futures.all(copies), (holds, _) -> {
+            if (!holds) {
+                throw new StorageException("the leader no longer holds the parent");
+            }
+            return holders;
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> repair(ShardId shard, NodeId from) {
+        Executor download = task -> thread.schedule(world.upTo(hardware.slowestCopy), task);
+        return transport
+                .call(from, EXPORT, shard)
+                .thenComposeAsync(copy -> unreliably(() -> adopt(shard, copy)), download);
+    }
+
+    @Override
+    public Set<ShardId> present() {
+        return new TreeSet<>(disk.copies().keySet());
+    }
+
+    @Override
+    public CompletableFuture<Void> discard(ShardId shard) {
+        return unreliably(() -> {
+            world.count("disk: discarded a replica", transport.self(), shard);
+            destroy(shard);
+            return null;
+        });
+    }
+
+    @Override
+    public Pressure pressure() {
+        long unsaved = 0;
+        for (ShardId shard : led.keySet()) {
+            CheckpointId installed = disk.get(shard).installed().id();
+            unsaved += statesOf(shard).stream()
+                    .mapToLong(state -> state.writesSince(installed))
+                    .sum();
+        }
+        return new Pressure((double) unsaved / hardware.unsavedWrites, 0, disk.freeBytes());
+    }
+
+    /** What the real replica does when it finds damage. */
+    public void destroy(ShardId shard) {
+        statesOf(shard).forEach(LedState::replace);
+        disk.remove(shard);
+    }
+
+    public long openStates() {
+        return led.values().stream()
+                .flatMap(List::stream)
+                .filter(LedState::isOpen)
+                .count();
+    }
+
+    public long openSnapshots() {
+        return led.values().stream()
+                .flatMap(List::stream)
+                .mapToLong(LedState::openSnapshots)
+                .sum();
+    }
+
+    private CompletableFuture<Boolean> stage(Stage stage) {
+        return unreliably(() -> {
+            disk.put(stage.shard, disk.get(stage.shard).stage(stage.file));
+            return holds(stage.shard, stage.file.id());
+        });
+    }
+
+    private Void adopt(ShardId shard, Copy source) {
+        Copy own = disk.get(shard);
+        for (Image file : source.staged()) {
+            own = own.stage(file);
+        }
+        if (source.installed().id().number() >= own.installed().id().number()) {
+            world.count("disk: repaired a replica", transport.self(), shard);
+            statesOf(shard).forEach(LedState::replace);
+            own = new Copy(source.installed(), own.staged());
+        }
+        disk.put(shard, own);
+        return null;
+    }
+
+    private List<LedState> statesOf(ShardId shard) {
+        return led.computeIfAbsent(shard, _ -> new ArrayList<>());
+    }
+
+    private <T> CompletableFuture<T> unreliably(Supplier<T> operation) {
+        busyUntil = Collections.max(List.of(busyUntil, world.now())).plus(world.upTo(hardware.slowestOperation));
+        Duration delay = busyUntil.minus(world.now());
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    if (world.chance(weather.get().diskFailure())) {
+                        throw new StorageException("the disk failed");
+                    }
+                    return operation.get();
+                },
+                task -> thread.schedule(delay, task));
+    }
+}

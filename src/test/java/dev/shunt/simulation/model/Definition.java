@@ -1,0 +1,97 @@
+package dev.shunt.simulation.model;
+
+import dev.shunt.algebra.SourceFile;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** One definition of the graph, as SQL. {@link Expected} says the same in Java. */
+public record Definition(SortedSet<Feature> features) {
+    public static final Definition PLAIN = new Definition(new TreeSet<>());
+
+    static final int DEFAULT_WEIGHT = 5;
+
+    public boolean has(Feature feature) {
+        return features.contains(feature);
+    }
+
+    public Definition toggle(Feature feature) {
+        var next = new TreeSet<>(features);
+        if (!next.remove(feature)) {
+            next.add(feature);
+        }
+        return new Definition(next);
+    }
+
+    public List<SourceFile> sources() {
+        var files = new TreeMap<String, String>();
+        addTables(files);
+        addViews(files);
+        return files.entrySet().stream()
+                .map(file -> new SourceFile(file.getKey() + ".sql", file.getValue()))
+                .toList();
+    }
+
+    int floor() {
+        return has(Feature.HIGHER_FLOOR) ? 40 : 10;
+    }
+
+    private void addTables(Map<String, String> files) {
+        table(files, "customers", "region INT NOT NULL");
+        table(files, "counters", "n INT NOT NULL");
+        table(
+                files,
+                "orders",
+                "customer INT NOT NULL, amount INT NOT NULL"
+                        + when(Feature.WEIGHTS, ", weight INT NOT NULL DEFAULT " + DEFAULT_WEIGHT));
+        if (has(Feature.NOTES)) {
+            table(files, "notes", "topic INT NOT NULL");
+        }
+    }
+
+    private void addViews(Map<String, String> files) {
+        String key = has(Feature.OTHER_KEY) ? "amount % 7" : "customer";
+        view(
+                files,
+                "by_customer",
+                "SELECT %s AS buyer, count(*) AS n, sum(amount) AS total%s%s FROM orders WHERE amount >= %d GROUP BY %s"
+                        .formatted(
+                                key,
+                                when(Feature.LARGEST_AMOUNT, ", max(amount) AS largest"),
+                                when(Feature.DOUBLED_COUNT, ", 2 * count(*) AS doubled"),
+                                floor(),
+                                key));
+        view(files, "by_region", """
+                SELECT c.region, sum(b.total) AS total
+                FROM by_customer b JOIN customers c ON c.id = b.buyer GROUP BY c.region""");
+        String spread = has(Feature.COARSE_SPREAD) ? "amount / 25" : "amount / 25, customer";
+        view(
+                files,
+                "spread",
+                "SELECT %s, count(*) AS n FROM orders GROUP BY %s"
+                        .formatted(spread.replace("25", "25 AS band"), spread));
+        if (has(Feature.NOTES)) {
+            view(files, "topics", "SELECT topic, count(*) AS n FROM notes GROUP BY topic");
+        }
+        if (has(Feature.WEIGHTS)) {
+            view(files, "loads", "SELECT customer, sum(weight) AS weight FROM orders GROUP BY customer");
+        }
+        if (has(Feature.FAILING)) {
+            view(files, "shares", "SELECT customer, sum(1000 / amount) AS share FROM orders GROUP BY customer");
+        }
+    }
+
+    private String when(Feature feature, String text) {
+        return has(feature) ? text : "";
+    }
+
+    private static void table(Map<String, String> files, String name, String columns) {
+        files.put(name, "CREATE TABLE %s (id INT PRIMARY KEY, %s);".formatted(name, columns));
+    }
+
+    private static void view(Map<String, String> files, String name, String query) {
+        files.put(name, "CREATE MATERIALIZED VIEW %s AS %s;".formatted(name, query));
+    }
+}

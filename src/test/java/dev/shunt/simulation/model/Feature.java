@@ -1,0 +1,21 @@
+package dev.shunt.simulation.model;
+
+/** A way in which the graph can differ. Each class of change is some feature being turned on or off. */
+public enum Feature {
+    /** A column that is computed on read. */
+    DOUBLED_COUNT,
+    /** One more aggregate over the same groups. */
+    LARGEST_AMOUNT,
+    /** Coarser groups, which the finer ones can give. Turning it off needs the base table again. */
+    COARSE_SPREAD,
+    /** A narrower filter, under a join. */
+    HIGHER_FLOOR,
+    /** Another grouping key, under a join. */
+    OTHER_KEY,
+    /** A new table and a view over it, which need no scan and so no checkpoint. */
+    NOTES,
+    /** A new base column with a default, and a view over it. */
+    WEIGHTS,
+    /** A view that divides by zero on an old row, and so must never go live. */
+    FAILING
+}

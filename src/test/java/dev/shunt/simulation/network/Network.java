@@ -1,0 +1,107 @@
+package dev.shunt.simulation.network;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+
+import dev.shunt.simulation.world.NodeProcess;
+import dev.shunt.simulation.world.Weather;
+import dev.shunt.simulation.world.World;
+import dev.shunt.topology.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** Carries messages in no particular order. Those that meet a cut wait for it to heal, as TCP would have them. */
+public final class Network {
+    private static final Duration USUAL_DELAY = ofMillis(3);
+    private static final Duration LONG_DELAY = ofSeconds(2);
+
+    private record Route(NodeId from, NodeId to) {}
+
+    private final World world;
+    private final List<NodeId> nodes;
+    private final Supplier<Weather> weather;
+    private final SortedMap<NodeId, SimulatedTransport> transports = new TreeMap<>();
+    private final Set<Route> cuts = new HashSet<>();
+    private final List<Runnable> heldUp = new ArrayList<>();
+
+    public Network(World world, List<NodeId> nodes, Supplier<Weather> weather) {
+        this.world = world;
+        this.nodes = nodes;
+        this.weather = weather;
+    }
+
+    /** With {@code encoding}, what the process sends goes through the real codec, which is slow. */
+    public SimulatedTransport join(NodeProcess process, boolean encoding) {
+        var transport = new SimulatedTransport(world, this, process, nodes, encoding);
+        if (transports.put(process.node(), transport) != null) {
+            resetConnectionsTo(process.node());
+        }
+        return transport;
+    }
+
+    public void resetConnectionsTo(NodeId node) {
+        transports.forEach((other, transport) -> {
+            if (!other.equals(node)) {
+                transport.linkTo(node).reset();
+            }
+        });
+    }
+
+    /** Stops what goes one way. */
+    public void cut(NodeId from, NodeId to) {
+        if (!from.equals(to)) {
+            cuts.add(new Route(from, to));
+            notice();
+        }
+    }
+
+    public void heal() {
+        cuts.clear();
+        heldUp.forEach(message -> world.after(world.upTo(ofMillis(300)), message));
+        heldUp.clear();
+        notice();
+    }
+
+    /** Call it when a process has started, stopped, paused or resumed. */
+    public void notice() {
+        transports.values().forEach(SimulatedTransport::noticePeers);
+    }
+
+    /** Whether both are running and can hear each other. */
+    public boolean connects(NodeId one, NodeId other) {
+        return isRunning(one)
+                && isRunning(other)
+                && (cuts.isEmpty() || !(cuts.contains(new Route(one, other)) || cuts.contains(new Route(other, one))));
+    }
+
+    public SimulatedTransport at(NodeId node) {
+        return transports.get(node);
+    }
+
+    Weather weather() {
+        return weather.get();
+    }
+
+    void carry(NodeId from, NodeId to, Runnable arrive) {
+        boolean late = !from.equals(to) && world.chance(weather().lateness());
+        world.after(world.upTo(late ? LONG_DELAY : USUAL_DELAY), () -> pass(new Route(from, to), arrive));
+    }
+
+    private void pass(Route route, Runnable arrive) {
+        if (cuts.contains(route)) {
+            heldUp.add(() -> pass(route, arrive));
+        } else {
+            arrive.run();
+        }
+    }
+
+    private boolean isRunning(NodeId node) {
+        return transports.containsKey(node) && at(node).process().isRunning();
+    }
+}
