@@ -1,0 +1,50 @@
+# A seat that comes back with an empty, old or damaged disk
+
+**Problem.** Raft assumes that a disk keeps what it flushed. A [probe](spikes/ratis-probe/results.txt) showed the cost
+when it does not: C is down, A and B acknowledge a write, A stops, B returns from an old copy, and B and C serve
+without the write. An old disk looks exactly like a current one, yet after a power cut on all nodes the group must come
+back by itself.
+
+**Options.** Only the last was built; the others were rejected by reasoning.
+
+| Option | Why not |
+|---|---|
+| Ratis's guard against votes from empty logs | Does nothing for an old or half-refilled log, and its extra log records double the flushes |
+| Remove the member and add it again | Needs a leader, so it cannot help when all nodes restart, and nothing tells us that a disk is old |
+| Vote only after catching up from a leader | The same deadlock. And that leader may have been deposed by the very vote that was forgotten |
+| Ask witnesses for a floor | Chosen |
+
+**The floor** (`log.trust.Floor`). A node that starts runs no Ratis until it has heard the term and last position of
+enough seats to meet every majority: both others of three, three others of five. It then writes that term to disk with
+its vote spent, votes only for a log that reaches that position, and stands only once its own does. Damaged files are
+first cut back to what is sound, which makes a damaged disk just an old one.
+
+**The price.** With one of three seats dead, restarting a second stalls the log until the first returns. That is the
+case above as B sees it, so there is no safe way round; a dead seat should be moved early. Two empty disks of three, or
+a sole seat that has lost entries, never serve. Whoever accepts the loss can create the empty file `intact` in those
+logs' folders and restart them (not tested). Two disks that are both old without knowing it can still lose a write.
+
+**Wrong guesses.**
+- I first guarded only the votes. But a log from when there was one seat elects itself without sending any. Looking for
+  that ten times a second left a gap, and a test that passed with the guard removed. Now the log is condemned on disk
+  before Ratis writes its first entry, and the test forces the case.
+- Any damage at first counted as a loss, which would have stopped a sole seat for a bad snapshot that the older one and
+  the log can replace.
+
+**Evidence.** `LogFaultsIT` strikes real processes under load and checks every ledger against every acknowledgement.
+Seeds 1 to 6, on three and five seats, made 208 faults; nothing was lost or reordered, and no run failed. Times are
+from seeds 2 and 3, on a busy machine, until a hundred more writes had been acknowledged:
+
+| Fault | Worst of 14 |
+|---|---|
+| `kill -9` of a seat, which stays down | 3.9 s |
+| `kill -9` and restart at once | 2.6 s |
+| A seat hears nothing | 3.0 s |
+| `kill -9` of all, with the start of new JVMs | 4.7 s |
+| The same, and one returns empty | 4.6 s |
+
+A leader paused for 70 s rejoined. The tests fail if one witness is enough, if votes ignore the floor, or if a log that
+elected itself is kept.
+
+**Not covered.** Power loss was not tested. From reading Ratis: if the only seat crashes in the moment when a move to
+three is logged but not finished, the new seats may refuse to vote, and the log would stay down.
