@@ -38,7 +38,7 @@ public final class Switchboard implements AutoCloseable {
         this.peers = peers;
         for (Peer peer : peers) {
             try {
-                var listener = new ServerSocket(peer.transportPort(), 200, InetAddress.getByName(ADDRESS));
+                var listener = new ServerSocket(peer.transportPort(), 200, InetAddress.ofLiteral(ADDRESS));
                 listeners.add(listener);
                 Thread.ofPlatform().daemon().start(() -> accept(listener, peer));
             } catch (IOException e) {
@@ -115,7 +115,7 @@ public final class Switchboard implements AutoCloseable {
                 return;
             }
             var caller = new NodeId(ByteBuffer.wrap(start).getInt(CALLER_OFFSET));
-            outbound.connect(new InetSocketAddress(BIND_ADDRESS, callee.transportPort()));
+            outbound.connect(new InetSocketAddress(InetAddress.ofLiteral(BIND_ADDRESS), callee.transportPort()));
             inbound.setTcpNoDelay(true);
             outbound.setTcpNoDelay(true);
             outbound.getOutputStream().write(start);
