@@ -47,6 +47,7 @@ public final class FlowReader implements RowCursor {
                 new FlowReader(
                         projection,
                         Layout.of(stores.apply(id), projection.inputs()).scan(state, range));
+            case Source.FedValues _ -> throw new IllegalArgumentException("Only a feed can take " + flow.source());
             case Source.Joined joined -> new FlowReader(projection, new Join(joined, stores).scan(state, range));
         };
     }

@@ -85,6 +85,7 @@ final class ClusterSnapshot implements Snapshot {
         return switch (source) {
             case Source.Unit _ -> IntStream.of(0);
             case Source.Stored stored -> shardsOf(store(stored.store()), keyPrefix);
+            case Source.FedValues values -> shardsOf(store(values.store()), keyPrefix);
             case Source.Joined joined -> shardsOf(store(joined.left().store()), keyPrefix);
         };
     }

@@ -60,6 +60,7 @@ final class Report {
                     own,
                     scanned(own),
                     losing.contains(name),
+                    isReadAlike(name),
                     readsAsBefore(name),
                     refreshed.contains(name));
             Classifier.classify(change).ifPresent(changes::add);
@@ -107,6 +108,13 @@ final class Report {
                                     .toList()));
         });
         return work;
+    }
+
+    private boolean isReadAlike(String view) {
+        Catalog.Readable before = live.catalog().relations().get(view);
+        return before != null
+                && transition.readAlike(
+                        before.flows(), next.catalog().relations().get(view).flows());
     }
 
     private boolean readsAsBefore(String view) {

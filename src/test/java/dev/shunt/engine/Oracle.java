@@ -95,6 +95,7 @@ final class Oracle {
     List<List<Object>> rows(Source source) {
         return switch (source) {
             case Source.Unit _ -> List.of(List.of());
+            case Source.FedValues _ -> throw new IllegalArgumentException("None is drawn");
             case Source.Stored(StoreId store) -> contents.get(store);
             case Source.Joined joined -> join(joined);
         };

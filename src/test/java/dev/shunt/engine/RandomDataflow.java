@@ -223,6 +223,7 @@ final class RandomDataflow {
                 .flatMap(store -> store instanceof Store.Derived derived ? derived.feeds().stream() : Stream.empty())
                 .anyMatch(feed -> switch (feed.flow().source()) {
                     case Source.Unit _ -> false;
+                    case Source.FedValues values -> values.store().equals(id);
                     case Source.Stored(StoreId read) -> read.equals(id);
                     case Source.Joined joined ->
                         joined.left().store().equals(id)
@@ -290,6 +291,7 @@ final class RandomDataflow {
     List<Type> types(Source source) {
         return switch (source) {
             case Source.Unit _ -> List.of();
+            case Source.FedValues _ -> throw new IllegalArgumentException("None is drawn");
             case Source.Stored(StoreId id) ->
                 types(stores.stream()
                         .filter(store -> store.id().equals(id))

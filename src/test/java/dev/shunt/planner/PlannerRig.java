@@ -61,10 +61,6 @@ final class PlannerRig implements AutoCloseable {
         return live;
     }
 
-    EngineRig engine() {
-        return engine;
-    }
-
     Plan begin(List<SourceFile> desired, PlanOptions options) {
         Plan plan = planner.plan(Codec.decode(Codec.encode(live), GraphVersion.class), desired, options, freeNumber);
         freeNumber = plan.nextFreeNumber();
@@ -98,18 +94,23 @@ final class PlannerRig implements AutoCloseable {
         return engine.epoch(running, changes, fillRowsPerShard);
     }
 
+    List<List<String>> read(String view) {
+        try (Snapshot snapshot = engine.snapshot(live.catalog())) {
+            var query = (BoundStatement.Query) StatementBinder.bind("SELECT * FROM " + view, live.catalog(), List.of());
+            return MemorySnapshot.text(new QueryRunner().run(query.rows(), List.of(), snapshot));
+        }
+    }
+
     /** Requires every live view to equal PostgreSQL's. */
     void verify(String moment) throws SQLException {
         List<ViewDefinition> views = reader.read(live.sources()).views();
         Postgres.execute(postgres, "BEGIN");
-        try (Snapshot snapshot = engine.snapshot(live.catalog())) {
+        try {
             for (ViewDefinition view : views) {
                 Postgres.execute(postgres, view.sql());
-                String sql = "SELECT * FROM " + view.name();
-                var query = (BoundStatement.Query) StatementBinder.bind(sql, live.catalog(), List.of());
-                assertThat(sorted(MemorySnapshot.text(new QueryRunner().run(query.rows(), List.of(), snapshot))))
+                assertThat(sorted(read(view.name())))
                         .as("%s %s", view.name(), moment)
-                        .isEqualTo(sorted(Postgres.query(postgres, sql)));
+                        .isEqualTo(sorted(Postgres.query(postgres, "SELECT * FROM " + view.name())));
             }
         } finally {
             Postgres.execute(postgres, "ROLLBACK");

@@ -13,20 +13,24 @@ import java.util.TreeMap;
 
 /** Writes with so few distinct values that rows meet in groups and joins, and cross filters. The key is {@code id}. */
 final class RandomWrites {
-    private static final int MOST_IDS = 40;
 
     private final Random random = new Random(1);
+    private final int ids;
+
+    /** No table gets more rows than this. */
+    RandomWrites(int ids) {
+        this.ids = ids;
+    }
 
     /** Replaces or deletes about this many rows of each table. */
     List<Write> next(Catalog catalog, int rows) {
         var writes = new ArrayList<Write>();
         new TreeMap<>(catalog.tables()).forEach((name, table) -> {
-            List<Integer> ids =
-                    random.ints(rows, 1, MOST_IDS).distinct().boxed().toList();
-            String list = ids.stream().map(String::valueOf).collect(joining(", "));
-            writes.add(new Write(
-                    name, "DELETE FROM %s WHERE id IN (%s, %d)".formatted(name, list, random.nextInt(MOST_IDS))));
-            String values = ids.stream().map(id -> row(table.definition(), id)).collect(joining(", "));
+            List<Integer> keys = random.ints(rows, 1, ids).distinct().boxed().toList();
+            String list = keys.stream().map(String::valueOf).collect(joining(", "));
+            writes.add(
+                    new Write(name, "DELETE FROM %s WHERE id IN (%s, %d)".formatted(name, list, random.nextInt(ids))));
+            String values = keys.stream().map(id -> row(table.definition(), id)).collect(joining(", "));
             writes.add(new Write(name, "INSERT INTO %s VALUES %s".formatted(name, values)));
         });
         return writes;

@@ -62,7 +62,7 @@ class ScenarioTest {
     void everyReadEqualsPostgres(Scenario scenario) throws SQLException, IOException {
         Postgres.execute(
                 postgres, "DROP SCHEMA public CASCADE; CREATE SCHEMA public; " + Files.readString(Scenario.TABLES));
-        var writes = new RandomWrites();
+        var writes = new RandomWrites(40);
         try (var rig = new PlannerRig(postgres, scenario.live())) {
             for (Scenario.Edit edit : scenario.edits()) {
                 rig.epoch(writes.next(rig.live().catalog(), 60), 0);

@@ -10,6 +10,7 @@ import dev.shunt.engine.program.SourceNode.FeedNode;
 import dev.shunt.engine.program.SourceNode.FillNode;
 import dev.shunt.engine.program.SourceNode.Input;
 import dev.shunt.engine.row.Projection;
+import dev.shunt.engine.store.FedValues;
 import dev.shunt.engine.store.Layout;
 import dev.shunt.engine.store.Operator;
 import dev.shunt.engine.store.TableOperator;
@@ -77,11 +78,8 @@ final class Compiler {
     private SourceUse survey(Source source) {
         return switch (source) {
             case Source.Unit _ -> new SourceUse(0, null);
-            case Source.Stored(StoreId store) -> {
-                StoreUse read = use(store);
-                read.readerLevels.set(read.level);
-                yield new SourceUse(read.level, null);
-            }
+            case Source.Stored(StoreId store) -> surveyAlone(use(store));
+            case Source.FedValues values -> surveyAlone(use(values.store()));
             case Source.Joined joined -> {
                 StoreUse left = use(joined.left().store());
                 StoreUse right = use(joined.right().store());
@@ -94,6 +92,11 @@ final class Compiler {
                 yield new SourceUse(level, join);
             }
         };
+    }
+
+    private static SourceUse surveyAlone(StoreUse read) {
+        read.readerLevels.set(read.level);
+        return new SourceUse(read.level, null);
     }
 
     private StoreUse use(StoreId id) {
@@ -136,6 +139,8 @@ final class Compiler {
         Input input = switch (source) {
             case Source.Unit _ -> new Input.Unit();
             case Source.Stored(StoreId id) -> new Input.Stored(use(id).index, Layout.of(use(id).store, scanned));
+            case Source.FedValues(StoreId id, int accumulator) ->
+                new Input.Values(use(id).index, new FedValues((Store.Groups) use(id).store, accumulator));
             case Source.Joined joined ->
                 new Input.Joined(
                         use(joined.left().store()).index, use(joined.right().store()).index, use.join);

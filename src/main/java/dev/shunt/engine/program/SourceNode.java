@@ -1,6 +1,7 @@
 package dev.shunt.engine.program;
 
 import dev.shunt.engine.join.Join;
+import dev.shunt.engine.store.FedValues;
 import dev.shunt.engine.store.Feeder;
 import dev.shunt.engine.store.Layout;
 import java.util.List;
@@ -17,6 +18,8 @@ public record SourceNode(Input input, List<FeedNode> feeds, List<FillNode> fills
 
         /** {@code layout} decodes the columns that the source's fills need. */
         record Stored(int store, Layout layout) implements Input {}
+
+        record Values(int store, FedValues values) implements Input {}
 
         record Joined(int left, int right, Join join) implements Input {}
     }

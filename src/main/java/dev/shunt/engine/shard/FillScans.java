@@ -19,14 +19,16 @@ import java.util.function.LongSupplier;
 final class FillScans {
     private final ShardId shard;
     private final StateReader state;
+    private final Spaces spaces;
     private final Cursors cursors;
     private final Outgoing outgoing;
     private final Map<Integer, Long> scanned = new TreeMap<>();
     private long budget;
 
-    FillScans(ShardId shard, StateReader state, Cursors cursors, Outgoing outgoing, long budget) {
+    FillScans(ShardId shard, StateReader state, Spaces spaces, Cursors cursors, Outgoing outgoing, long budget) {
         this.shard = shard;
         this.state = state;
+        this.spaces = spaces;
         this.cursors = cursors;
         this.outgoing = outgoing;
         this.budget = budget;
@@ -61,6 +63,7 @@ final class FillScans {
                 Cursor reached = switch (source.input()) {
                     case Input.Unit _ -> giveUnit(fills);
                     case Input.Stored stored -> scan(stored.layout(), fills, cursor, extra);
+                    case Input.Values values -> scan(values.values().layout(spaces::overflow), fills, cursor, extra);
                     case Input.Joined joined -> scan(joined.join(), fills, cursor, extra);
                 };
                 fills.forEach(fill -> cursors.move(fill.id(), reached));

@@ -32,6 +32,9 @@ public final class ShardEpoch {
     /** Each store's changes, by its index, from when it is applied until its last reader has run. */
     private final Int2ObjectMap<List<Change>> changes = new Int2ObjectOpenHashMap<>();
 
+    /** What each store of the current level was fed, by its index. */
+    private final Int2ObjectMap<List<Tally>> applied = new Int2ObjectOpenHashMap<>();
+
     private final BitSet levelsWithChanges = new BitSet();
     private final BitSet unfilledLevels;
     private long rowsChanged;
@@ -40,7 +43,7 @@ public final class ShardEpoch {
         this.shard = shard;
         this.program = program;
         this.outgoing = new Outgoing(program, shard.shardCount);
-        this.fills = new FillScans(shard.id, shard.state, shard.cursors, outgoing, fillRows);
+        this.fills = new FillScans(shard.id, shard.state, shard.spaces, shard.cursors, outgoing, fillRows);
         this.writtenBefore = shard.migrationWrites();
         this.unfilledLevels = shard.unfilledLevels();
     }
@@ -80,6 +83,7 @@ public final class ShardEpoch {
             return;
         }
         rowsChanged += tallies.size();
+        applied.put(node.index(), tallies);
         StoreId id = node.store().id();
         publish(node, node.operator().apply(shard.state, tallies, extreme -> shard.spaces.overflow(id, extreme)));
         if (node.store() instanceof Store.Check check) {
@@ -96,13 +100,14 @@ public final class ShardEpoch {
 
     private void runSources(int level) {
         for (SourceNode source : program.levels().get(level).sources()) {
-            if (levelsWithChanges.get(level)) {
+            if (levelsWithChanges.get(level) || source.input() instanceof Input.Values) {
                 feedChanges(source);
             }
             if (unfilledLevels.get(level)) {
                 fills.advance(source, () -> arrivals(source.input()));
             }
         }
+        applied.clear();
         changes.keySet()
                 .removeIf(store -> program.stores().get(store).readerLevels().length() <= level + 1);
     }
@@ -111,6 +116,7 @@ public final class ShardEpoch {
         switch (source.input()) {
             case Input.Unit _ -> {}
             case Input.Stored stored -> feed(source, changesOf(stored.store()));
+            case Input.Values values -> feed(source, changesOf(values));
             case Input.Joined joined -> {
                 Cursor furthest = furthest(source);
                 List<Change> left = changesOf(joined.left());
@@ -152,6 +158,10 @@ public final class ShardEpoch {
         return switch (input) {
             case Input.Unit _ -> 0;
             case Input.Stored stored -> arrivals(stored.store());
+            case Input.Values values ->
+                changesOf(values).stream()
+                        .filter(change -> change.before() == null)
+                        .count();
             case Input.Joined joined -> arrivals(joined.left()) + arrivals(joined.right());
         };
     }
@@ -160,6 +170,10 @@ public final class ShardEpoch {
         return changesOf(store).stream()
                 .filter(change -> change.before() == null)
                 .count();
+    }
+
+    private List<Change> changesOf(Input.Values input) {
+        return input.values().changes(applied.getOrDefault(input.store(), List.of()));
     }
 
     private List<Change> changesOf(int store) {

@@ -40,6 +40,10 @@ final class Extremes {
         return RowCodec.read(reader);
     }
 
+    ValueCounts inline() {
+        return inline;
+    }
+
     /** The extreme value, or null if there is none. */
     Object value() {
         return inline.size() == 0 ? null : inline.value(0);
@@ -92,7 +96,7 @@ final class Extremes {
         overflows = moved.size() == INLINE_VALUES;
     }
 
-    private static List<byte[]> overflowKeys(byte[] group, ValueCounts values, int first) {
+    static List<byte[]> overflowKeys(byte[] group, ValueCounts values, int first) {
         List<byte[]> keys = new ArrayList<>(values.size() - first);
         ByteWriter writer = new ByteWriter();
         for (int index = first; index < values.size(); index++) {

@@ -20,6 +20,7 @@ public final class Classifier {
     /**
      * @param steps the work on the view's account
      * @param losesState whether a store that was kept for the view is freed
+     * @param isReadAlike whether it is computed from the same state in the same way
      * @param readsAsBefore whether it still reads every store that it did
      * @param refreshed whether the user asked that nothing of it be kept
      */
@@ -30,6 +31,7 @@ public final class Classifier {
             List<Step> steps,
             List<String> readsFrom,
             boolean losesState,
+            boolean isReadAlike,
             boolean readsAsBefore,
             boolean refreshed) {}
 
@@ -41,9 +43,14 @@ public final class Classifier {
 
     /** Empty if the view is untouched. */
     public static Optional<TableChange> classify(Change change) {
-        return change.steps.isEmpty() && change.before.equals(Optional.of(change.after))
-                ? Optional.empty()
-                : Optional.of(new Classifier(change).line());
+        var classifier = new Classifier(change);
+        boolean untouched = change.steps.isEmpty() && classifier.same(ViewDigest::text) && classifier.meansTheSame();
+        return untouched ? Optional.empty() : Optional.of(classifier.line());
+    }
+
+    private boolean meansTheSame() {
+        return (change.isReadAlike || (same(ViewDigest::rows) && same(ViewDigest::columns)))
+                && change.before.orElseThrow().fields.equals(change.after.fields);
     }
 
     private TableChange line() {
@@ -74,15 +81,16 @@ public final class Classifier {
         if (change.before.isEmpty()) {
             return "it is computed on read, from state that other tables keep";
         }
+        if (meansTheSame()) {
+            return "it means the same in other words";
+        }
         if (!same(ViewDigest::rows)) {
             return "its rows are computed on read, from state that needs no work on its account";
         }
         if (!same(ViewDigest::columns)) {
             return "it has the same rows, and its columns are computed on read from stored values";
         }
-        return change.before.get().fields.equals(change.after.fields)
-                ? "it means the same in other words"
-                : "only the names, order or types of its columns differ";
+        return "only the names or types of its columns differ";
     }
 
     private String reason(Method method) {
@@ -92,7 +100,7 @@ public final class Classifier {
                         ? "a fork of its state takes the rows that differ"
                         : "a fork of its state takes the changes that the forks above it make";
             case EXTEND -> "its groups stay and gain hidden aggregates";
-            case ROLL_UP -> "its totals are added up from finer groups of the same rows";
+            case ROLL_UP -> "it is rolled up from finer groups of the same rows";
             case WIDEN -> "its rows stay, and are indexed again with other columns";
             case INDEX -> "a hidden index is added for its join";
             case CHECK -> "its rows are tested before the swap";
@@ -104,7 +112,7 @@ public final class Classifier {
         return switch (method) {
             case PATCH -> "rows that it has stored change";
             case EXTEND -> "an aggregate cannot be computed from those stored";
-            case ROLL_UP -> "no state holds its totals at this grain";
+            case ROLL_UP -> "no state holds its aggregates at this grain";
             case WIDEN -> "a column is missing from the index that it reads";
             case INDEX -> "no state is keyed for its join";
             case CHECK -> "an expression could fail on a row that is already there";

@@ -11,7 +11,7 @@ public record ViewDigest(Identity text, Identity rows, Identity columns) {
         return new ViewDigest(
                 textOf(view.definition()),
                 view.block().rows().supplying(List.of()).id(),
-                Identity.of("columns").andInAnyOrder(view.block().columns()));
+                Identity.of("columns").andInOrder(view.block().columns()));
     }
 
     public boolean isOf(ViewDefinition view) {

@@ -41,11 +41,14 @@ final class Grouping {
 
     static Grouping of(Rows rows, List<Term> keys) {
         return new Grouping(
-                rows, keys, collapsed(rows, keys).orElseGet(() -> over(rows, keys, keys.isEmpty(), Optional.empty())));
+                rows,
+                keys.stream().map(Grouping::uncast).toList(),
+                collapsed(rows, keys).orElseGet(() -> over(rows, keys, keys.isEmpty(), Optional.empty())));
     }
 
     private static Group over(Rows rows, List<Term> keys, boolean global, Optional<Group> finer) {
-        List<Term> minimal = Dependencies.minimal(rows, keys);
+        List<Term> minimal =
+                Dependencies.minimal(rows, keys.stream().map(Grouping::uncast).toList());
         return Group.of(inputFor(rows, minimal), minimal, global, finer);
     }
 
@@ -105,6 +108,9 @@ final class Grouping {
     }
 
     Term measure(Kind kind, Term argument) {
+        if (kind != Kind.COUNT && kind != Kind.TOTAL && !uncast(argument).equals(argument)) {
+            return Terms.cast(measure(kind, uncast(argument)), Type.NUMERIC);
+        }
         return (kind == Kind.SUM ? simplerSum(argument) : Optional.<Term>empty())
                 .or(() -> addedUp(kind, argument))
                 .orElseGet(() -> leaf(kind, argument, group.finer().stream().toList()));
@@ -158,11 +164,6 @@ final class Grouping {
             return Optional.empty();
         }
         Term first = call.argument(0);
-        if (call.function() == Function.CAST
-                && call.type().equals(Type.NUMERIC)
-                && first.type().kind().integral()) {
-            return Optional.of(measure(Kind.SUM, first));
-        }
         if (!isInteger(call.arguments().getLast(), 0)) {
             return Optional.empty();
         }
@@ -176,6 +177,16 @@ final class Grouping {
                             : orZero(measure(Kind.SUM, Terms.when(first, call.argument(1))))));
         }
         return Optional.empty();
+    }
+
+    /** An integer groups, orders and adds up as its NUMERIC does. A count is the one and a sum of counts the other. */
+    private static Term uncast(Term term) {
+        return term instanceof Term.Call call
+                        && call.function() == Function.CAST
+                        && call.type().equals(Type.NUMERIC)
+                        && call.argument(0).type().kind().integral()
+                ? call.argument(0)
+                : term;
     }
 
     private Term unlessEmpty(Term value) {

@@ -18,6 +18,10 @@ final class SetOperations {
             Block both = Unions.of(List.of(left, right), operation.types());
             return operation.all() ? both : Aggregation.of(both.rows(), both.columns(), List.of());
         }
+        if (operation.operator() == SetOperator.INTERSECT
+                && Unions.order(operation.types().size()).compare(left, right) > 0) {
+            return of(operation, right, left);
+        }
         int width = operation.types().size();
         Block both = Unions.of(
                 List.of(marked(left, Terms.TRUE), marked(right, Terms.FALSE)),

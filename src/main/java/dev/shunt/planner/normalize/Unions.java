@@ -117,16 +117,21 @@ final class Unions {
         return Optional.of(new Block(canonical.rows(), canonical.restate(first.columns())));
     }
 
+    /** The canonical order of blocks with this many columns. */
+    static Comparator<Block> order(int width) {
+        Comparator<Block> order = Comparator.comparing(block -> block.rows().id());
+        for (int i = 0; i < width; i++) {
+            int column = i;
+            order = order.thenComparing(block -> block.columns().get(column), Identity.Bearer.ORDER);
+        }
+        return order;
+    }
+
     private static Block assemble(List<Block> unordered, List<Type> types) {
         if (unordered.size() == 1 && unordered.getFirst().columns().getLast().equals(Terms.ONE)) {
             return unordered.getFirst().with(unordered.getFirst().columns().subList(0, types.size()));
         }
-        Comparator<Block> order = Comparator.comparing(block -> block.rows().id());
-        for (int i = 0; i < types.size(); i++) {
-            int column = i;
-            order = order.thenComparing(block -> block.columns().get(column), Identity.Bearer.ORDER);
-        }
-        List<Block> branches = unordered.stream().sorted(order).toList();
+        List<Block> branches = unordered.stream().sorted(order(types.size())).toList();
         var union = Atom.Union.of(branches.stream()
                 .map(branch ->
                         new Atom.Union.Branch(branch.rows(), branch.columns().getLast()))

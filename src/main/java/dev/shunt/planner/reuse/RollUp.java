@@ -18,14 +18,14 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.Collectors;
 
 /**
- * Fills a total from finer live groups, in place of the rows beneath them.
+ * Fills an accumulator from finer live groups, in place of the rows beneath them.
  *
  * <p>Safety: both group the same rows, and the finer key decides the coarser one, so the finer totals add up to the
- * coarser at every point. A total's state is only its value, so at the swap it can be fed from the rows instead. That is
- * not so of a minimum or maximum, which needs every value to survive deletes, and is never rolled up.
+ * coarser at every point. A total's state is only its value, so at the swap it can be fed from the rows instead. A minimum or maximum needs every value to survive deletes, so it takes all those that the finer one was fed, which must have had the same route.
  */
 final class RollUp {
     private record Candidate(Wire wire, int keyWidth, int formulaSize) {}
@@ -43,7 +43,7 @@ final class RollUp {
         boolean readsLiveGroups = usual.getFirst().input() instanceof Input.Scan scan
                 && live.circuit().store(scan.store()) instanceof Store.Groups
                 && !cell.route().isEmpty();
-        if (!cell.isTotal() || readsLiveGroups) {
+        if (readsLiveGroups) {
             return Optional.empty();
         }
         return filtersToLift(design.input()).stream()
@@ -74,19 +74,23 @@ final class RollUp {
     }
 
     private Optional<Candidate> candidate(GroupDesign design, Cell cell, List<Term> filter) {
+        OptionalInt column = finer.find(cell.stateId());
         Optional<Term> passes = derive(Terms.and(filter));
         List<Term> terms = design.key().terms().stream()
                 .flatMap(key -> stored(key).or(() -> derive(key)).stream())
                 .collect(Collectors.toCollection(ArrayList::new));
         if (keyWidth == 0
-                || finer.find(cell.id()).isEmpty()
+                || column.isEmpty()
                 || passes.isEmpty()
                 || terms.size() < design.key().terms().size()) {
             return Optional.empty();
         }
-        terms.add(StoredColumns.column(finer.find(cell.id()).getAsInt(), GroupDesign.typeOf(cell)));
+        terms.add(StoredColumns.column(column.getAsInt(), GroupDesign.typeOf(cell)));
+        Input input = cell.isTotal()
+                ? new Input.Scan(finer.store())
+                : new Input.FedValues(finer.store(), column.getAsInt() - keyWidth);
         var wire = new Wire(
-                new Input.Scan(finer.store()),
+                input,
                 StoredColumns.read(passes.get()),
                 terms.stream().map(StoredColumns::read).toList(),
                 Expression.ONE);

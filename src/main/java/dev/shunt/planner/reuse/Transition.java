@@ -32,6 +32,7 @@ public final class Transition {
     private final Set<Part> kept;
     private final List<Step> steps;
     private final Lowering after;
+    private final Circuit lifted;
     private final Dataflow during;
 
     Transition(Workbench bench, List<Wire> readers, Collection<StoreId> checks) {
@@ -43,7 +44,9 @@ public final class Transition {
 
         Circuit next = bench.circuit().copy();
         bench.rewirings().forEach((part, wires) -> {
-            if (next.readBy(wires).stream().allMatch(read -> live.has(read) || needed.contains(read))) {
+            boolean available = next.readBy(wires).stream().allMatch(read -> live.has(read) || needed.contains(read));
+            if (available
+                    && (inputs(wires).equals(inputs(live.wiresInto(part))) || !next.dependsOn(wires, part.store()))) {
                 next.connect(part, wires);
             }
         });
@@ -58,6 +61,7 @@ public final class Transition {
         kept.forEach(part -> limits.admit(next.wiresInto(part)));
         limits.applyTo(next);
         after = new Lowering(next, kept, bench::nextNumber);
+        lifted = Lifting.lift(after.dataflow());
 
         Circuit meanwhile = bench.circuit().copy();
         bench.steps().forEach((part, step) -> meanwhile.connect(part, step.during()));
@@ -100,6 +104,10 @@ public final class Transition {
         return bench.startsWithRows(store);
     }
 
+    private static List<List<StoreId>> inputs(List<Wire> wires) {
+        return wires.stream().map(wire -> wire.input().stores()).toList();
+    }
+
     public Dataflow during() {
         return during;
     }
@@ -115,6 +123,12 @@ public final class Transition {
 
     public List<Step> steps() {
         return steps;
+    }
+
+    /** Whether flows after the swap give just what the live flows do, from the same state. */
+    public boolean readAlike(List<Flow> before, List<Flow> now) {
+        return before.size() == now.size()
+                && Lifting.lift(before, bench.live().circuit()).equals(Lifting.lift(now, lifted));
     }
 
     /** Whether the readers still read each of these live stores, or a fork of it. */

@@ -142,7 +142,7 @@ final class Workbench {
     Wire filled(Wire wire) {
         return wire.withFill(
                 switch (wire.input()) {
-                    case Input.Unit _ -> true;
+                    case Input.Unit _, Input.FedValues _ -> true;
                     case Input.Scan scan -> owesRows(scan.store());
                     case Input.Join join ->
                         switch (join.kind()) {

@@ -5,6 +5,7 @@ import dev.shunt.dataflow.StoreId;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -58,6 +59,20 @@ public final class Circuit {
             wire.ports().forEach(port -> parts.add(Part.holding(store(wire.storeAt(port)), port.column())));
         }
         return parts;
+    }
+
+    /** Whether the store feeds the readers by any of its parts, however indirectly, so that they cannot also feed it. */
+    public boolean dependsOn(List<Wire> readers, StoreId store) {
+        var seen = new HashSet<StoreId>();
+        var open = new ArrayDeque<>(readers);
+        while (!open.isEmpty()) {
+            for (StoreId input : open.remove().input().stores()) {
+                if (seen.add(input)) {
+                    Part.of(store(input)).forEach(part -> open.addAll(wiresInto(part)));
+                }
+            }
+        }
+        return seen.contains(store);
     }
 
     /** The given parts, and all that is needed to keep them fresh. */

@@ -25,6 +25,14 @@ public sealed interface Input {
         }
     }
 
+    /** Each value that one minimum or maximum holds, in that accumulator's port. Only a transition has these. */
+    record FedValues(StoreId store, int accumulator) implements Input {
+        @Override
+        public List<StoreId> stores() {
+            return List.of(store);
+        }
+    }
+
     /** An inner join's condition is TRUE: all that it would say is in the wire's filter. */
     record Join(JoinKind kind, int keyWidth, StoreId left, StoreId right, Expression condition) implements Input {
         @Override
@@ -37,6 +45,7 @@ public sealed interface Input {
         return switch (this) {
             case Unit unit -> unit;
             case Scan scan -> new Scan(stores.apply(scan.store));
+            case FedValues values -> new FedValues(stores.apply(values.store), values.accumulator);
             case Join join ->
                 new Join(
                         join.kind,

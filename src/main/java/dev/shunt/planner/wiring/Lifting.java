@@ -14,12 +14,19 @@ import java.util.List;
 
 /** Reads back what {@link Lowering} wrote. */
 public final class Lifting {
-    private final Circuit circuit = new Circuit();
+    private final Circuit circuit;
 
-    private Lifting() {}
+    private Lifting(Circuit circuit) {
+        this.circuit = circuit;
+    }
+
+    /** The circuit must be one that was lifted from the flows' own dataflow. */
+    public static List<Wire> lift(List<Flow> flows, Circuit circuit) {
+        return flows.stream().map(new Lifting(circuit)::wire).toList();
+    }
 
     public static Circuit lift(Dataflow dataflow) {
-        var lifting = new Lifting();
+        var lifting = new Lifting(new Circuit());
         dataflow.stores().forEach(lifting::add);
         return lifting.circuit;
     }
@@ -27,6 +34,7 @@ public final class Lifting {
     public static List<StoreId> storesOf(Flow flow) {
         return switch (flow.source()) {
             case Source.Unit _ -> List.of();
+            case Source.FedValues values -> List.of(values.store());
             case Source.Stored stored -> List.of(stored.store());
             case Source.Joined join -> List.of(join.left().store(), join.right().store());
         };
@@ -61,6 +69,7 @@ public final class Lifting {
                 positional
                         .map(id -> id, each -> toPorts(each, store, Port.LEFT))
                         .withInput(new Input.Scan(store));
+            case Source.FedValues _ -> throw new IllegalArgumentException("No live version has " + flow.source());
             case Source.Joined join -> joined(join, positional);
         };
     }

@@ -56,6 +56,18 @@ public final class Lowering {
                 yield new Flow(
                         new Source.Stored(store), positional.filter(), positional.columns(), positional.copies());
             }
+            case Input.FedValues(StoreId store, int accumulator) -> {
+                int keyWidth = circuit.store(store).keyColumns().size();
+                Wire positional = wire.map(
+                        id -> id,
+                        each -> Expressions.remap(
+                                each, index -> Math.min(Port.at(index).column(), keyWidth)));
+                yield new Flow(
+                        new Source.FedValues(store, accumulator),
+                        positional.filter(),
+                        positional.columns(),
+                        positional.copies());
+            }
             case Input.Join join -> joined(join, wire);
         };
     }

@@ -41,7 +41,7 @@ final class KeyPrefixes {
     static List<List<Object>> of(Flow flow, java.util.function.Function<StoreId, Store> stores) {
         var finder = new KeyPrefixes();
         switch (flow.source()) {
-            case Source.Unit _ -> {}
+            case Source.Unit _, Source.FedValues _ -> {}
             case Source.Stored(StoreId store) ->
                 finder.addStored(flow.filter(), stores.apply(store).keyColumns());
             case Source.Joined join -> {

@@ -1,0 +1,128 @@
+package dev.shunt.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.shunt.admin.ChangeClass;
+import dev.shunt.admin.PlanOptions;
+import dev.shunt.admin.TableChange;
+import dev.shunt.admin.TableChange.Action;
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.dataflow.Store;
+import dev.shunt.engine.EpochOutcome;
+import dev.shunt.planner.PlannerRig.Write;
+import dev.shunt.planner.wiring.Lifting;
+import dev.shunt.planner.wiring.Part;
+import dev.shunt.testing.Postgres;
+import dev.shunt.workload.Loader;
+import dev.shunt.workload.TableData;
+import dev.shunt.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class LarkspurChangesTest {
+    private static final Path FOLDER = Path.of("examples/larkspur");
+
+    @Test
+    void eachChangeIsNoDearerThanItsArgumentAllows() throws IOException {
+        Workload workload = Workload.read(FOLDER, 0, 1);
+        var planner = new Planner();
+        Plan plan = planner.plan(GraphVersion.EMPTY, workload.graph(), PlannerRig.USUAL, 1);
+        for (Workload.Change change : workload.changes()) {
+            plan = planner.plan(plan.next(), change.graph(), PlannerRig.USUAL, plan.nextFreeNumber());
+            JsonNode limits = new ObjectMapper()
+                    .readTree(FOLDER.resolve("changes/" + change.name() + "/change.json")
+                            .toFile());
+            var dearest = ChangeClass.valueOf(
+                    limits.get("class").asText().replace("rebuild", "green").toUpperCase(Locale.ROOT));
+            List<TableChange> worked = plan.tables().stream()
+                    .filter(table -> table.changeClass() != ChangeClass.METADATA)
+                    .toList();
+
+            assertThat(worked)
+                    .as(change.name())
+                    .hasSizeLessThanOrEqualTo(limits.get("max_worked").asInt());
+            assertThat(worked)
+                    .as(change.name())
+                    .allMatch(table -> table.action() == Action.CREATE
+                            || table.changeClass().compareTo(dearest) <= 0);
+            assertThat(plan.work())
+                    .containsOnlyKeys(worked.stream().map(TableChange::name).toList());
+        }
+        Plan fresh = planner.plan(GraphVersion.EMPTY, plan.next().sources(), PlannerRig.USUAL, 1);
+        assertThat(parts(plan)).as("state after a month of changes").isLessThanOrEqualTo(parts(fresh));
+    }
+
+    @Test
+    void theCountersShowWhatEachChangeSaved() throws SQLException, IOException {
+        Workload workload = Workload.read(FOLDER, 30_000, 1);
+        try (Connection postgres = Postgres.shared().freshDatabase()) {
+            for (SourceFile table : workload.baseTables()) {
+                Postgres.execute(postgres, table.text());
+            }
+            for (TableData table : workload.tables()) {
+                Loader.load(postgres, table);
+            }
+            try (var rig = new PlannerRig(postgres, workload.graph())) {
+                for (Workload.Change change : workload.changes()) {
+                    apply(rig, change);
+                }
+                rig.epoch(
+                        List.of(
+                                new Write("scan_events", "DELETE FROM scan_events WHERE id % 9 = 0"),
+                                new Write("shipments", "DELETE FROM shipments WHERE id % 9 = 0")),
+                        0);
+                rig.verify("after all changes, and deletes");
+            }
+        }
+    }
+
+    private static void apply(PlannerRig rig, Workload.Change change) throws SQLException {
+        long refreshed = change.name().startsWith("11") ? rowsWritten(rig, change, PlannerRig.FULL_REFRESH) : 0;
+        if (refreshed > 0) {
+            assertThat(rowsWritten(rig, change, PlannerRig.USUAL)).isPositive().isLessThan(refreshed / 20);
+        }
+        Store scans = rig.live().catalog().tables().get("scan_events").store();
+        Plan plan = rig.begin(change.graph(), PlannerRig.USUAL);
+        EpochOutcome outcome = rig.fill();
+        if (List.of("01", "02", "03", "08", "09").contains(change.name().substring(0, 2))) {
+            assertThat(outcome.rowsScannedByFill()).isEmpty();
+            assertThat(outcome.rowsChanged()).isZero();
+        }
+        if (change.name().startsWith("06")) {
+            assertThat(outcome.rowsScannedByFill()).hasSize(1);
+            assertThat(plan.transition().stores().stream()
+                            .flatMap(store ->
+                                    store instanceof Store.Derived derived ? derived.feeds().stream() : Stream.empty())
+                            .filter(feed -> feed.fill().isPresent())
+                            .flatMap(feed -> Lifting.storesOf(feed.flow()).stream()))
+                    .isNotEmpty()
+                    .doesNotContain(scans.id());
+        }
+        rig.swap(plan);
+    }
+
+    /** Carries the change out, and cancels it. */
+    private static long rowsWritten(PlannerRig rig, Workload.Change change, PlanOptions options) throws SQLException {
+        rig.begin(change.graph(), options);
+        long written = rig.fill().rowsWrittenByStore().values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+        rig.cancel();
+        rig.epoch(List.of(), 0);
+        return written;
+    }
+
+    private static int parts(Plan plan) {
+        return plan.next().dataflow().stores().stream()
+                .mapToInt(store -> Part.of(store).size())
+                .sum();
+    }
+}
