@@ -104,12 +104,39 @@ public final class AdminClient implements AutoCloseable {
             connection = url.connect(node, LOGIN_TIMEOUT);
         }
         connection.setNetworkTimeout(Runnable::run, (int) timeout.toMillis());
+        Connection asked = connection;
+        int askedNode = node;
+        Thread watchdog = Thread.ofPlatform().daemon().start(() -> abortIfFrozen(asked, askedNode));
         try (Statement statement = connection.createStatement()) {
             statement.setEscapeProcessing(false);
             try (ResultSet row = statement.executeQuery(sql)) {
                 row.next();
                 return row.getString(1);
             }
+        } finally {
+            watchdog.interrupt();
+        }
+    }
+
+    /** A long plan and a frozen node look alike from the one connection, but only the first lets a second log in. */
+    private void abortIfFrozen(Connection asked, int askedNode) {
+        try {
+            do {
+                Thread.sleep(LOGIN_TIMEOUT);
+            } while (letsIn(askedNode) || Thread.currentThread().isInterrupted());
+            asked.abort(Runnable::run);
+        } catch (InterruptedException | SQLException _) {
+            // The answer has come, or the connection is gone already.
+        }
+    }
+
+    private boolean letsIn(int askedNode) {
+        try (var _ = url.connect(askedNode, LOGIN_TIMEOUT)) {
+            return true;
+        }
+        // The driver reports an interrupted login as a RuntimeException.
+        catch (SQLException | RuntimeException _) {
+            return false;
         }
     }
 
