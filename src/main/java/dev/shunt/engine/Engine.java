@@ -53,7 +53,8 @@ public final class Engine {
      *
      * @param dataflow compiled anew only if it is another object than last time
      * @param changes the last change of a key wins, and those of unknown tables are ignored
-     * @param fillRowsPerShard how many entries each shard may scan for fills, the upstream ones first
+     * @param fillRowsPerShard how many entries each shard may scan for fills, the upstream ones first; an entry counts
+     *     once for each feed that takes it
      */
     public CompletableFuture<EpochOutcome> run(
             long epoch, Dataflow dataflow, Map<ShardId, List<RowChange>> changes, long fillRowsPerShard) {

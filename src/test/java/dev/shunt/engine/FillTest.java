@@ -138,14 +138,16 @@ class FillTest {
     }
 
     @Test
-    void fillsOnOneSourceShareTheirScan() {
+    void fillsOnOneSourceShareTheirScanAndItsBudget() {
         load(100);
 
         EpochOutcome outcome = rig.epoch(dataflow(FACTS, SUMS, byGroup(4, FACTS)), List.of(), 100);
 
-        assertThat(outcome.filled()).isTrue();
-        assertThat(outcome.rowsWrittenByStore()).isEqualTo(Map.of(3, 3L, 4, 100L));
-        assertThat(rig.usage(FACTS.id()).read()).isEqualTo(100);
+        assertThat(outcome.rowsScannedByFill()).isEqualTo(Map.of(FILL, 50L, 1004, 50L));
+        assertThat(outcome.rowsWrittenByStore()).isEqualTo(Map.of(3, 3L, 4, 50L));
+        assertThat(rig.usage(FACTS.id()).read())
+                .as("with the entry that it stopped at")
+                .isEqualTo(51);
     }
 
     @Test

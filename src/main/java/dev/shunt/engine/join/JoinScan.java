@@ -58,13 +58,19 @@ final class JoinScan implements RowScan {
     }
 
     private boolean nextKey() {
+        if (!join.passes.getFirst().givesAlone(false)) {
+            if (right.key() == null) {
+                return false;
+            }
+            left.skipTo(right.key());
+        }
         key = left.key();
         if (join.passes.size() > 1
                 && right.key() != null
                 && (key == null || Arrays.compareUnsigned(right.key(), key) < 0)) {
             key = right.key();
         }
-        if (key == null || (right.key() == null && !join.passes.getFirst().givesAlone(false))) {
+        if (key == null) {
             return false;
         }
         if (leftRows != null && entriesRead() >= limit) {

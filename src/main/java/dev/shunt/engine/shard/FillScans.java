@@ -78,14 +78,17 @@ final class FillScans {
         return Cursor.END;
     }
 
+    /** An entry is charged once for each feed, as feeding a row costs several times more than reading it. */
     private Cursor scan(Layout layout, List<FillNode> fills, Cursor from, long extra) {
-        try (RowScan rows = layout.scan(state, new RowScan.Range(Keys.EMPTY, from.next(), budget + extra))) {
+        int feeds = fills.stream().mapToInt(fill -> fill.feeds().size()).sum();
+        long limit = Math.ceilDiv(budget, feeds) + extra;
+        try (RowScan rows = layout.scan(state, new RowScan.Range(Keys.EMPTY, from.next(), limit))) {
             Batcher batcher = new Batcher(batch -> feed(fills, batch));
             while (rows.next()) {
                 batcher.accept(Change.at(rows.position(), null, rows.row(), rows.count()));
             }
             batcher.flush();
-            budget -= Math.max(0, rows.entriesRead() - extra);
+            budget -= Math.max(0, rows.entriesRead() - extra) * feeds;
             fills.forEach(fill -> scanned.merge(fill.id(), rows.entriesRead(), Long::sum));
             return Cursor.at(rows.stoppedAt());
         }

@@ -177,7 +177,8 @@ final class GroupPlacer {
                         .filter(finer -> !bench.comesAfter(finer, store))
                 : Optional.empty();
         List<Wire> during = rolledUp.orElse(wires.get(i)).stream()
-                .map(wire -> startsAtNothing(wire, column.cell()) ? wire : bench.filled(wire))
+                .map(wire ->
+                        bench.startsWithRows(store) && startsAtNothing(wire, column.cell()) ? wire : bench.filled(wire))
                 .toList();
         bench.add(
                 new Step(
@@ -188,7 +189,10 @@ final class GroupPlacer {
                 wires.get(i));
     }
 
-    /** A total of an accumulator that starts at zero is owed nothing: all of it will arrive as changes. */
+    /**
+     * A total of an accumulator that starts at zero is owed nothing: all of it will arrive as changes. That saves a scan
+     * for groups that exist. New groups scan their input anyway, and would only be rewritten with each piece.
+     */
     private boolean startsAtNothing(Wire wire, Cell cell) {
         Expression value = wire.columns().getLast();
         while (value instanceof Expression.Call call && call.function() == Function.ROUND) {
