@@ -9,7 +9,7 @@ All figures are from `StorageBenchmark` (one shard, 1,000 spaces, 20M writes: 70
 ## Entries are packed into pages
 A map of `byte[]` would be three objects an entry. We pack entries into 256 KiB pages behind a `long[]` of slots, and
 hand out copies. This was reasoned, not compared. A put takes 70-100 ns. A batched get takes about 200 ns with 8M writes
-behind it (155 with huge pages) and 400-500 ns with 20M, so the 100 ns that we aimed for is missed. Overlapping the
+behind it (155 with huge pages) and 200-500 ns with 20M, so the 100 ns that we aimed for is missed. Overlapping the
 misses of a batch (`findAll`) gave 451 to 390 ns, which is within the noise.
 
 A seal costs 250-380 ns for each changed entry, merges included, and 5-11 µs if nothing changed. It does copy one map of
@@ -26,6 +26,7 @@ the layers, so it is not strictly proportional to the changes.
 We had guessed 120 ms for the rebuild of the largest table. We had also expected the clock's second chance to protect the
 groups, but appends, which are never read again, drove the clock round faster than a lukewarm group came back.
 `ShardCacheTest` then showed that probation must count the bytes of the very pages that it frees, as pages differ in size.
+With that, and the 256 MiB budget, a group get took 201 ns and the longest seal 22 ms.
 
 ## Small layers are mirrored
 A prefix scan of a few rows cost 15-20 µs, because it seeks in every sorted run of RocksDB, and a hash table cannot help.
