@@ -34,11 +34,30 @@ final class Unions {
         return assemble(List.of(counted(block, copies)), typesOf(block));
     }
 
-    /** A reader that filters a union then depends only on the branches that can pass. */
-    static Block withFilterInBranches(Block block) {
-        return block.rows().isFiltered() && block.rows().soleAtom().orElse(null) instanceof Atom.Union
-                ? of(List.of(block), typesOf(block))
-                : block;
+    /**
+     * A reader that filters a union then depends only on the branches that can pass. The risky columns stay above the
+     * union, where a check can see them fail.
+     */
+    static Block withFilterInBranches(Block block, List<Boolean> risky) {
+        if (!block.rows().isFiltered() || !(block.rows().soleAtom().orElse(null) instanceof Atom.Union)) {
+            return block;
+        }
+        var lowered = new ArrayList<Term>();
+        for (int i = 0; i < risky.size(); i++) {
+            Term column = block.columns().get(i);
+            lowered.addAll(risky.get(i) ? Terms.leaves(column) : List.of(column));
+        }
+        Block union = of(List.of(block.with(lowered)), typesOf(block.with(lowered)));
+        var columns = new ArrayList<Term>();
+        for (int i = 0; i < risky.size(); i++) {
+            Term column = block.columns().get(i);
+            columns.add(
+                    risky.get(i)
+                            ? Logic.normalize(Terms.replaceLeaves(
+                                    column, leaf -> union.columns().get(lowered.indexOf(leaf))))
+                            : union.columns().get(lowered.indexOf(column)));
+        }
+        return union.with(columns);
     }
 
     private static List<Type> typesOf(Block block) {

@@ -154,7 +154,7 @@ final class ViewNormalizer {
             note(block.rows(), condition);
             block = block.where(condition);
         }
-        return new Draft(Unions.withFilterInBranches(block), draft.risky());
+        return new Draft(Unions.withFilterInBranches(block, draft.risky()), draft.risky());
     }
 
     private Block evaluated(Relation relation) {

@@ -8,7 +8,32 @@ import java.util.Optional;
 final class Failures {
     private Failures() {}
 
-    static Optional<Select> addTo(Select select, Dice dice, Schema schema) {
+    static Optional<Query> addTo(Select select, Dice dice, Schema schema) {
+        return failing(select, dice, schema).map(failing -> {
+            Source source = Source.derived(failing, dice.name("r"));
+            var last = new Item(
+                    "COUNT(%s.%s)"
+                            .formatted(source.alias(), failing.items().getLast().name()),
+                    Domain.INTEGER.newColumn(dice));
+            Select passed = Select.passing(select.columns(schema), source);
+            return switch (dice.between(0, 9)) {
+                case 0 -> Select.passing(failing.columns(schema), source);
+                case 1 -> new Query.Combined(failing, "UNION ALL", failing);
+                case 2 ->
+                    select.columns(schema).stream().anyMatch(column -> Domain.of(column) == Domain.MIXED)
+                            ? failing
+                            : passed.withItems(Lists.plus(passed.items(), last))
+                                    .withGrouping(
+                                            passed.items().stream()
+                                                    .map(Item::sql)
+                                                    .toList(),
+                                            List.of());
+                default -> failing;
+            };
+        });
+    }
+
+    private static Optional<Select> failing(Select select, Dice dice, Schema schema) {
         if (select.from().stream().anyMatch(source -> source.subquery().isPresent())
                 || select.sql().contains(" OVER ")) {
             return Optional.empty();
@@ -31,8 +56,10 @@ final class Failures {
         });
     }
 
-    /** A conjunct beside one that fails would leave the outcome to the order in which they are tried. */
-    static boolean inWhere(Select select) {
-        return select.where().stream().anyMatch(predicate -> predicate.matches("\\((\\(12 /|CAST|\\(7 %).* <> 0\\)"));
+    /** A conjunct beside or above what fails would leave the outcome to the order in which they are tried. */
+    static boolean mayBeRefiltered(Select select) {
+        return select.from().getFirst().subquery().isEmpty()
+                && select.where().stream()
+                        .noneMatch(predicate -> predicate.matches("\\((\\(12 /|CAST|\\(7 %).* <> 0\\)"));
     }
 }

@@ -35,7 +35,7 @@ final class QueryGenerator {
                 List<Item> rest = select.items().subList(0, dice.between(0, 1));
                 query = select.withForm(new Form.Star()).withItems(rest);
             } else if (dice.percent(12)) {
-                Optional<Select> failing = Failures.addTo(select, dice, schema);
+                Optional<Query> failing = Failures.addTo(select, dice, schema);
                 return new View(dice.name("view"), failing.orElse(select), failing.isPresent(), rows);
             }
         }

@@ -159,7 +159,9 @@ public enum RuleEdit implements Edit {
     }
 
     private static Optional<Schema> refilterFailing(Site site) {
-        if (!site.view().mayFail() || !(site.view().query() instanceof Select select) || Failures.inWhere(select)) {
+        if (!site.view().mayFail()
+                || !(site.view().query() instanceof Select select)
+                || !Failures.mayBeRefiltered(select)) {
             return Optional.empty();
         }
         String predicate = site.generator().rows(select).predicate();

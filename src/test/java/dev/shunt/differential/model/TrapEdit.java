@@ -35,6 +35,8 @@ public enum TrapEdit implements Edit {
         return switch (this) {
             case COUNT_A_COLUMN ->
                 site.grouped()
+                        // In a subquery, the count of an outer column would be the outer query's aggregate.
+                        .filter(it -> !it.sql().contains("(SELECT"))
                         .flatMap(it -> site.rewriting(
                                 "COUNT\\([*1]\\)", "COUNT(" + dice.pick(it.references(site.schema())) + ")"));
             case TOGGLE_DISTINCT_AGGREGATE ->
