@@ -1,6 +1,7 @@
 package dev.shunt.admin;
 
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.topology.Standing;
 import java.util.List;
 import java.util.Optional;
 
@@ -20,6 +21,12 @@ public interface Protocol {
     String CANCEL = "cancel";
     /** Takes {@code {}} and gives the {@link Sources} of the version before the live one, for revert to apply. */
     String PRIOR = "prior";
+
+    /** Takes a {@link NewNode} and gives an {@link AddReply}. */
+    String ADD_NODE = "add_node";
+
+    /** Takes a {@link Drain}, starts it unless it has begun, and gives a {@link DrainReply} at once. */
+    String DRAIN = "drain";
 
     record PlanRequest(List<SourceFile> sources, PlanOptions options) {}
 
@@ -102,7 +109,28 @@ public interface Protocol {
             Optional<MigrationReport> migration) {}
 
     record NodeStatus(
-            int node, String host, boolean up, boolean seat, int shardsLed, int replicas, int replicasBehind) {}
+            int node,
+            String host,
+            String endpoint,
+            Standing standing,
+            boolean up,
+            boolean seat,
+            int shardsLed,
+            int replicas,
+            int replicasBehind) {}
+
+    /** {@code endpoint} is the {@code ADDRESS:PORT} at which it will speak SQL. */
+    record NewNode(String endpoint, Optional<String> host) {}
+
+    /** Holds a problem, or what the node must be started with. */
+    record AddReply(Optional<Problem> problem, Optional<Invitation> invitation) {}
+
+    record Invitation(int node, String cluster, int shards, int founders, List<String> peers, List<String> hosts) {}
+
+    record Drain(int node) {}
+
+    /** Holds a problem, or what the drain is waiting for, or neither if the node may be switched off. */
+    record DrainReply(Optional<Problem> problem, Optional<String> waitingFor) {}
 
     record History(List<MigrationReport> migrations) {}
 

@@ -28,7 +28,9 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             HistoryCommand.class,
             CancelCommand.class,
-            RevertCommand.class
+            RevertCommand.class,
+            AddNodeCommand.class,
+            DrainCommand.class
         })
 public final class Main {
     private Main() {}

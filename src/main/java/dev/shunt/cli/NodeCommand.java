@@ -19,7 +19,8 @@ import picocli.CommandLine.Option;
 @Command(
         name = "node",
         description =
-                "Run one node in the foreground. All nodes of a cluster take the same --cluster, --peers, --hosts and --shards.")
+                "Run one node in the foreground. All founders take the same --cluster, --peers, --hosts and --shards;"
+                        + " add-node prints them for a later node.")
 final class NodeCommand implements Callable<Integer> {
     private static final int DEFAULT_SHARDS_PER_NODE = 4;
 
@@ -44,13 +45,16 @@ final class NodeCommand implements Callable<Integer> {
             description = "The machine of each peer, so that copies are kept apart. The default is its address.")
     private List<String> hosts = List.of();
 
-    @Option(names = "--cluster", defaultValue = "shunt", description = "The cluster's name.")
+    @Option(names = "--founders", description = "How many of the peers the cluster began with. The default is all.")
+    private Optional<Integer> founders = Optional.empty();
+
+    @Option(names = "--cluster", defaultValue = ClusterShape.DEFAULT_NAME, description = "The cluster's name.")
     private String cluster;
 
     @Option(
             names = "--shards",
             description = "How many shards, for good; about one for each core in the cluster. The default is "
-                    + DEFAULT_SHARDS_PER_NODE + " for each peer.")
+                    + DEFAULT_SHARDS_PER_NODE + " for each founder.")
     private Optional<Integer> shards = Optional.empty();
 
     @Option(
@@ -80,29 +84,27 @@ final class NodeCommand implements Callable<Integer> {
     private int cores;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws IOException {
         if (id < 0 || id >= peers.size() || (!hosts.isEmpty() && hosts.size() != peers.size())) {
             throw new IllegalArgumentException(
                     "--id must be a position in --peers, and --hosts must name one host for each peer");
         }
-        var shape = new ClusterShape(
-                IntStream.range(0, peers.size()).mapToObj(this::peer).toList(),
-                shards.orElse(DEFAULT_SHARDS_PER_NODE * peers.size()));
-        Node.run(new NodeSettings(folder, new NodeId(id), shape, cluster, listen, password(), firstStart));
+        int founderCount = founders.orElse(peers.size());
+        if (founderCount < 1 || founderCount > peers.size()) {
+            throw new IllegalArgumentException("--founders must be from 1 to the number of --peers");
+        }
+        List<Peer> known = IntStream.range(0, peers.size()).mapToObj(this::peer).toList();
+        var founding = new ClusterShape(
+                cluster, known.subList(0, founderCount), shards.orElse(DEFAULT_SHARDS_PER_NODE * founderCount));
+        Node.run(new NodeSettings(folder, new NodeId(id), founding, known, listen, password(), firstStart));
         return Exit.DONE;
     }
 
     private Peer peer(int number) {
-        String peer = peers.get(number);
-        if (!peer.matches(".+:\\d{1,5}")) {
-            throw new IllegalArgumentException("a peer is ADDRESS:PORT, and not " + peer);
-        }
-        String address = peer.substring(0, peer.lastIndexOf(':'));
-        return new Peer(
+        return Peer.parse(
                 new NodeId(number),
-                hosts.isEmpty() ? address : hosts.get(number),
-                address,
-                Integer.parseInt(peer.substring(address.length() + 1)));
+                peers.get(number),
+                hosts.isEmpty() ? Optional.empty() : Optional.of(hosts.get(number)));
     }
 
     private Optional<String> password() throws IOException {

@@ -1,11 +1,11 @@
 package dev.shunt.cli;
 
-import dev.shunt.admin.ChangeClass;
 import dev.shunt.admin.Protocol;
 import dev.shunt.admin.Protocol.MigrationReport;
 import dev.shunt.admin.Protocol.PlanReply;
 import dev.shunt.admin.Protocol.Status;
 import dev.shunt.admin.TableChange;
+import dev.shunt.topology.Standing;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -104,16 +104,18 @@ final class Reports {
                         status.committedPoint(),
                         status.publishedPoint()));
         status.migration().map(Reports::migration).ifPresent(text::add);
-        text.add("").add("node  state  seat  leads  replicas  behind  host");
+        text.add("").add("node  state  standing  seat  leads  replicas  behind  address                host");
         status.nodes()
-                .forEach(node -> text.add("%4d  %-5s  %-4s  %5d  %8d  %6d  %s"
+                .forEach(node -> text.add("%4d  %-5s  %-8s  %-4s  %5d  %8d  %6d  %-21s  %s"
                         .formatted(
                                 node.node(),
-                                node.up() ? "up" : "down",
+                                node.standing() == Standing.REMOVED ? "" : node.up() ? "up" : "down",
+                                lower(node.standing()),
                                 node.seat() ? "yes" : "",
                                 node.shardsLed(),
                                 node.replicas(),
                                 node.replicasBehind(),
+                                node.endpoint(),
                                 node.host())));
         return text.toString();
     }
@@ -136,7 +138,7 @@ final class Reports {
         };
     }
 
-    private static String lower(ChangeClass changeClass) {
-        return changeClass.name().toLowerCase(Locale.ROOT);
+    private static String lower(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
     }
 }

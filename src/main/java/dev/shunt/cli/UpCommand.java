@@ -4,8 +4,8 @@ import dev.shunt.client.LocalLayout;
 import dev.shunt.client.LocalNodes;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -17,7 +17,10 @@ final class UpCommand implements Callable<Integer> {
     @Option(names = "--dir", required = true, description = "Where the cluster keeps its data.")
     private Path folder;
 
-    @Option(names = "--nodes", description = "How many nodes. The default is " + DEFAULT_NODES + ".")
+    @Option(
+            names = "--nodes",
+            description = "How many nodes, drained ones included. More than before grows the cluster. The default is "
+                    + DEFAULT_NODES + ".")
     private Optional<Integer> nodes = Optional.empty();
 
     @Option(
@@ -37,15 +40,25 @@ final class UpCommand implements Callable<Integer> {
         LocalLayout layout = local.layout()
                 .orElseGet(() -> LocalLayout.fresh(
                         nodes.orElse(DEFAULT_NODES), port.orElse(ClusterOptions.DEFAULT_PORT), shards));
-        if (nodes.orElse(layout.nodes()) != layout.nodes()
+        if (nodes.orElse(layout.nodes()) < layout.nodes()
                 || shards.orElse(layout.shards()) != layout.shards()
                 || port.orElse(layout.port()) != layout.port()) {
             throw new IllegalArgumentException(
                     "%s holds a cluster of %d nodes and %d shards on port %d. Nothing was started."
                             .formatted(folder, layout.nodes(), layout.shards(), layout.port()));
         }
-        List<Integer> started = local.up(layout, memory);
-        System.out.printf("Started %d of %d nodes.%n%s%n", started.size(), layout.nodes(), layout.url());
+        int started = local.up(layout, memory).size();
+        if (nodes.orElse(layout.nodes()) > layout.nodes()) {
+            started += local.grow(layout, nodes.get(), memory).size();
+        }
+        LocalLayout now = local.layout().orElseThrow();
+        Set<Integer> drained = local.drained(now);
+        System.out.printf(
+                "Started %d of %d nodes.%s%n%s%n",
+                started,
+                now.nodes() - drained.size(),
+                drained.isEmpty() ? "" : " Drained: " + drained + ".",
+                now.url());
         return Exit.DONE;
     }
 }

@@ -65,6 +65,14 @@ public final class AdminClient implements AutoCloseable {
         return call(Protocol.PRIOR, Map.of(), Protocol.Sources.class, QUICK);
     }
 
+    public Protocol.AddReply addNode(Protocol.NewNode request) {
+        return call(Protocol.ADD_NODE, request, Protocol.AddReply.class, QUICK);
+    }
+
+    public Protocol.DrainReply drain(int number) {
+        return call(Protocol.DRAIN, new Protocol.Drain(number), Protocol.DrainReply.class, QUICK);
+    }
+
     @Override
     public void close() {
         try {

@@ -1,7 +1,9 @@
 package dev.shunt.client;
 
 import dev.shunt.admin.Json;
+import dev.shunt.admin.Protocol;
 import dev.shunt.node.NodeFolder;
+import dev.shunt.topology.Standing;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,7 +17,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Starts and stops a cluster's nodes as background processes of this machine. */
 public final class LocalNodes {
@@ -41,12 +45,13 @@ public final class LocalNodes {
         return new NodeFolder(folder.resolve("node-" + number));
     }
 
-    /** Starts the nodes that are down, and returns when those serve. {@code memory} is each node's budget. */
+    /** Starts the nodes that are down and not drained, and returns when those serve. {@code memory} is each node's budget. */
     public List<Integer> up(LocalLayout layout, Optional<String> memory) throws IOException, InterruptedException {
         save(layout);
+        Set<Integer> drained = drained(layout);
         var started = new TreeMap<Integer, Process>();
         for (int number = 0; number < layout.nodes(); number++) {
-            if (!node(number).isInUse()) {
+            if (!drained.contains(number) && !node(number).isInUse()) {
                 started.put(number, start(layout, number, memory.orElseGet(layout::defaultMemory)));
             }
         }
@@ -55,10 +60,47 @@ public final class LocalNodes {
             awaitServing(layout, number, started, deadline);
         }
         save(layout.afterFirstStart());
-        if (started.size() == layout.nodes()) {
+        if (started.size() == layout.nodes() - drained.size()) {
             awaitSettled(layout);
         }
         return List.copyOf(started.keySet());
+    }
+
+    /** Adds nodes to a running cluster until it has had this many, and starts them. */
+    public List<Integer> grow(LocalLayout layout, int nodes, Optional<String> memory)
+            throws IOException, InterruptedException {
+        LocalLayout grown = layout.grownTo(nodes);
+        try (var client = new AdminClient(layout.url())) {
+            List<Protocol.NodeStatus> known = client.status().nodes();
+            for (Protocol.NodeStatus node : known) {
+                if (!node.endpoint().equals(grown.endpoint(node.node()))) {
+                    throw new IllegalStateException(
+                            "Node " + node.node() + " was added by hand, so add further nodes with add-node too.");
+                }
+            }
+            for (int number = known.size(); number < nodes; number++) {
+                client.addNode(new Protocol.NewNode(grown.endpoint(number), Optional.empty()))
+                        .problem()
+                        .ifPresent(problem -> {
+                            throw new IllegalStateException(problem.message());
+                        });
+            }
+        }
+        List<Integer> started = up(grown, memory);
+        awaitSettled(grown);
+        return started;
+    }
+
+    /** Read from the nodes' disks, so that it is known while they are down. */
+    public Set<Integer> drained(LocalLayout layout) throws IOException {
+        var drained = new TreeSet<Integer>();
+        for (int number = 0; number < layout.nodes(); number++) {
+            node(number)
+                    .shape()
+                    .ifPresent(shape -> shape.nodes(Standing.REMOVED).forEach(node -> drained.add(node.number())));
+        }
+        drained.removeIf(number -> number >= layout.nodes());
+        return drained;
     }
 
     /** Nodes keep nothing that a crash would lose, so there is no gentler way to stop them. */
@@ -88,6 +130,8 @@ public final class LocalNodes {
                 Integer.toString(number),
                 "--peers",
                 String.join(",", layout.url().addresses()),
+                "--founders",
+                Integer.toString(layout.founders()),
                 "--cluster",
                 layout.name(),
                 "--shards",
@@ -113,7 +157,7 @@ public final class LocalNodes {
 
     private void awaitServing(LocalLayout layout, int number, Map<Integer, Process> started, long deadline)
             throws IOException, InterruptedException {
-        while (true) {
+        while (!wasDrained(started.get(number))) {
             try (Connection connection = layout.url().connect(number, SETTLE_TIMEOUT);
                     Statement statement = connection.createStatement()) {
                 connection.setNetworkTimeout(Runnable::run, (int) SETTLE_TIMEOUT.toMillis());
@@ -134,9 +178,14 @@ public final class LocalNodes {
         }
     }
 
+    /** A drain that was under way may end while its node is starting. Nothing else makes a node exit in good order. */
+    private static boolean wasDrained(Process node) {
+        return !node.isAlive() && node.exitValue() == 0;
+    }
+
     private void checkAlive(Map<Integer, Process> started) throws IOException {
         for (var entry : started.entrySet()) {
-            if (!entry.getValue().isAlive()) {
+            if (!entry.getValue().isAlive() && !wasDrained(entry.getValue())) {
                 Path output = node(entry.getKey()).output();
                 List<String> lines = Files.readAllLines(output);
                 throw new IOException("node %d has stopped. %s ends:%n%s"

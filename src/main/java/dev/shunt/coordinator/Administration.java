@@ -12,11 +12,13 @@ import java.util.concurrent.CompletableFuture;
 final class Administration {
     private final Term term;
     private final Migrations migrations;
+    private final Membership membership;
     private final StatusReporter status;
 
-    Administration(Term term, Migrations migrations, StatusReporter status) {
+    Administration(Term term, Migrations migrations, Membership membership, StatusReporter status) {
         this.term = term;
         this.migrations = migrations;
+        this.membership = membership;
         this.status = status;
     }
 
@@ -36,6 +38,9 @@ final class Administration {
                 migrations.watch(Json.read(json, Protocol.Watch.class).migration());
             case Protocol.CANCEL ->
                 migrations.cancel(Json.read(json, Protocol.Watch.class).migration());
+            case Protocol.ADD_NODE -> membership.add(Json.read(json, Protocol.NewNode.class));
+            case Protocol.DRAIN ->
+                membership.drain(Json.read(json, Protocol.Drain.class).node());
             case Protocol.STATUS -> CompletableFuture.completedFuture(status.report());
             case Protocol.HISTORY -> CompletableFuture.completedFuture(new Protocol.History(migrations.history()));
             case Protocol.PRIOR ->

@@ -31,6 +31,8 @@ final class Coordinator {
     private final Roster roster;
     private final Prober prober;
     private final ReplicaKeeper replicas;
+    private final SeatKeeper seats;
+    private final Membership membership;
     private final Pace pace;
     private final Generations generations;
     private final WriteIntake writes;
@@ -50,11 +52,14 @@ final class Coordinator {
         writes = new WriteIntake(term, roster, pace);
         reads = new ReadPoints(term, generations);
         migrations = new Migrations(term, surroundings.planner(), surroundings.background());
-        administration = new Administration(term, migrations, new StatusReporter(term, roster, generations));
+        seats = new SeatKeeper(term, roster);
+        membership = new Membership(term, roster, replicas, generations);
+        administration =
+                new Administration(term, migrations, membership, new StatusReporter(term, roster, generations));
     }
 
     void start() {
-        prober.start();
+        prober.review();
         tick();
     }
 
@@ -89,7 +94,10 @@ final class Coordinator {
     }
 
     private void review() {
+        prober.review();
         replicas.review();
+        seats.review();
+        membership.review();
         migrations.review();
         generations.review(reads.isWaitingForWrites());
         writes.review();

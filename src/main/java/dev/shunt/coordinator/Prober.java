@@ -9,8 +9,10 @@ import dev.shunt.protocol.ToWorker.Probe;
 import dev.shunt.protocol.ToWorker.Report;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
+import dev.shunt.topology.Standing;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -23,24 +25,31 @@ final class Prober {
 
     private final Term term;
     private final Roster roster;
+    private final Set<NodeId> beingTold = new HashSet<>();
+    private int peersProbed;
 
     Prober(Term term, Roster roster) {
         this.term = term;
         this.roster = roster;
     }
 
-    void start() {
-        term.shape().nodes().forEach(this::probe);
+    /** Begins to probe the nodes that are new. */
+    void review() {
+        while (peersProbed < term.shape().places().size()) {
+            probe(new NodeId(peersProbed++));
+        }
     }
 
     private void probe(NodeId node) {
-        if (term.hasEnded()) {
+        if (term.hasEnded() || term.shape().standingOf(node) == Standing.REMOVED) {
+            roster.forget(node);
             return;
         }
         term.await(
                 term.transport().call(node, ToWorker.PROBE, probeFor(node)),
                 report -> {
                     roster.heard(node, report);
+                    tellShape(node, report.incarnation());
                     countRefusals(report);
                     term.loop().schedule(INTERVAL, () -> probe(node));
                 },
@@ -48,6 +57,19 @@ final class Prober {
                     roster.lost(node, failure);
                     term.loop().schedule(INTERVAL, () -> probe(node));
                 });
+    }
+
+    /** A call of its own, because it waits for the node's disk and a probe must not. */
+    private void tellShape(NodeId node, long incarnation) {
+        if (!roster.knowsShape(node) && beingTold.add(node)) {
+            term.await(
+                    term.transport().call(node, ToWorker.SHAPE, term.shape()),
+                    known -> {
+                        beingTold.remove(node);
+                        roster.told(node, incarnation, known);
+                    },
+                    _ -> beingTold.remove(node));
+        }
     }
 
     private Probe probeFor(NodeId node) {

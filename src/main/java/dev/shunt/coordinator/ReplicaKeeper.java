@@ -15,12 +15,9 @@ import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes replicas and seats again elsewhere when a node is gone, and frees the copies that are no longer wanted. */
+/** Moves replicas when nodes come, leave or are gone, and frees the copies that are no longer wanted. */
 final class ReplicaKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaKeeper.class);
-
-    /** Longer than a restart or a long pause, after which copying everything would have been a waste. */
-    private static final Duration PATIENCE = Duration.ofSeconds(60);
 
     private static final Duration INTERVAL = Duration.ofSeconds(1);
 
@@ -29,7 +26,7 @@ final class ReplicaKeeper {
     private Duration nextReview;
     private SortedSet<NodeId> placedOver = new TreeSet<>();
     private boolean placing;
-    private boolean reseating;
+
     private boolean discarding;
 
     ReplicaKeeper(Term term, Roster roster) {
@@ -44,8 +41,12 @@ final class ReplicaKeeper {
         }
         nextReview = term.loop().now().plus(INTERVAL);
         place();
-        reseat();
         discard();
+    }
+
+    /** Whether the placement has given this node its share, which may be nothing. */
+    boolean hasPlacedOver(NodeId node) {
+        return !placing && placedOver.contains(node);
     }
 
     private void place() {
@@ -66,37 +67,28 @@ final class ReplicaKeeper {
 
     /** There is no waiting for absent nodes if, without them, some shard can take no durable checkpoint. */
     private SortedSet<NodeId> eligible() {
+        List<NodeId> staying = term.shape().staying();
         SortedSet<NodeId> usable = roster.usable();
         Placement placement = term.state().placement();
         boolean stuck = placement.replicas().stream()
                 .anyMatch(nodes -> !term.shape()
                         .isDurable(nodes.stream().filter(usable::contains).toList()));
-        if (stuck && term.shape().isDurable(usable)) {
-            return usable;
+        var eligible = new TreeSet<>(usable);
+        eligible.retainAll(staying);
+        if (stuck && term.shape().isDurable(eligible)) {
+            return eligible;
         }
-        var eligible = new TreeSet<NodeId>();
-        for (NodeId node : term.shape().nodes()) {
-            boolean wasPlaced = placement.replicas().isEmpty()
-                    || placement.replicas().stream().anyMatch(nodes -> nodes.contains(node));
-            if (usable.contains(node) || (wasPlaced && !isGone(node))) {
-                eligible.add(node);
+        List<NodeId> placed = staying.stream()
+                .filter(node -> placement.replicas().isEmpty() || placement.uses(node))
+                .toList();
+        placed.stream().filter(node -> !roster.isGone(node)).forEach(eligible::add);
+        // Any more absent nodes than make up the number would take replicas away from those that are here.
+        for (NodeId absent : placed) {
+            if (eligible.size() < term.shape().replicaCount()) {
+                eligible.add(absent);
             }
         }
-        return eligible.size() < term.shape().replicaCount()
-                ? new TreeSet<>(term.shape().nodes())
-                : eligible;
-    }
-
-    private void reseat() {
-        SortedSet<NodeId> seats = term.log().seats();
-        List<NodeId> kept = seats.stream().filter(node -> !isGone(node)).toList();
-        SortedSet<NodeId> next = term.shape().fillSeats(kept, roster.usable());
-        if (reseating || next.equals(seats) || next.size() < seats.size() || kept.size() == seats.size()) {
-            return;
-        }
-        LOG.info("moving the log's seats from {} to {}", seats, next);
-        reseating = true;
-        term.afterwards(term.log().reseat(next), () -> reseating = false);
+        return eligible;
     }
 
     /**
@@ -139,9 +131,5 @@ final class ReplicaKeeper {
                 && !placed.contains(node)
                 && !roster.holds(node, shard)
                 && roster.holders(shard, placed).size() == term.shape().replicaCount();
-    }
-
-    private boolean isGone(NodeId node) {
-        return roster.absence(node).compareTo(PATIENCE) > 0;
     }
 }

@@ -4,6 +4,7 @@ import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.Report;
 import dev.shunt.storage.CheckpointId;
+import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import java.time.Duration;
@@ -29,11 +30,18 @@ final class Roster {
     /** How long a new coordinator waits for nodes that have not answered, before it plans without them. */
     private static final Duration GRACE = Duration.ofSeconds(1);
 
+    /** Longer than a restart or a long pause, after which copying everything would have been a waste. */
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
     private final Term term;
     private final Duration startedAt;
     private final SortedMap<NodeId, Report> up = new TreeMap<>();
     private final Map<NodeId, Duration> lastHeard = new HashMap<>();
     private final Map<NodeId, Holdings> holdings = new HashMap<>();
+
+    private final Map<NodeId, Told> told = new HashMap<>();
+
+    private record Told(long incarnation, long shapeVersion) {}
 
     private record Holdings(CheckpointId checkpoint, Set<ShardId> shards) {}
 
@@ -60,6 +68,24 @@ final class Roster {
         }
     }
 
+    void forget(NodeId removed) {
+        up.remove(removed);
+    }
+
+    void told(NodeId node, long incarnation, ClusterShape shape) {
+        told.put(node, new Told(incarnation, shape.version()));
+    }
+
+    /** Whether a node that is up has the cluster's shape on its disk. Its command line gave it the founders. */
+    boolean knowsShape(NodeId node) {
+        long version = term.shape().version();
+        return version == 0 || new Told(up.get(node).incarnation(), version).equals(told.get(node));
+    }
+
+    boolean allKnowShape() {
+        return up.keySet().stream().allMatch(this::knowsShape);
+    }
+
     /** Knows the holders of a new checkpoint at once, and not only after the next round of reports. */
     void saved(CheckpointId checkpoint, Map<ShardId, SortedSet<NodeId>> holders) {
         for (NodeId node : term.shape().nodes()) {
@@ -74,7 +100,7 @@ final class Roster {
     }
 
     boolean isSettled() {
-        return up.size() == term.shape().peers().size()
+        return up.size() == term.shape().nodes().size()
                 || term.loop().since(startedAt).compareTo(GRACE) > 0;
     }
 
@@ -89,8 +115,9 @@ final class Roster {
         return Collections.unmodifiableSortedMap(up);
     }
 
-    Duration absence(NodeId node) {
-        return up.containsKey(node) ? Duration.ZERO : term.loop().since(lastHeard.getOrDefault(node, startedAt));
+    boolean isGone(NodeId node) {
+        return !up.containsKey(node)
+                && term.loop().since(lastHeard.getOrDefault(node, startedAt)).compareTo(PATIENCE) > 0;
     }
 
     ToWorker.Fence fence(NodeId node) {
@@ -119,7 +146,10 @@ final class Roster {
             usable.remove(Collections.max(
                     usable,
                     Comparator.<NodeId>comparingLong(node -> cutLinks(node, usable))
-                            .thenComparing(node -> !node.equals(term.transport().self()))));
+                            .thenComparing(node -> !node.equals(term.transport().self()))
+                            // Others go on calling a newcomer silent for a moment, which must not cost a generation.
+                            .thenComparing(
+                                    node -> !term.state().generation().leaders().contains(node))));
         }
         return usable;
     }

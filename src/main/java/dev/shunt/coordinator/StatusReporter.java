@@ -7,6 +7,7 @@ import dev.shunt.ledger.ClusterState;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
 import dev.shunt.topology.ShardId;
+import dev.shunt.topology.Standing;
 import java.util.Collections;
 import java.util.List;
 
@@ -27,10 +28,10 @@ final class StatusReporter {
         Catalog catalog = state.journal().live().catalog();
         List<NodeStatus> nodes =
                 term.shape().peers().stream().map(peer -> describe(peer, state)).toList();
-        boolean healthy = roster.usable().size() == nodes.size()
+        boolean healthy = roster.usable().containsAll(term.shape().nodes())
+                && term.shape().nodes().equals(term.shape().nodes(Standing.MEMBER))
                 && nodes.stream().allMatch(node -> node.replicasBehind() == 0)
-                && term.log().seatsCaughtUp().size()
-                        == term.shape().firstSeats().size()
+                && term.log().seatsCaughtUp().size() == term.shape().seatCount()
                 && generations.isServing()
                 && generations.isBalanced();
         return new Status(
@@ -58,6 +59,8 @@ final class StatusReporter {
         return new NodeStatus(
                 node.number(),
                 peer.host(),
+                peer.endpoint(),
+                term.shape().standingOf(node),
                 roster.reports().containsKey(node),
                 term.log().seats().contains(node),
                 Collections.frequency(state.generation().leaders(), node),

@@ -54,7 +54,7 @@ final class Term {
     }
 
     ClusterShape shape() {
-        return surroundings.shape();
+        return state().shape().orElse(surroundings.shape());
     }
 
     Limits limits() {

@@ -3,21 +3,35 @@ package dev.shunt.ledger;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.protocol.Publication;
 import dev.shunt.storage.CheckpointId;
+import dev.shunt.topology.ClusterShape;
 import java.util.List;
 import java.util.Optional;
 
-/** All of the ledger but the writes. */
+/** All of the ledger but the writes. {@code shape} is absent for as long as the nodes are just the founders. */
 public record ClusterState(
-        Placement placement, Generation generation, Checkpoint checkpoint, Publication published, Journal journal) {
+        Optional<ClusterShape> shape,
+        Placement placement,
+        Generation generation,
+        Checkpoint checkpoint,
+        Publication published,
+        Journal journal) {
     static final ClusterState EMPTY = new ClusterState(
+            Optional.empty(),
             Placement.NONE,
             new Generation(0, List.of()),
             new Checkpoint(CheckpointId.ORIGIN, CommitPoint.START),
             Publication.NONE,
             Journal.EMPTY);
 
+    Optional<ClusterState> reshape(ClusterShape next) {
+        if (next.version() != shape.map(ClusterShape::version).orElse(0L) + 1) {
+            return Optional.empty();
+        }
+        return Optional.of(new ClusterState(Optional.of(next), placement, generation, checkpoint, published, journal));
+    }
+
     ClusterState placed(Placement next) {
-        return new ClusterState(next, generation, checkpoint, published, journal);
+        return new ClusterState(shape, next, generation, checkpoint, published, journal);
     }
 
     Optional<ClusterState> start(Step.StartGeneration step) {
@@ -25,7 +39,7 @@ public record ClusterState(
                 || !step.from().equals(checkpoint.id())) {
             return Optional.empty();
         }
-        return Optional.of(new ClusterState(placement, step.generation(), checkpoint, published, journal));
+        return Optional.of(new ClusterState(shape, placement, step.generation(), checkpoint, published, journal));
     }
 
     Optional<ClusterState> record(Step.RecordCheckpoint step) {
@@ -33,7 +47,7 @@ public record ClusterState(
             return Optional.empty();
         }
         Journal next = step.progress().map(journal::progressed).orElse(journal);
-        return Optional.of(new ClusterState(placement, generation, step.checkpoint(), published, next));
+        return Optional.of(new ClusterState(shape, placement, generation, step.checkpoint(), published, next));
     }
 
     /** The frontier never goes back, in its point or its version, however far a replay has to. */
@@ -46,11 +60,11 @@ public record ClusterState(
             return Optional.empty();
         }
         return Optional.of(new ClusterState(
-                placement, generation, checkpoint, next, journal.published(next.version(), step.atMillis())));
+                shape, placement, generation, checkpoint, next, journal.published(next.version(), step.atMillis())));
     }
 
     ClusterState journalled(Journal next) {
-        return new ClusterState(placement, generation, checkpoint, published, next);
+        return new ClusterState(shape, placement, generation, checkpoint, published, next);
     }
 
     public CheckpointId nextCheckpoint() {

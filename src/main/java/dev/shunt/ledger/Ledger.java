@@ -3,6 +3,7 @@ package dev.shunt.ledger;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.log.LogApplier;
 import dev.shunt.protocol.WritePart;
+import dev.shunt.topology.ClusterShape;
 import dev.shunt.transport.Codec;
 import java.io.IOException;
 import java.io.InputStream;
@@ -83,6 +84,7 @@ public final class Ledger implements LogApplier {
                 transactions.abandon(transaction);
                 yield Verdict.APPLIED;
             }
+            case Step.Reshape(ClusterShape shape) -> moveTo(state.reshape(shape));
             case Step.Place(Placement placement) -> moveTo(Optional.of(state.placed(placement)));
             case Step.StartGeneration step -> moveTo(state.start(step));
             case Step.RecordCheckpoint step -> moveTo(state.record(step));

@@ -8,6 +8,10 @@ import java.util.List;
 public record Placement(List<List<NodeId>> replicas) {
     public static final Placement NONE = new Placement(List.of());
 
+    public boolean uses(NodeId node) {
+        return replicas.stream().anyMatch(nodes -> nodes.contains(node));
+    }
+
     public List<NodeId> of(ShardId shard) {
         return replicas.isEmpty() ? List.of() : replicas.get(shard.number());
     }

@@ -3,6 +3,7 @@ package dev.shunt.ledger;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.storage.CheckpointId;
+import dev.shunt.topology.ClusterShape;
 import java.util.List;
 import java.util.Optional;
 
@@ -15,6 +16,8 @@ public sealed interface Step {
 
     /** Drops the pieces of a transaction whose gateway has stopped sending. */
     record AbandonWrite(WritePart.Id transaction) implements Step {}
+
+    record Reshape(ClusterShape shape) implements Step {}
 
     record Place(Placement placement) implements Step {}
 

@@ -1,7 +1,6 @@
 package dev.shunt.log;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.stream.Collectors.toSet;
 
 import dev.shunt.log.disk.LogDisk;
 import dev.shunt.log.raft.Budget;
@@ -15,10 +14,12 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -42,6 +43,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private final Transport transport;
     private final boolean firstStart;
     private final Member member;
+    private final Set<NodeId> peers = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("log").daemon().factory());
     /** For what must be answered even while the main thread waits for the disk. */
@@ -65,7 +67,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             long memoryBudgetBytes) {
         this.transport = transport;
         this.firstStart = firstStart;
-        var survey = new Survey(transport, peers.stream().map(Peer::id).collect(toSet()), this::executeAndReview);
+        peers.forEach(peer -> this.peers.add(peer.id()));
+        var survey = new Survey(transport, this.peers, this::executeAndReview);
         member = new Member(
                 transport,
                 new LogDisk(folder),
@@ -86,6 +89,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         transport.serve(Wire.KEEP_ALIVE, (_, request) -> on(sideThread, () -> keepAlive(request)));
         transport.serve(
                 Wire.REPORT, (_, _) -> on(sideThread, () -> member.report().orElseThrow()));
+    }
+
+    /** Another node to ask where the seats are. The transport must know it too. */
+    public void addPeer(NodeId peer) {
+        peers.add(peer);
     }
 
     @Override

@@ -35,7 +35,7 @@ record MemoryBudget(long heapBytes) {
     }
 
     Limits limits(ClusterShape shape) {
-        long clusterHeapBytes = heapBytes * shape.peers().size();
+        long clusterHeapBytes = heapBytes * shape.staying().size();
         return new Limits(
                 backlogBytes(),
                 Math.min(500_000, clusterHeapBytes / HEAP_PER_WRITTEN_ROW / 2),

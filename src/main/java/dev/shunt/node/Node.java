@@ -7,19 +7,20 @@ import dev.shunt.loop.ThreadLoop;
 import dev.shunt.pgwire.SqlServer;
 import dev.shunt.replica.DiskReplicas;
 import dev.shunt.topology.ClusterShape;
+import dev.shunt.topology.Standing;
 import dev.shunt.transport.NettyTransport;
 import dev.shunt.worker.Worker;
 import java.io.IOException;
 import java.lang.ref.Reference;
 import java.nio.channels.FileLock;
 import java.security.SecureRandom;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One node: gateway, worker, perhaps a seat in the log, and the coordinator while it leads. It stops only by crashing. */
+/** One node: gateway, worker, perhaps a seat in the log, and the coordinator while it leads. It has no gentle way to stop. */
 public final class Node {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
@@ -27,26 +28,20 @@ public final class Node {
 
     private Node() {}
 
-    /** Serves until the process is ended. */
-    public static void run(NodeSettings settings) throws IOException, InterruptedException {
+    /** Serves until the process is ended, and ends it once the node has been drained. */
+    public static void run(NodeSettings settings) throws IOException {
         Thread.setDefaultUncaughtExceptionHandler(Node::halt);
         var folder = new NodeFolder(settings.folder());
         FileLock lock = folder.claim(settings);
-        start(settings, folder);
-        LOG.info(
-                "{} serves SQL on {}:{}",
-                settings.self(),
-                settings.listenAddress(),
-                settings.peer().sqlPort());
-        try {
-            new CountDownLatch(1).await();
-        } finally {
-            Reference.reachabilityFence(lock);
-        }
+        start(settings, folder).join();
+        Reference.reachabilityFence(lock);
+        LOG.info("{} has been drained, and stops. Its folder can be deleted.", settings.self());
+        Runtime.getRuntime().halt(0);
     }
 
-    private static void start(NodeSettings settings, NodeFolder folder) throws IOException {
-        ClusterShape shape = settings.shape();
+    /** The future completes when the node has been removed from the cluster. */
+    private static CompletableFuture<Void> start(NodeSettings settings, NodeFolder folder) throws IOException {
+        ClusterShape shape = settings.founding();
         MemoryBudget memory = MemoryBudget.ofThisProcess();
         int cores = Runtime.getRuntime().availableProcessors();
         long incarnation = new SecureRandom().nextLong();
@@ -56,7 +51,7 @@ public final class Node {
                 cores, Thread.ofPlatform().name("shard-", 0).daemon().factory());
 
         var transport =
-                new NettyTransport(settings.self(), shape.peers(), settings.listenAddress(), settings.clusterId());
+                new NettyTransport(settings.self(), settings.peers(), settings.listenAddress(), settings.clusterId());
         var replicas =
                 new DiskReplicas(folder.shards(), transport, memory.shardHeapBytes(), memory.shardNativeBytes(), cores);
         var gateway = new Gateway(incarnation, transport, memory.maxWriteBytes());
@@ -72,16 +67,40 @@ public final class Node {
         var log = new RatisLog(
                 folder.log(),
                 transport,
-                shape.peers(),
+                settings.peers(),
                 shape.firstSeats(),
                 settings.firstStart(),
                 coordinator.ledger(),
                 memory.logBytes());
-        coordinator.attach(log, transport, shape, memory.limits(shape), background);
+        coordinator.attach(log, transport, shape, memory.limits(folder.shape().orElse(shape)), background);
 
+        CompletableFuture<Void> removed = new Directory(
+                        settings, new ThreadLoop("directory"), transport, known -> connect(known, transport, log))
+                .start();
+        if (removed.isDone()) {
+            return removed;
+        }
         transport.start();
         log.start();
         new SqlServer(gateway, settings.listenAddress(), settings.peer().sqlPort(), settings.password()).start();
+        LOG.info(
+                "{} serves SQL on {}:{}",
+                settings.self(),
+                settings.listenAddress(),
+                settings.peer().sqlPort());
+        return removed;
+    }
+
+    /** An address on the command line wins over the log's, so that a node can be moved by restarting the others. */
+    private static void connect(ClusterShape shape, NettyTransport transport, RatisLog log) {
+        for (ClusterShape.Place place : shape.places()) {
+            if (place.standing() == Standing.REMOVED) {
+                transport.removePeer(place.peer().id());
+            } else {
+                transport.addPeer(place.peer());
+                log.addPeer(place.peer().id());
+            }
+        }
     }
 
     /** The other nodes carry on without a dead one, but cannot tell a half-working one from a sound one. */

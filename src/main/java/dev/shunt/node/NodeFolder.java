@@ -1,13 +1,17 @@
 package dev.shunt.node;
 
+import dev.shunt.admin.Json;
+import dev.shunt.topology.ClusterShape;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
+import java.util.zip.CRC32C;
 
 /** Everything that one node keeps on disk. A running node holds its lock. */
 public record NodeFolder(Path path) {
@@ -33,6 +37,22 @@ public record NodeFolder(Path path) {
                 : Optional.empty();
     }
 
+    /** The newest shape that the node was told of. A damaged one counts as none, as other nodes will tell it again. */
+    public Optional<ClusterShape> shape() throws IOException {
+        if (!Files.exists(shapeFile())) {
+            return Optional.empty();
+        }
+        String[] lines = new String(Files.readAllBytes(shapeFile()), StandardCharsets.UTF_8).split("\n", -1);
+        return lines.length > 1 && lines[1].equals(checksum(lines[0]))
+                ? Optional.of(Json.read(lines[0], ClusterShape.class))
+                : Optional.empty();
+    }
+
+    void save(ClusterShape shape) throws IOException {
+        String json = Json.write(shape);
+        replace(shapeFile(), json + "\n" + checksum(json));
+    }
+
     Path log() {
         return path.resolve("log");
     }
@@ -49,12 +69,7 @@ public record NodeFolder(Path path) {
         if (lock == null) {
             throw new IOException("another node is running in " + path);
         }
-        String identity = "format %d, %s of cluster %s with %d shards"
-                .formatted(
-                        FORMAT,
-                        settings.self(),
-                        settings.clusterName(),
-                        settings.shape().shardCount());
+        String identity = "format %d, %s of %s".formatted(FORMAT, settings.self(), settings.clusterIdentity());
         Path identityFile = path.resolve("identity");
         if (!Files.exists(identityFile)) {
             replace(identityFile, identity);
@@ -76,6 +91,19 @@ public record NodeFolder(Path path) {
                 StandardOpenOption.TRUNCATE_EXISTING,
                 StandardOpenOption.SYNC);
         Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+        try (var folder = FileChannel.open(file.toAbsolutePath().getParent(), StandardOpenOption.READ)) {
+            folder.force(true);
+        }
+    }
+
+    private static String checksum(String line) {
+        var checksum = new CRC32C();
+        checksum.update(line.getBytes(StandardCharsets.UTF_8));
+        return Long.toHexString(checksum.getValue());
+    }
+
+    private Path shapeFile() {
+        return path.resolve("shape");
     }
 
     private Path lockFile() {

@@ -4,6 +4,7 @@ import dev.shunt.dataflow.Flow;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.replica.ShardReplicas;
 import dev.shunt.storage.CheckpointId;
+import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Endpoint;
@@ -15,6 +16,10 @@ import java.util.SortedSet;
 /** Orders from the coordinator, and what workers and gateways ask of a shard's leader. */
 public interface ToWorker {
     Endpoint<Probe, Report> PROBE = new Endpoint<>("probe", Probe.class, Report.class);
+
+    /** Offers a shape that the log has decided, and gives the newest that the node has on its disk. */
+    Endpoint<ClusterShape, ClusterShape> SHAPE = new Endpoint<>("shape", ClusterShape.class, ClusterShape.class);
+
     Endpoint<StartGeneration, Void> START = new Endpoint<>("start", StartGeneration.class, Void.class);
     Endpoint<RunEpoch, EpochReport> RUN = new Endpoint<>("run", RunEpoch.class, EpochReport.class);
     /** Answers as soon as the next epoch may start. */

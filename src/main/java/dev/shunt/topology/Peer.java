@@ -1,5 +1,7 @@
 package dev.shunt.topology;
 
+import java.util.Optional;
+
 /**
  * Where a node listens.
  *
@@ -7,6 +9,26 @@ package dev.shunt.topology;
  */
 public record Peer(NodeId id, String host, String address, int sqlPort) {
     private static final int TRANSPORT_OFFSET = 300;
+    private static final int HIGHEST_PORT = 65_535;
+
+    /** Reads {@code ADDRESS:PORT}. Without a host, the address stands for it. */
+    public static Peer parse(NodeId id, String endpoint, Optional<String> host) {
+        int colon = endpoint.lastIndexOf(':');
+        int port = endpoint.matches("[^\\s,]+:\\d{1,5}") ? Integer.parseInt(endpoint.substring(colon + 1)) : 0;
+        if (port < 1 || port > HIGHEST_PORT - TRANSPORT_OFFSET) {
+            throw new IllegalArgumentException("a node is ADDRESS:PORT, and not " + endpoint);
+        }
+        if (host.isPresent() && !host.get().matches("[^\\s,]+")) {
+            throw new IllegalArgumentException(
+                    "a host's name is one word without commas, and not '" + host.get() + "'");
+        }
+        String address = endpoint.substring(0, colon);
+        return new Peer(id, host.orElse(address), address, port);
+    }
+
+    public String endpoint() {
+        return address + ":" + sqlPort;
+    }
 
     public int transportPort() {
         return sqlPort + TRANSPORT_OFFSET;

@@ -14,7 +14,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -41,6 +43,7 @@ final class Link implements Connection.Listener {
     private final AtomicLong broken = new AtomicLong();
 
     private volatile boolean silent;
+    private volatile Optional<Future<?>> ticking = Optional.empty();
     private State state = State.IDLE;
     private Channel channel;
     private Connection connection;
@@ -66,7 +69,7 @@ final class Link implements Connection.Listener {
     }
 
     void start() {
-        var _ = loop.scheduleWithFixedDelay(this::tick, 0, TICK_MILLIS, MILLISECONDS);
+        ticking = Optional.of(loop.scheduleWithFixedDelay(this::tick, 0, TICK_MILLIS, MILLISECONDS));
     }
 
     boolean isSilent() {
@@ -100,6 +103,7 @@ final class Link implements Connection.Listener {
     }
 
     void close() {
+        ticking.ifPresent(ticks -> ticks.cancel(false));
         loop.execute(() -> {
             hangUp();
             state = State.CLOSED;

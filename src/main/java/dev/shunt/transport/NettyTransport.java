@@ -104,6 +104,14 @@ public final class NettyTransport implements Transport, AutoCloseable {
         }
     }
 
+    /** Stops calling a node that has left for good. */
+    public synchronized void removePeer(NodeId peer) {
+        Link link = links.remove(peer);
+        if (link != null) {
+            link.close();
+        }
+    }
+
     @Override
     public synchronized void close() {
         if (!threads.isShuttingDown()) {

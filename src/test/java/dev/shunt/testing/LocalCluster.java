@@ -24,9 +24,10 @@ public final class LocalCluster implements AutoCloseable {
 
     private static final Path LAUNCHER = Path.of("shunt").toAbsolutePath();
     private static final int TRANSPORT_OFFSET = 300;
+    private static final int ROOM_TO_GROW = 5;
 
     private final Path folder;
-    private final int nodes;
+    private volatile int nodes;
     private final int port;
     private final List<String> options;
 
@@ -34,7 +35,7 @@ public final class LocalCluster implements AutoCloseable {
         this.folder = folder;
         this.nodes = nodes;
         this.options = options;
-        port = freePorts(nodes);
+        port = freePorts(nodes + ROOM_TO_GROW);
     }
 
     /** Two shards and 2 GB a node, which suits a small machine. */
@@ -65,6 +66,12 @@ public final class LocalCluster implements AutoCloseable {
                 Integer.toString(port)));
         command.addAll(options);
         require(launch(command));
+    }
+
+    /** Adds nodes until there have been this many, and starts all that are down. */
+    public void growTo(int more) {
+        nodes = more;
+        up();
     }
 
     public int size() {

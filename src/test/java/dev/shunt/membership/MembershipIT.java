@@ -1,0 +1,137 @@
+package dev.shunt.membership;
+
+import static dev.shunt.testing.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.admin.Protocol.NodeStatus;
+import dev.shunt.admin.Protocol.Status;
+import dev.shunt.client.AdminClient;
+import dev.shunt.client.ClusterUrl;
+import dev.shunt.node.NodeFolder;
+import dev.shunt.testing.LocalCluster;
+import dev.shunt.topology.Standing;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+class MembershipIT {
+    private static final int SHARDS = 6;
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    private Path folder;
+
+    @Test
+    void growsFromOneNodeToFiveAndIsDrainedBackToThree() throws Exception {
+        try (LocalCluster cluster = start(1);
+                var traffic = new Traffic(cluster)) {
+            traffic.awaitProgress();
+            cluster.growTo(3);
+            awaitHealthy(cluster, 3, 3);
+            assertThat(cluster.shunt("drain", "1").exit()).isEqualTo(3);
+            traffic.awaitProgress();
+
+            cluster.growTo(5);
+
+            assertThat(awaitHealthy(cluster, 5, 5).nodes()).allMatch(node -> node.shardsLed() > 0);
+            // Either way, the founder is one of the two that go.
+            int follower = status(cluster).coordinator() == 0 ? 1 : 0;
+            drain(cluster, follower);
+            int coordinator = awaitHealthy(cluster, 4, 3).coordinator();
+            traffic.awaitProgress();
+            drain(cluster, coordinator);
+            awaitHealthy(cluster, 3, 3);
+            traffic.awaitProgress();
+            traffic.close();
+
+            cluster.close();
+            cluster.up();
+            assertThat(isRunning(cluster, follower) || isRunning(cluster, coordinator))
+                    .isFalse();
+            verify(cluster, traffic, awaitHealthy(cluster, 3, 3).coordinator());
+        }
+    }
+
+    @Test
+    void aNodeThatIsGoneIsMadeAgainElsewhereAndCanBeDrainedDead() throws Exception {
+        try (LocalCluster cluster = start(4);
+                var traffic = new Traffic(cluster)) {
+            int gone = awaitHealthy(cluster, 4, 3).coordinator();
+            traffic.awaitProgress();
+            cluster.signal("KILL", gone);
+            // The coordinator waits a minute for it to come back.
+            Thread.sleep(Duration.ofSeconds(55));
+            eventually(() -> assertThat(status(cluster).nodes()).allSatisfy(node -> {
+                assertThat(node.seat()).isEqualTo(node.node() != gone);
+                assertThat(node.replicas()).isEqualTo(node.node() == gone ? 0 : SHARDS);
+                assertThat(node.replicasBehind()).isZero();
+            }));
+            assertThat(status(cluster).healthy()).isFalse();
+            drain(cluster, gone);
+
+            // Two of the three first seats are then dead, and this works only if the copies and the seat are real.
+            int second = gone == 0 ? 1 : 0;
+            int survivor = 3;
+            awaitHealthy(cluster, 3, 3);
+            cluster.signal("KILL", second);
+            traffic.awaitProgress();
+            traffic.close();
+            verify(cluster, traffic, survivor);
+        }
+    }
+
+    private LocalCluster start(int nodes) {
+        return LocalCluster.start(folder, nodes, "--shards", Integer.toString(SHARDS), "--memory", "1g");
+    }
+
+    private static void drain(LocalCluster cluster, int node) {
+        LocalCluster.Result result = cluster.shunt("drain", Integer.toString(node));
+        assertThat(result.exit()).as(result.err()).isZero();
+        assertThat(status(cluster).nodes().get(node))
+                .extracting(NodeStatus::standing, NodeStatus::seat, NodeStatus::shardsLed, NodeStatus::replicas)
+                .containsExactly(Standing.REMOVED, false, 0, 0);
+        // It said that this is safe now.
+        if (isRunning(cluster, node)) {
+            ProcessHandle.of(cluster.pid(node)).ifPresent(ProcessHandle::destroyForcibly);
+        }
+    }
+
+    private static Status awaitHealthy(LocalCluster cluster, int members, int seats) {
+        eventually(() -> assertThat(status(cluster)).matches(Status::healthy));
+        Status status = status(cluster);
+        assertThat(status.nodes())
+                .filteredOn(node -> node.standing() == Standing.MEMBER)
+                .hasSize(members);
+        assertThat(status.nodes()).filteredOn(NodeStatus::seat).hasSize(seats);
+        assertThat(status.nodes().stream().mapToInt(NodeStatus::replicas).sum()).isEqualTo(3 * SHARDS);
+        return status;
+    }
+
+    private static void verify(LocalCluster cluster, Traffic traffic, int node) throws SQLException {
+        try (Connection connection = cluster.connect(node);
+                Statement statement = connection.createStatement()) {
+            traffic.verify(statement);
+        }
+    }
+
+    /** Polling through the command line would take a core. */
+    private static Status status(LocalCluster cluster) {
+        try (var client = new AdminClient(ClusterUrl.parse(cluster.url()))) {
+            return client.status();
+        }
+    }
+
+    private static boolean isRunning(LocalCluster cluster, int node) {
+        try {
+            return new NodeFolder(cluster.folderOf(node)).isInUse();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
