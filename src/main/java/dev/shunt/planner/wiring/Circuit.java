@@ -56,7 +56,9 @@ public final class Circuit {
         var parts = new LinkedHashSet<Part>();
         for (Wire wire : readers) {
             wire.input().stores().forEach(id -> parts.add(Part.first(store(id))));
-            wire.ports().forEach(port -> parts.add(Part.holding(store(wire.storeAt(port)), port.column())));
+            wire.reads().stream()
+                    .map(read -> Port.at(read.index()))
+                    .forEach(port -> parts.add(Part.holding(store(wire.storeAt(port)), port.column())));
         }
         return parts;
     }

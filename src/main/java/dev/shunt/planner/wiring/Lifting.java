@@ -75,25 +75,25 @@ public final class Lifting {
     }
 
     private Wire joined(Source.Joined join, Wire positional) {
-        var row = new ArrayList<>(columns(join.left(), Port.LEFT));
-        row.addAll(columns(join.right(), Port.RIGHT));
-        Wire wire = positional.map(id -> id, each -> Expressions.substitute(each, row));
+        var row = new ArrayList<>(ports(join.left(), Port.LEFT));
+        row.addAll(ports(join.right(), Port.RIGHT));
+        Wire wire = positional.map(id -> id, each -> Expressions.remap(each, row::get));
         var filter = new ArrayList<>(
                 List.of(toPorts(join.left().filter(), join.left().store(), Port.LEFT), wire.filter()));
         var condition = new ArrayList<Expression>();
         List<Expression> matching = join.kind() == JoinKind.INNER ? filter : condition;
         matching.add(toPorts(join.right().filter(), join.right().store(), Port.RIGHT));
-        matching.add(Expressions.substitute(join.condition(), row));
+        matching.add(Expressions.remap(join.condition(), row::get));
         var input = new Input.Join(
                 join.kind(), join.keyWidth(), join.left().store(), join.right().store(), Expressions.and(condition));
         return wire.withInput(input).withFilter(Expressions.and(filter));
     }
 
-    private List<Expression> columns(Source.Side source, int side) {
+    private List<Integer> ports(Source.Side source, int side) {
         return source.columns().stream()
-                .map(column -> column instanceof Expression.Constant
-                        ? new Port(side, Port.EXTRA).read(column.type())
-                        : toPorts(column, source.store(), side))
+                .map(passed ->
+                        passed instanceof Expression.Column read ? column(source.store(), read.index()) : Port.EXTRA)
+                .map(column -> new Port(side, column).index())
                 .toList();
     }
 

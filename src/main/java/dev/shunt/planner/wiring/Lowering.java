@@ -1,6 +1,5 @@
 package dev.shunt.planner.wiring;
 
-import dev.shunt.algebra.JoinKind;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Feed;
 import dev.shunt.dataflow.Flow;
@@ -33,12 +32,19 @@ public final class Lowering {
     private final Set<StoreId> visited = new HashSet<>();
     private final Map<StoreId, Store> lowered = new LinkedHashMap<>();
     private final Map<Source, Integer> fills = new HashMap<>();
+    /** The feeds over one join pass on the same columns, so that their sources are equal and the engine joins once. */
+    private final Map<SplitJoin.Pairing, Map<Integer, Type>> sharedColumns = new HashMap<>();
 
     /** {@code parts} must hold all that they read. Fills take their numbers from {@code numbers}. */
     public Lowering(Circuit circuit, Set<Part> parts, IntSupplier numbers) {
         this.circuit = circuit;
         this.parts = parts;
         this.numbers = numbers;
+        for (Store store : circuit.stores()) {
+            Part.of(store).stream()
+                    .filter(parts::contains)
+                    .forEach(part -> circuit.wiresInto(part).forEach(this::share));
+        }
         circuit.stores().stream()
                 .filter(store -> parts.contains(Part.first(store)))
                 .forEach(store -> lower(store.id()));
@@ -48,7 +54,19 @@ public final class Lowering {
         return new Dataflow(List.copyOf(lowered.values()));
     }
 
+    /** For a reader of the dataflow. */
     public Flow flow(Wire wire) {
+        return flow(wire, Map.of());
+    }
+
+    private void share(Wire wire) {
+        if (wire.input() instanceof Input.Join join) {
+            SplitJoin split = SplitJoin.of(join, wire);
+            collect(split.above(), sharedColumns.computeIfAbsent(split.pairing(), _ -> new TreeMap<>()));
+        }
+    }
+
+    private Flow flow(Wire wire, Map<SplitJoin.Pairing, Map<Integer, Type>> shared) {
         return switch (wire.input()) {
             case Input.Unit _ -> new Flow(new Source.Unit(), wire.filter(), wire.columns(), wire.copies());
             case Input.Scan(StoreId store) -> {
@@ -68,7 +86,7 @@ public final class Lowering {
                         positional.columns(),
                         positional.copies());
             }
-            case Input.Join join -> joined(join, wire);
+            case Input.Join join -> joined(SplitJoin.of(join, wire), shared);
         };
     }
 
@@ -134,66 +152,41 @@ public final class Lowering {
     }
 
     private Feed feed(Wire wire, List<Integer> accumulators) {
-        Flow flow = flow(wire);
+        Flow flow = flow(wire, sharedColumns);
         OptionalInt fill = wire.fill()
                 ? OptionalInt.of(fills.computeIfAbsent(flow.source(), _ -> numbers.getAsInt()))
                 : OptionalInt.empty();
         return new Feed(flow, accumulators, fill);
     }
 
-    /** Moves conjuncts on one side alone before the join where that gives the same rows, and passes on only what is used. */
-    private Flow joined(Input.Join join, Wire wire) {
-        boolean inner = join.kind() == JoinKind.INNER;
-        var filter = new ArrayList<>(Expressions.conjuncts(wire.filter()));
-        var condition = inner ? filter : new ArrayList<>(Expressions.conjuncts(join.condition()));
-        Expression leftFilter = join.kind() == JoinKind.FULL ? Expression.TRUE : take(filter, Port.LEFT);
-        Expression rightFilter = join.kind() == JoinKind.FULL ? Expression.TRUE : take(condition, Port.RIGHT);
-        Expression matching = Expressions.and(condition);
-        Wire above = wire.withFilter(inner ? Expression.TRUE : Expressions.and(filter));
-
-        List<TreeMap<Integer, Type>> used = List.of(new TreeMap<>(), new TreeMap<>());
-        List.of(matching, above.filter(), above.copies()).forEach(each -> collect(each, used));
-        above.columns().forEach(each -> collect(each, used));
-        var row = new HashMap<Integer, Integer>();
-        used.forEach(side -> side.keySet().forEach(index -> row.put(index, row.size())));
+    private Flow joined(SplitJoin split, Map<SplitJoin.Pairing, Map<Integer, Type>> shared) {
+        SplitJoin.Pairing pairing = split.pairing();
+        Input.Join join = pairing.join();
+        var passed = new TreeMap<>(shared.getOrDefault(pairing, Map.of()));
+        collect(split.above(), passed);
+        var row = new ArrayList<Integer>();
+        Source.Side left = side(join.left(), pairing.leftFilter(), Port.LEFT, passed, row);
+        Source.Side right = side(join.right(), pairing.rightFilter(), Port.RIGHT, passed, row);
+        Wire above = split.above().map(id -> id, each -> Expressions.remap(each, row::indexOf));
         var source = new Source.Joined(
-                join.kind(),
-                join.keyWidth(),
-                side(join.left(), leftFilter, used.get(Port.LEFT)),
-                side(join.right(), rightFilter, used.get(Port.RIGHT)),
-                Expressions.remap(matching, row::get));
-        return new Flow(
-                source,
-                Expressions.remap(above.filter(), row::get),
-                above.columns().stream()
-                        .map(column -> Expressions.remap(column, row::get))
-                        .toList(),
-                Expressions.remap(above.copies(), row::get));
+                join.kind(), join.keyWidth(), left, right, Expressions.remap(join.condition(), row::indexOf));
+        return new Flow(source, above.filter(), above.columns(), above.copies());
     }
 
-    private static Expression take(List<Expression> conjuncts, int side) {
-        List<Expression> taken = conjuncts.stream()
-                .filter(conjunct -> Port.within(conjunct).stream()
-                        .allMatch(port -> port.side() == side && port.column() != Port.EXTRA))
-                .toList();
-        conjuncts.removeAll(taken);
-        return Expressions.and(taken);
+    private static void collect(Wire wire, Map<Integer, Type> passed) {
+        wire.reads().forEach(column -> passed.putIfAbsent(column.index(), column.type()));
     }
 
-    private static void collect(Expression expression, List<TreeMap<Integer, Type>> used) {
-        if (expression instanceof Expression.Column column) {
-            used.get(Port.at(column.index()).side()).putIfAbsent(column.index(), column.type());
-        } else if (expression instanceof Expression.Call call) {
-            call.arguments().forEach(argument -> collect(argument, used));
-        }
-    }
-
-    private Source.Side side(StoreId store, Expression filter, Map<Integer, Type> used) {
+    /** Adds the ports that the side passes on to {@code row}. */
+    private Source.Side side(StoreId store, Expression filter, int side, Map<Integer, Type> passed, List<Integer> row) {
         var columns = new ArrayList<Expression>();
-        used.forEach((index, type) -> columns.add(
-                Port.at(index).column() == Port.EXTRA
-                        ? Expression.TRUE
-                        : toPositions(new Expression.Column(index, type), store)));
+        passed.forEach((index, type) -> {
+            Port port = Port.at(index);
+            if (port.side() == side) {
+                row.add(index);
+                columns.add(port.column() == Port.EXTRA ? Expression.TRUE : toPositions(port.read(type), store));
+            }
+        });
         return new Source.Side(store, toPositions(filter, store), List.copyOf(columns));
     }
 

@@ -3,8 +3,8 @@ package dev.shunt.planner.wiring;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.value.Type;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.UnaryOperator;
 
 /**
@@ -36,17 +36,17 @@ public record Port(int side, int column) {
         return Expressions.remap(expression, index -> move.apply(at(index)).index());
     }
 
-    public static Set<Port> within(Expression expression) {
-        var ports = new LinkedHashSet<Port>();
-        collect(expression, ports);
-        return ports;
+    static List<Port> within(Expression expression) {
+        var reads = new ArrayList<Expression.Column>();
+        collect(expression, reads);
+        return reads.stream().map(read -> at(read.index())).toList();
     }
 
-    static void collect(Expression expression, Set<Port> ports) {
+    static void collect(Expression expression, List<Expression.Column> reads) {
         if (expression instanceof Expression.Column read) {
-            ports.add(at(read.index()));
+            reads.add(read);
         } else if (expression instanceof Expression.Call call) {
-            call.arguments().forEach(argument -> collect(argument, ports));
+            call.arguments().forEach(argument -> collect(argument, reads));
         }
     }
 }

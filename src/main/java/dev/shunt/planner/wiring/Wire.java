@@ -4,9 +4,8 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Function;
 import dev.shunt.value.Type;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
@@ -52,15 +51,16 @@ public record Wire(Input input, Expression filter, List<Expression> columns, Exp
                 fill);
     }
 
-    public Set<Port> ports() {
-        var ports = new LinkedHashSet<Port>();
+    /** Every use of a column, some perhaps more than once. */
+    List<Expression.Column> reads() {
+        var reads = new ArrayList<Expression.Column>();
         if (input instanceof Input.Join join) {
-            Port.collect(join.condition(), ports);
+            Port.collect(join.condition(), reads);
         }
-        Port.collect(filter, ports);
-        columns.forEach(column -> Port.collect(column, ports));
-        Port.collect(copies, ports);
-        return ports;
+        Port.collect(filter, reads);
+        columns.forEach(column -> Port.collect(column, reads));
+        Port.collect(copies, reads);
+        return reads;
     }
 
     public StoreId storeAt(Port port) {

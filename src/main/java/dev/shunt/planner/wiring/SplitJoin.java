@@ -1,0 +1,38 @@
+package dev.shunt.planner.wiring;
+
+import dev.shunt.algebra.JoinKind;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A wire over a join, with the conjuncts on one side alone moved before the join where that gives the same rows.
+ *
+ * @param pairing what decides the joined rows, which several wires may have in common
+ * @param above the wire with the rest of its filter
+ */
+record SplitJoin(Pairing pairing, Wire above) {
+    record Pairing(Input.Join join, Expression leftFilter, Expression rightFilter, boolean fill) {}
+
+    static SplitJoin of(Input.Join join, Wire wire) {
+        boolean inner = join.kind() == JoinKind.INNER;
+        var filter = new ArrayList<>(Expressions.conjuncts(wire.filter()));
+        var condition = inner ? filter : new ArrayList<>(Expressions.conjuncts(join.condition()));
+        Expression leftFilter = join.kind() == JoinKind.FULL ? Expression.TRUE : take(filter, Port.LEFT);
+        Expression rightFilter = join.kind() == JoinKind.FULL ? Expression.TRUE : take(condition, Port.RIGHT);
+        var rest = new Input.Join(join.kind(), join.keyWidth(), join.left(), join.right(), Expressions.and(condition));
+        return new SplitJoin(
+                new Pairing(rest, leftFilter, rightFilter, wire.fill()),
+                wire.withInput(rest).withFilter(inner ? Expression.TRUE : Expressions.and(filter)));
+    }
+
+    private static Expression take(List<Expression> conjuncts, int side) {
+        List<Expression> taken = conjuncts.stream()
+                .filter(conjunct -> Port.within(conjunct).stream()
+                        .allMatch(port -> port.side() == side && port.column() != Port.EXTRA))
+                .toList();
+        conjuncts.removeAll(taken);
+        return Expressions.and(taken);
+    }
+}
