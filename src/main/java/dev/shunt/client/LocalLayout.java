@@ -58,7 +58,7 @@ public record LocalLayout(String name, int founders, int nodes, int port, int sh
     String defaultMemory() {
         long machineMegabytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-        return Math.clamp(machineMegabytes * 3 / 5 / nodes, 512, nodes == 1 ? 24 << 10 : 8 << 10) + "m";
+        return Math.clamp(machineMegabytes * 3 / 5 / nodes, 640, nodes == 1 ? 24 << 10 : 8 << 10) + "m";
     }
 
     private static void requireSize(int nodes, int shards) {

@@ -4,8 +4,9 @@ import dev.shunt.coordinator.Limits;
 import dev.shunt.topology.ClusterShape;
 
 /**
- * Divides a node's one memory budget. The launcher gives the heap 60% of it, RocksDB gets 15%, and the rest is for
- * network buffers and the JVM itself. Each share of the heap is enforced by the part that uses it.
+ * Divides a node's one memory budget. After 256 MB for the JVM itself, the launcher gives the heap five eighths. RocksDB
+ * gets a quarter of that again, and the rest is for the collector and for network buffers.
+ * Each share of the heap is enforced by the part that uses it.
  */
 record MemoryBudget(long heapBytes) {
     /** What an epoch holds for each written row, by the time it has passed through a deep graph. */
