@@ -13,7 +13,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.testing.EngineRig;
-import dev.shunt.testing.MemoryState;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -21,8 +21,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -41,7 +43,7 @@ class RandomDataflowTest {
     private RandomExpressions draw;
     private RandomDataflow builder;
     private EngineRig rig;
-    private List<MemoryState> checkpoint;
+    private RigStorage storage;
     private Dataflow live;
 
     static LongStream seeds() {
@@ -51,10 +53,27 @@ class RandomDataflowTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
     void everyStoreEqualsItsDefinition(long seed) {
+        run(seed, RigStorage.InMemory::new);
+    }
+
+    static LongStream diskSeeds() {
+        return LongStream.range(0, Long.getLong("engine.diskSeeds", 4)).map(seed -> -1 - seed);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("diskSeeds")
+    void theSameHoldsOverRealStorage(long seed, @TempDir Path folder) {
+        run(seed, shards -> new RigStorage.OnDisk(folder, shards));
+    }
+
+    private void run(long seed, IntFunction<RigStorage> newStorage) {
         Random random = new Random(new Random(seed).nextLong());
         draw = new RandomExpressions(random);
         builder = new RandomDataflow(draw);
-        try (EngineRig opened = EngineRig.inMemory(1 + random.nextInt(3), 1 + random.nextInt(5), seed)) {
+        int nodes = 1 + random.nextInt(3);
+        try (RigStorage shards = newStorage.apply(1 + random.nextInt(5));
+                EngineRig opened = EngineRig.seeded(nodes, shards.open(), seed)) {
+            storage = shards;
             rig = opened;
             live = builder.dataflow();
             rig.write(
@@ -112,7 +131,7 @@ class RandomDataflowTest {
         sinceCheckpoint.addAll(writes);
         if (draw.oneIn(10)) {
             rig.interrupt(dataflow, writes, fillRows, draw.random().nextInt(30));
-            rig.restart(checkpoint);
+            rig.restartOn(storage::open);
             writes = sinceCheckpoint;
         }
         EpochOutcome outcome = rig.epoch(dataflow, writes, fillRows);
@@ -123,7 +142,7 @@ class RandomDataflowTest {
     }
 
     private void takeCheckpoint() {
-        checkpoint = rig.checkpoint();
+        storage.checkpoint();
         sinceCheckpoint.clear();
     }
 

@@ -12,11 +12,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 
 /** Transports within one process, whose replies a test can delay or garble. */
-final class LocalNetwork {
+public final class LocalNetwork {
     private final Map<NodeId, Member> members = new ConcurrentHashMap<>();
     private final Map<String, UnaryOperator<CompletableFuture<byte[]>>> tampering = new ConcurrentHashMap<>();
 
-    Transport join(NodeId node) {
+    public Transport join(NodeId node) {
         Member member = new Member(node);
         members.put(node, member);
         return member;

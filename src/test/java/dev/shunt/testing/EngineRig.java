@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -227,8 +228,13 @@ public final class EngineRig implements AutoCloseable {
 
     /** Starts a new generation on a copy of a checkpoint. The caller replays the writes since. */
     public void restart(List<MemoryState> checkpoint) {
+        restartOn(() -> checkpoint.stream().map(MemoryState::copy).toList());
+    }
+
+    /** Closes the engines and their states, and only then opens the next. */
+    public void restartOn(Supplier<List<? extends ShardState>> open) {
         close();
-        start(checkpoint.stream().map(MemoryState::copy).toList());
+        start(open.get());
     }
 
     @Override

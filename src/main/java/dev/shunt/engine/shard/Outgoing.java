@@ -49,7 +49,8 @@ final class Outgoing {
                 feeder.add(passed, tallies, scratch);
                 if (tallies.values().size() >= MOST_TALLIES) {
                     pack(feed.target());
-                    tallies = null;
+                    tallies = new KeyMap<>(MOST_TALLIES);
+                    talliesByStore.set(feed.target().index(), tallies);
                 }
             }
         }
