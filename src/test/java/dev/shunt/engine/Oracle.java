@@ -95,7 +95,7 @@ final class Oracle {
     List<List<Object>> rows(Source source) {
         return switch (source) {
             case Source.Unit _ -> List.of(List.of());
-            case Source.FedValues _ -> throw new IllegalArgumentException("None is drawn");
+            case Source.FedValues values -> fedValues(values);
             case Source.Stored(StoreId store) -> contents.get(store);
             case Source.Joined joined -> join(joined);
         };
@@ -143,7 +143,8 @@ final class Oracle {
         return left.key.equals(right.key) && holds(joined.condition(), concatenate(left.row, right.row));
     }
 
-    private List<List<Object>> group(Store.Groups groups) {
+    /** For each group and each accumulator's id, how many times each value is fed. */
+    private Map<List<Object>, Map<Integer, Map<Object, Long>>> inputs(Store.Groups groups) {
         Map<List<Object>, Map<Integer, Map<Object, Long>>> inputs = new LinkedHashMap<>();
         for (Feed feed : groups.feeds()) {
             weighted(feed.flow()).forEach((row, copies) -> {
@@ -154,8 +155,24 @@ final class Oracle {
                 }
             });
         }
+        return inputs;
+    }
+
+    private List<List<Object>> fedValues(Source.FedValues source) {
+        Map<List<Object>, Long> rows = new LinkedHashMap<>();
+        inputs((Store.Groups) stores.get(source.store()))
+                .forEach((key, group) -> group.getOrDefault(source.accumulator(), Map.of())
+                        .forEach((value, copies) -> {
+                            if (value != null) {
+                                rows.put(concatenate(key, List.of(value)), copies);
+                            }
+                        }));
+        return expand(rows);
+    }
+
+    private List<List<Object>> group(Store.Groups groups) {
         List<List<Object>> rows = new ArrayList<>();
-        inputs.forEach((key, group) -> {
+        inputs(groups).forEach((key, group) -> {
             List<Object> values = groups.accumulators().stream()
                     .map(each -> accumulate(each.kind(), group.getOrDefault(each.id(), Map.of())))
                     .toList();

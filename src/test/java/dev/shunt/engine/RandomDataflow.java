@@ -31,6 +31,7 @@ final class RandomDataflow {
     private final Map<StoreId, List<Type>> types = new HashMap<>();
     private final Map<Integer, Type> inputTypes = new HashMap<>();
     private List<Store> stores = new ArrayList<>();
+    private List<Store> settled = List.of();
     private int nextNumber;
 
     RandomDataflow(RandomExpressions draw) {
@@ -99,7 +100,7 @@ final class RandomDataflow {
         List<Accumulator> accumulators = List.of(count, accumulator(), accumulator());
         List<Feed> feeds = new ArrayList<>();
         do {
-            Source source = source(stores);
+            Source source = feedSource(stores);
             List<Expression> columns = new ArrayList<>(draw.scalars(key, types(source)));
             columns.add(Expression.ONE);
             accumulators.stream().skip(1).forEach(each -> columns.add(input(each, source)));
@@ -140,7 +141,7 @@ final class RandomDataflow {
     }
 
     private Store check(StoreId id) {
-        Source source = source(stores);
+        Source source = feedSource(stores);
         Expression divisor = draw.scalar(Type.BIGINT, types(source));
         Expression failure = new Expression.Call(
                 Function.FAILURE_OF, List.of(Calls.of(Function.DIVIDE, Expression.ONE, divisor)), Type.TEXT);
@@ -153,7 +154,7 @@ final class RandomDataflow {
     private List<Feed> rowFeeds(List<Type> columns) {
         List<Feed> feeds = new ArrayList<>();
         do {
-            Source source = source(stores);
+            Source source = feedSource(stores);
             feeds.add(feed(flow(source, draw.scalars(columns, types(source))), List.of()));
         } while (draw.oneIn(4));
         // Its own fill lets the feed that takes back run ahead of the one that gives.
@@ -175,7 +176,7 @@ final class RandomDataflow {
         int position = draw.random().nextInt(stores.size());
         if (stores.get(position) instanceof Store.Groups groups) {
             Accumulator added = accumulator();
-            Source source = source(stores.subList(0, position));
+            Source source = feedSource(stores.subList(0, position));
             Flow flow = flow(source, with(draw.scalars(types.get(groups.id()), types(source)), input(added, source)));
             stores.set(
                     position,
@@ -210,6 +211,7 @@ final class RandomDataflow {
         if (draw.pick(stores) instanceof Store.Derived dropped && !isRead(dropped.id())) {
             stores.remove(dropped);
         }
+        settled = List.copyOf(stores);
     }
 
     private static List<Feed> withoutFills(List<Feed> feeds) {
@@ -250,7 +252,20 @@ final class RandomDataflow {
         return new Flow(source, draw.filter(types(source)), columns, draw.copies(types(source)));
     }
 
-    /** Any source over these stores. */
+    private Source feedSource(List<Store> available) {
+        List<Source> values = new ArrayList<>();
+        for (Store store : available) {
+            if (store instanceof Store.Groups groups && settled.contains(store)) {
+                groups.accumulators().stream()
+                        .filter(each ->
+                                each.kind() == Accumulator.Kind.MINIMUM || each.kind() == Accumulator.Kind.MAXIMUM)
+                        .forEach(each -> values.add(new Source.FedValues(groups.id(), each.id())));
+            }
+        }
+        return !values.isEmpty() && draw.oneIn(6) ? draw.pick(values) : source(available);
+    }
+
+    /** Any source over these stores that can be read. */
     Source source(List<Store> available) {
         List<Store> readable = available.stream()
                 .filter(store -> !(store instanceof Store.Check))
@@ -291,7 +306,7 @@ final class RandomDataflow {
     List<Type> types(Source source) {
         return switch (source) {
             case Source.Unit _ -> List.of();
-            case Source.FedValues _ -> throw new IllegalArgumentException("None is drawn");
+            case Source.FedValues values -> with(types.get(values.store()), inputTypes.get(values.accumulator()));
             case Source.Stored(StoreId id) ->
                 types(stores.stream()
                         .filter(store -> store.id().equals(id))

@@ -12,7 +12,16 @@ import java.util.Map;
  * @param fillLevels the level of each fill's source
  */
 public record Program(List<StoreNode> stores, List<Level> levels, Map<Integer, Integer> fillLevels) {
-    public record Level(List<StoreNode> stores, List<SourceNode> sources) {}
+    public record Level(List<StoreNode> stores, List<SourceNode> sources) {
+        public boolean readsValuesOf(StoreNode store) {
+            for (SourceNode source : sources) {
+                if (source.input() instanceof SourceNode.Input.Values values && values.store() == store.index()) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
 
     public static Program compile(Dataflow dataflow) {
         return new Compiler(dataflow).compile();

@@ -32,7 +32,7 @@ public final class ShardEpoch {
     /** Each store's changes, by its index, from when it is applied until its last reader has run. */
     private final Int2ObjectMap<List<Change>> changes = new Int2ObjectOpenHashMap<>();
 
-    /** What each store of the current level was fed, by its index. */
+    /** What the stores of the current level were fed, by their index, where a source reads that. */
     private final Int2ObjectMap<List<Tally>> applied = new Int2ObjectOpenHashMap<>();
 
     private final BitSet levelsWithChanges = new BitSet();
@@ -83,7 +83,9 @@ public final class ShardEpoch {
             return;
         }
         rowsChanged += tallies.size();
-        applied.put(node.index(), tallies);
+        if (program.levels().get(node.level()).readsValuesOf(node)) {
+            applied.put(node.index(), tallies);
+        }
         StoreId id = node.store().id();
         publish(node, node.operator().apply(shard.state, tallies, extreme -> shard.spaces.overflow(id, extreme)));
         if (node.store() instanceof Store.Check check) {
