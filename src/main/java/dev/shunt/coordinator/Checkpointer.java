@@ -86,8 +86,9 @@ final class Checkpointer {
     /** Runs {@code resume} when the shards have been cut, and the next epoch may start. */
     void cut(EpochId after, CommitPoint point, Runnable resume) {
         CheckpointId parent = term.state().checkpoint().id();
-        var step = new Step.RecordCheckpoint(new Checkpoint(term.state().nextCheckpoint(), point), progress);
-        CheckpointId id = step.checkpoint().id();
+        // The ledger may already be in a successor's generation, whose files must not be forged.
+        var id = new CheckpointId(after.generation(), parent.number() + 1);
+        var step = new Step.RecordCheckpoint(new Checkpoint(id, point), progress);
         saving = true;
         cutAt = term.loop().now();
         unsavedWork = Duration.ZERO;

@@ -76,6 +76,9 @@ final class Migrations {
     }
 
     CompletableFuture<MigrationReport> watch(long migration) {
+        if (term.hasEnded()) {
+            throw Term.notCoordinator();
+        }
         report(migration);
         var watcher = new Watcher(migration, term.loop().now(), new CompletableFuture<>());
         watchers.add(watcher);

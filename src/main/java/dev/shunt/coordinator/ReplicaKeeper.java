@@ -61,6 +61,7 @@ final class ReplicaKeeper {
             return;
         }
         LOG.info("placing replicas on {}", eligible);
+        placedOver = new TreeSet<>();
         placing = true;
         term.afterwards(term.append(new Step.Place(next)), () -> placing = false);
     }

@@ -32,6 +32,8 @@ final class StatusReporter {
                 && term.shape().nodes().equals(term.shape().nodes(Standing.MEMBER))
                 && nodes.stream().allMatch(node -> node.replicasBehind() == 0)
                 && term.log().seatsCaughtUp().size() == term.shape().seatCount()
+                && state.placement().replicas().stream()
+                        .allMatch(placed -> placed.size() == term.shape().replicaCount())
                 && generations.isServing()
                 && generations.isBalanced();
         return new Status(

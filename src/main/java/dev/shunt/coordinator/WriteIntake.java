@@ -26,7 +26,12 @@ final class WriteIntake {
     /** Room for the log, a checkpoint and a compaction, all of which must go on for space ever to be freed. */
     private static final long LEAST_FREE_DISK_BYTES = 256 << 20;
 
-    private record Waiting(WritePart part, Duration since, CompletableFuture<WriteResult> result) {}
+    /** A transaction is admitted with its first piece, which reserves the room for all. */
+    private record Waiting(WritePart part, boolean admitted, Duration since, CompletableFuture<WriteResult> result) {
+        long reservation() {
+            return admitted ? 0 : part.totalBytes();
+        }
+    }
 
     private final Term term;
     private final Roster roster;
@@ -43,9 +48,13 @@ final class WriteIntake {
     }
 
     CompletableFuture<WriteResult> submit(WritePart part) {
-        var waiting = new Waiting(part, term.loop().now(), new CompletableFuture<>());
-        if (part.index() > 0) {
-            // Its room was reserved with the first piece, and those who wait may be waiting for it to end.
+        // After a failover a gateway starts again from the first piece, and its room is still reserved.
+        boolean admitted = part.index() > 0
+                || (part.commitIf().isEmpty()
+                        && term.ledger().unfinishedWrites().contains(part.transaction()));
+        var waiting = new Waiting(part, admitted, term.loop().now(), new CompletableFuture<>());
+        if (admitted) {
+            // Those who wait may be waiting for it to end.
             lastPieceAt.put(part.transaction(), waiting.since);
             queue.addFirst(waiting);
         } else {
@@ -57,7 +66,7 @@ final class WriteIntake {
 
     void review() {
         send();
-        queue.removeIf(waiting -> waiting.part.index() == 0
+        queue.removeIf(waiting -> !waiting.admitted
                 && term.loop().since(waiting.since).compareTo(LONGEST_WAIT) > 0
                 && waiting.result.complete(new WriteResult.NotTaken(isDiskFull() ? Reason.DISK_FULL : Reason.BEHIND)));
         abandonStalled();
@@ -85,12 +94,12 @@ final class WriteIntake {
         for (long size = 0;
                 size < ENTRY_BYTES && !queue.isEmpty();
                 size += batch.getLast().part.size()) {
-            WritePart part = queue.getFirst().part;
-            if (part.index() == 0
-                    && (!open || held + part.totalBytes() > term.limits().backlogBytes())) {
+            Waiting next = queue.getFirst();
+            if (!next.admitted
+                    && (!open || held + next.reservation() > term.limits().backlogBytes())) {
                 break;
             }
-            held += reservation(part);
+            held += next.reservation();
             batch.add(queue.removeFirst());
         }
         return batch;
@@ -98,7 +107,7 @@ final class WriteIntake {
 
     private void append(List<Waiting> batch) {
         List<WritePart> parts = batch.stream().map(Waiting::part).toList();
-        long bytes = parts.stream().mapToLong(WriteIntake::reservation).sum();
+        long bytes = batch.stream().mapToLong(Waiting::reservation).sum();
         entriesInFlight++;
         bytesInFlight += bytes;
         Runnable landed = () -> {
@@ -143,9 +152,5 @@ final class WriteIntake {
     private boolean isDiskFull() {
         return roster.reports().values().stream()
                 .anyMatch(report -> report.pressure().freeDiskBytes() < LEAST_FREE_DISK_BYTES);
-    }
-
-    private static long reservation(WritePart part) {
-        return part.index() == 0 ? part.totalBytes() : 0;
     }
 }

@@ -67,7 +67,7 @@ public record ClusterState(
         return new ClusterState(shape, placement, generation, checkpoint, published, next);
     }
 
-    public CheckpointId nextCheckpoint() {
+    CheckpointId nextCheckpoint() {
         return new CheckpointId(generation.number(), checkpoint.id().number() + 1);
     }
 }

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,13 +23,15 @@ final class ReplicaUpkeep {
 
     private final EventLoop loop;
     private final ShardReplicas replicas;
+    private final Consumer<ShardId> onReplaced;
     private final Set<ShardId> repairing = new HashSet<>();
     private CheckpointId recorded = CheckpointId.ORIGIN;
     private Set<ShardId> assigned = Set.of();
 
-    ReplicaUpkeep(EventLoop loop, ShardReplicas replicas) {
+    ReplicaUpkeep(EventLoop loop, ShardReplicas replicas, Consumer<ShardId> onReplaced) {
         this.loop = loop;
         this.replicas = replicas;
+        this.onReplaced = onReplaced;
     }
 
     CheckpointId recorded() {
@@ -73,6 +76,7 @@ final class ReplicaUpkeep {
                 replicas.repair(shard, source),
                 _ -> {
                     repairing.remove(shard);
+                    onReplaced.accept(shard);
                     install();
                 },
                 failure -> {

@@ -53,6 +53,7 @@ final class Shift {
     private CompletableFuture<?> touchingStates = CompletableFuture.completedFuture(null);
 
     private CompletableFuture<EpochReport> running = CompletableFuture.completedFuture(null);
+    private boolean stateLost;
     private boolean ended;
 
     Shift(
@@ -98,9 +99,15 @@ final class Shift {
     /** Exchanges are not acknowledged, so after a broken connection an epoch might wait for ever. */
     boolean isBroken(CheckpointId recorded) {
         return messageLost
+                || stateLost
                 || brokenConnections.entrySet().stream()
                         .anyMatch(peer -> transport.brokenConnections(peer.getKey()) != peer.getValue())
                 || led.stream().anyMatch(shard -> !replicas.holds(shard, recorded));
+    }
+
+    /** A copy that was asked for before this generation may end during it, and closes the state that it replaces. */
+    void replaced(ShardId shard) {
+        stateLost |= states.containsKey(shard);
     }
 
     void receive(NodeId from, byte[] message) {

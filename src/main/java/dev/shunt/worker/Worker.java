@@ -49,7 +49,8 @@ public final class Worker {
         this.transport = transport;
         this.replicas = replicas;
         this.readers = readers;
-        upkeep = new ReplicaUpkeep(threads.loop, replicas);
+        upkeep =
+                new ReplicaUpkeep(threads.loop, replicas, shard -> shift.ifPresent(current -> current.replaced(shard)));
     }
 
     public void start() {

@@ -1,17 +1,21 @@
 package dev.shunt.simulation;
 
 import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.Protocol.MigrationReport;
+import dev.shunt.database.Database.Outcome;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.Step;
 import dev.shunt.simulation.audit.ScanAudit;
 import dev.shunt.simulation.model.Definition;
+import dev.shunt.simulation.model.Put;
 import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.World;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +26,9 @@ import java.util.function.Consumer;
 final class Rehearsal implements Observer {
     /** Long enough for the others to find a node gone and to carry on without it. */
     private static final Duration ABSENCE = ofSeconds(8);
+
+    /** In virtual time, so this holds the timeouts and the order of recovery to the promise, and not the machine. */
+    static final Duration FRESHNESS = ofSeconds(10);
 
     final World world;
     final SimulatedCluster cluster;
@@ -58,6 +65,10 @@ final class Rehearsal implements Observer {
 
     MigrationReport migrate(Definition target) {
         return await(cluster.operator.migrate(target)).orElseThrow();
+    }
+
+    CompletableFuture<Outcome> write(List<Put> puts) {
+        return cluster.operator.write(_ -> puts);
     }
 
     <T> T await(CompletableFuture<T> future) {
@@ -123,6 +134,7 @@ final class Rehearsal implements Observer {
     void finish() {
         world.runFor(ABSENCE.plusSeconds(3));
         Calm.settle(cluster, CompletableFuture.completedFuture(null));
+        assertThat(cluster.audits.writes().longestUnseen()).isLessThan(FRESHNESS);
     }
 
     private Set<Integer> fills() {

@@ -40,6 +40,29 @@ record Setup(
                 false);
     }
 
+    Setup withNodes(int nodes) {
+        return new Setup(
+                shape(nodes, nodes, shape.shardCount()),
+                limits,
+                hardware,
+                slowestTask,
+                longestThought,
+                orders,
+                encoding);
+    }
+
+    Setup withOrders(int count) {
+        return new Setup(shape, limits, hardware, slowestTask, longestThought, count, encoding);
+    }
+
+    Setup with(Limits other) {
+        return new Setup(shape, other, hardware, slowestTask, longestThought, orders, encoding);
+    }
+
+    Setup with(SimulatedReplicas.Hardware other) {
+        return new Setup(shape, limits, other, slowestTask, longestThought, orders, encoding);
+    }
+
     static Setup draw(World world) {
         int nodes = world.pick(List.of(1, 2, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 6));
         int hosts = nodes > 3 && world.chance(0.3) ? 3 : nodes;

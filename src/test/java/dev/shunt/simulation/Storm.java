@@ -33,6 +33,7 @@ final class Storm {
         CUT_ONE_LINK,
         ELECTION,
         REELECTION,
+        USURPATION,
         LOSE_DISK,
         OLD_DISK,
         DAMAGE,
@@ -120,6 +121,7 @@ final class Storm {
                 cluster.member(coordinator).coordinatorThread().stall(world.upTo(LONGEST_STALL));
                 later(ofMillis(200), () -> cluster.log.elect(coordinator));
             }
+            case USURPATION -> usurp(coordinator, world.pick(cluster.nodes()));
             case LOSE_DISK -> swapDisk(node, new SimulatedDisk());
             case OLD_DISK -> swapDisk(node, backups.getOrDefault(node, new SimulatedDisk()));
             case DAMAGE -> damage(node);
@@ -128,6 +130,13 @@ final class Storm {
                 later(LONGEST_FAULT, () -> cluster.disk(node).setFull(false));
             }
         }
+    }
+
+    /** The old coordinator sleeps through an election, and wakes with a worker that the winner cannot reach. */
+    private void usurp(NodeId coordinator, NodeId winner) {
+        cluster.member(coordinator).coordinatorThread().stall(world.upTo(LONGEST_STALL));
+        cut(winner, List.of(world.pick(cluster.nodes())), true, true);
+        cluster.log.elect(winner);
     }
 
     private void takeDown(NodeId node, Consumer<NodeId> how) {

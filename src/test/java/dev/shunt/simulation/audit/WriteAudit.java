@@ -9,6 +9,8 @@ import dev.shunt.simulation.model.Put;
 import dev.shunt.simulation.model.Tables;
 import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.World;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,8 @@ public final class WriteAudit implements Observer {
     private final Map<WritePart.Id, Outcome> decided = new HashMap<>();
     private final NavigableMap<CommitPoint, Tables> tables = new TreeMap<>(Map.of(CommitPoint.START, Tables.EMPTY));
     private CommitPoint acknowledged = CommitPoint.START;
+    private final NavigableMap<CommitPoint, Duration> unpublishedSince = new TreeMap<>();
+    private Duration longestUnseen = Duration.ZERO;
 
     WriteAudit(World world) {
         this.world = world;
@@ -42,6 +46,11 @@ public final class WriteAudit implements Observer {
         }
     }
 
+    /** The longest that a committed write has taken to be published. */
+    public Duration longestUnseen() {
+        return longestUnseen;
+    }
+
     CommitPoint acknowledged() {
         return acknowledged;
     }
@@ -53,6 +62,7 @@ public final class WriteAudit implements Observer {
 
     @Override
     public void committed(Commit commit) {
+        published(commit.after().published().point());
         if (commit.entry().step() instanceof Step.AcceptWrites(List<WritePart> parts)
                 && commit.verdict().applied()) {
             for (int i = 0; i < parts.size(); i++) {
@@ -69,6 +79,14 @@ public final class WriteAudit implements Observer {
                 "the log ends at %s, its writes at %s",
                 commit.end(),
                 tables.lastKey());
+    }
+
+    private void published(CommitPoint point) {
+        Map<CommitPoint, Duration> seen = unpublishedSince.headMap(point, true);
+        for (Duration since : seen.values()) {
+            longestUnseen = Collections.max(List.of(longestUnseen, world.now().minus(since)));
+        }
+        seen.clear();
     }
 
     private void decide(WritePart.Id id, Outcome outcome) {
@@ -89,6 +107,7 @@ public final class WriteAudit implements Observer {
                         "%s loses an update",
                         put);
             }
+            unpublishedSince.put(point, world.now());
             tables.put(point, before.after(write.puts));
         }
     }

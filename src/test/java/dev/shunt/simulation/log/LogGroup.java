@@ -1,6 +1,7 @@
 package dev.shunt.simulation.log;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.Entry;
@@ -33,6 +34,7 @@ import java.util.function.Supplier;
 public final class LogGroup {
     private static final Duration TICK = ofMillis(200);
     private static final Duration SLOWEST_FLUSH = ofMillis(12);
+    private static final Duration SLOWEST_NEWS = ofSeconds(3);
 
     record Proposal(long term, byte[] bytes, Entry entry) {}
 
@@ -78,7 +80,13 @@ public final class LogGroup {
 
     /** Holds an election now, which {@code favourite} wins if it can. */
     public void elect(NodeId favourite) {
-        dismiss();
+        elect(favourite, world.upTo(world.chance(0.5) ? SLOWEST_NEWS : ofMillis(50)));
+    }
+
+    /** The old leader believes that it leads for {@code ignorance} longer. */
+    public void elect(NodeId favourite, Duration ignorance) {
+        leader.ifPresent(old -> old.lose(ignorance));
+        leader = Optional.empty();
         List<NodeId> candidates = seats.stream().filter(this::reachesMajority).toList();
         if (candidates.isEmpty()) {
             return;
@@ -155,11 +163,6 @@ public final class LogGroup {
                 member.catchUp();
             }
         }
-    }
-
-    private void dismiss() {
-        leader.ifPresent(SimulatedLog::lose);
-        leader = Optional.empty();
     }
 
     private void commitNext() {

@@ -1,8 +1,5 @@
 package dev.shunt.simulation.log;
 
-import static java.time.Duration.ofMillis;
-import static java.time.Duration.ofSeconds;
-
 import dev.shunt.ledger.Entry;
 import dev.shunt.log.LogApplier;
 import dev.shunt.log.ReplicatedLog;
@@ -24,8 +21,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** One process's view of the log. It hears late that it was deposed, and may apply its successor's entries before. */
 final class SimulatedLog implements ReplicatedLog {
-    private static final Duration SLOWEST_NEWS = ofSeconds(3);
-
     private record Awaited(LogGroup.Proposal proposal, CompletableFuture<byte[]> result) {}
 
     private final World world;
@@ -102,9 +97,9 @@ final class SimulatedLog implements ReplicatedLog {
         });
     }
 
-    void lose() {
+    void lose(Duration ignorance) {
         long term = group.term();
-        thread.schedule(world.upTo(world.chance(0.5) ? SLOWEST_NEWS : ofMillis(50)), () -> {
+        thread.schedule(ignorance, () -> {
             if (termWon == term) {
                 stepDown();
             }

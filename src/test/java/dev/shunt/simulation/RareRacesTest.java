@@ -1,0 +1,160 @@
+package dev.shunt.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.admin.Protocol.Phase;
+import dev.shunt.coordinator.Limits;
+import dev.shunt.ledger.Placement;
+import dev.shunt.loop.Futures;
+import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.Retention;
+import dev.shunt.protocol.ToCoordinator;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.simulation.disk.SimulatedReplicas;
+import dev.shunt.simulation.model.Definition;
+import dev.shunt.simulation.model.Put;
+import dev.shunt.simulation.world.NodeProcess;
+import dev.shunt.simulation.world.Observer;
+import dev.shunt.storage.CheckpointId;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.ShardId;
+import java.time.Duration;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Races that once broke the cluster, staged by hand, as few random runs get there. */
+class RareRacesTest {
+    @Test
+    void aCancelThatReachesTheLogAfterItsCoordinatorWasDeposedIsStillAnswered() {
+        var rehearsal = new Rehearsal(1);
+        SimulatedCluster cluster = rehearsal.cluster;
+        long migration = rehearsal
+                .await(cluster.operator.begin(Change.GREEN.target(), false))
+                .orElseThrow()
+                .id();
+        NodeId leader = cluster.log.leader().orElseThrow();
+        cluster.traffic.stop();
+        cluster.world.watch(new Observer() {
+            @Override
+            public void handling(NodeProcess receiver, Object request, CompletableFuture<?> reply) {
+                if (request instanceof ToCoordinator.Command && cluster.log.term() == 1) {
+                    cluster.world.after(
+                            Duration.ZERO,
+                            () -> cluster.member(leader).coordinatorThread().stall(ofSeconds(1)));
+                    cluster.world.after(ofMillis(500), () -> cluster.log.elect(leader));
+                }
+            }
+        });
+
+        assertThat(rehearsal.await(cluster.operator.cancel(migration)).phase()).isEqualTo(Phase.ROLLED_BACK);
+        assertThat(cluster.world.counts()).containsKey("step fenced: RollBack");
+        rehearsal.finish();
+    }
+
+    @Test
+    void replicasAreSpreadAgainAfterAnOutageThatEndsJustAsTheyAreMoved() {
+        var rehearsal = new Rehearsal(1, Setup.steady().withNodes(5), Definition.PLAIN);
+        SimulatedCluster cluster = rehearsal.cluster;
+        Placement before = cluster.state().placement();
+        NodeId coordinator = cluster.log.leader().orElseThrow();
+        List<NodeId> cutOff = before.replicas().getFirst().stream()
+                .filter(node -> !node.equals(coordinator))
+                .limit(2)
+                .toList();
+        cutOff.forEach(cluster::crash);
+        cluster.world.runUntil(
+                "a new placement",
+                Calm.PATIENCE,
+                () -> !cluster.state().placement().equals(before));
+
+        cutOff.forEach(cluster::revive);
+        rehearsal.finish();
+
+        assertThat(cluster.state().placement().replicas().stream().flatMap(List::stream))
+                .containsAll(cutOff);
+    }
+
+    /** Its ledger has moved on to the successor's generation, and its order overtakes the probe that says so. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void aDeposedCoordinatorCannotCutACheckpointUnderItsSuccessorsName(long seed) {
+        var rehearsal = new Rehearsal(
+                seed,
+                Setup.steady().with(new SimulatedReplicas.Hardware(ofMillis(5), ofMillis(300), 1_000_000)),
+                Definition.PLAIN);
+        SimulatedCluster cluster = rehearsal.cluster;
+        cluster.traffic.stop();
+        rehearsal.await(cluster.operator.writeSome(cluster.rows));
+        cluster.world.runFor(ofSeconds(1));
+        NodeId old = cluster.log.leader().orElseThrow();
+        NodeId winner = rehearsal.shardLeaderOtherThan(old);
+        cluster.nodes().stream().filter(node -> !node.equals(old)).forEach(node -> cluster.network.cut(winner, node));
+        cluster.member(old).coordinatorThread().stall(ofSeconds(5));
+        cluster.world.runFor(ofMillis(100));
+
+        cluster.log.elect(winner, ofSeconds(10));
+        cluster.world.runFor(ofSeconds(6));
+
+        rehearsal.finish();
+    }
+
+    /** A restarted node knows no better than a late probe, and copies a shard that it turns out to hold and to lead. */
+    @Test
+    void readsGoOnWhenANeedlessRepairEndsUnderAnIdleLeader() {
+        var slowCopies = new SimulatedReplicas.Hardware(ofMillis(5), ofSeconds(3), 80);
+        var rehearsal = new Rehearsal(1, Setup.steady().with(slowCopies), Definition.PLAIN);
+        SimulatedCluster cluster = rehearsal.cluster;
+        CheckpointId early = cluster.state().checkpoint().id();
+        cluster.world.runFor(ofSeconds(6));
+        cluster.traffic.stop();
+        cluster.world.runFor(ofSeconds(8));
+        NodeId coordinator = cluster.log.leader().orElseThrow();
+        NodeId node = rehearsal.shardLeaderOtherThan(coordinator);
+        var repairs = new TreeMap<ShardId, NodeId>();
+        cluster.setup.shape().shards().forEach(shard -> repairs.put(shard, coordinator));
+        var keepAll = new Retention(EpochId.NONE, new TreeSet<>());
+        var late = new ToWorker.Probe(
+                cluster.log.term(), 0, early, EpochId.NONE, 0, keepAll, new TreeSet<>(repairs.keySet()), repairs);
+
+        cluster.crash(node);
+        cluster.revive(node);
+        cluster.network.at(node).receive(coordinator, ToWorker.PROBE, late, (_, _) -> {});
+        cluster.world.runFor(slowCopies.slowestCopy().plusSeconds(1));
+
+        assertThat(cluster.world.counts()).containsKey("disk: repaired a replica");
+        assertThat(rehearsal
+                        .await(cluster.member(coordinator).client().read(false, Duration.ZERO, _ -> true))
+                        .rows())
+                .isNotEmpty();
+        rehearsal.finish();
+    }
+
+    @Test
+    void largeWritesThatStartAgainAfterAFailoverDoNotWaitForTheRoomThatTheyHold() {
+        var rehearsal = new Rehearsal(1, Setup.steady().with(new Limits(40_000, 2_000, 1)), Definition.PLAIN);
+        SimulatedCluster cluster = rehearsal.cluster;
+        cluster.traffic.stop();
+        cluster.world.runFor(ofSeconds(7));
+        List<Put> rows = IntStream.range(100, 800)
+                .mapToObj(id -> new Put("orders", id, List.of(1, 50), 1))
+                .toList();
+        var writes = Futures.all(List.of(rehearsal.write(rows), rehearsal.write(rows)));
+        cluster.world.runUntil(
+                "both under way",
+                Calm.PATIENCE,
+                () -> cluster.log.witness().unfinishedWrites().size() == 2);
+
+        cluster.log.elect(rehearsal.shardLeaderOtherThan(cluster.log.leader().orElseThrow()));
+
+        cluster.world.await("the writes", Rehearsal.FRESHNESS, writes);
+        rehearsal.finish();
+    }
+}
