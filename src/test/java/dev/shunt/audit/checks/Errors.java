@@ -1,0 +1,44 @@
+package dev.shunt.audit.checks;
+
+import static dev.shunt.audit.checks.Violation.Promise.CLEAR_ERRORS;
+import static dev.shunt.audit.checks.Violation.Promise.DURABLE;
+
+import dev.shunt.audit.history.Call;
+import dev.shunt.audit.history.Event.Minority;
+import dev.shunt.audit.history.Event.Request;
+import dev.shunt.audit.history.Event.Write;
+import dev.shunt.audit.history.History;
+import java.util.List;
+import java.util.Set;
+
+/** Whether all errors are those that a client is told to expect, and a node without a majority gives them. */
+record Errors(History history, Findings findings) {
+    private static final Set<String> EXPECTED = Set.of("40001", "40003", "57P03");
+
+    void check() {
+        List<Call> calls =
+                history.all(Request.class).stream().map(Request::call).toList();
+        calls.stream()
+                .filter(call -> !call.done() && !call.lostItsConnection() && !EXPECTED.contains(call.sqlState()))
+                .forEach(call -> findings.add(CLEAR_ERRORS, "an unexpected error " + call));
+        for (Minority minority : history.all(Minority.class)) {
+            for (int node : minority.nodes()) {
+                if (calls.stream()
+                        .noneMatch(call -> call.node() == node
+                                && endsIn(call, minority)
+                                && call.message().contains("majority"))) {
+                    findings.add(CLEAR_ERRORS, "node " + node + " never said that it lacks a majority in " + minority);
+                }
+            }
+            history.all(Write.class).stream()
+                    .filter(write -> write.call().done()
+                            && minority.nodes().contains(write.call().node()))
+                    .filter(write -> write.call().start() > minority.start() && endsIn(write.call(), minority))
+                    .forEach(write -> findings.add(DURABLE, "a minority acknowledged " + Lanes.describe(write)));
+        }
+    }
+
+    private static boolean endsIn(Call call, Minority minority) {
+        return minority.start() < call.end() && call.end() < minority.end();
+    }
+}

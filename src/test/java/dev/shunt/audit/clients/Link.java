@@ -1,0 +1,111 @@
+package dev.shunt.audit.clients;
+
+import dev.shunt.audit.history.Call;
+import dev.shunt.audit.history.Call.Outcome;
+import dev.shunt.audit.history.Recorder;
+import dev.shunt.audit.model.Answer;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** One client's connection to one node, made again when it breaks. It times calls and sorts their outcomes. */
+final class Link implements AutoCloseable {
+    /** Longer than any freeze, so that what a node answers on waking is recorded too. */
+    private static final int TIMEOUT_SECONDS = 100;
+
+    private static final AtomicInteger CONNECTIONS = new AtomicInteger();
+
+    private final Target target;
+    private final int node;
+    private final Recorder recorder;
+    private Connection connection;
+    private int number;
+    private boolean committing;
+
+    interface Work {
+        void run() throws SQLException;
+    }
+
+    Link(Target target, int node, Recorder recorder) {
+        this.target = target;
+        this.node = node;
+        this.recorder = recorder;
+    }
+
+    Recorder recorder() {
+        return recorder;
+    }
+
+    Call call(Work work) {
+        long start = recorder.now();
+        committing = false;
+        try {
+            if (connection == null) {
+                number = CONNECTIONS.incrementAndGet();
+                connection = target.connect(node, TIMEOUT_SECONDS);
+                start = recorder.now();
+            }
+            work.run();
+            return new Call(node, number, start, recorder.now(), Outcome.DONE, "", "");
+        } catch (SQLException error) {
+            String state = Objects.requireNonNullElse(error.getSQLState(), "");
+            Outcome outcome =
+                    committing && (state.equals("40003") || state.startsWith("08")) ? Outcome.UNKNOWN : Outcome.FAILED;
+            var call = new Call(node, number, start, recorder.now(), outcome, state, error.getMessage());
+            recover();
+            return call;
+        }
+    }
+
+    /** Runs the statement after which an error may leave the outcome unknown. */
+    List<String> commit(String sql) throws SQLException {
+        committing = true;
+        return run(sql);
+    }
+
+    /** Gives the rows of the first statement, if it has any. */
+    List<String> run(String sql) throws SQLException {
+        var rows = new ArrayList<String>();
+        try (Statement statement = connection.createStatement()) {
+            if (statement.execute(sql)) {
+                ResultSet result = statement.getResultSet();
+                var values = new Object[result.getMetaData().getColumnCount()];
+                while (result.next()) {
+                    for (int i = 0; i < values.length; i++) {
+                        values[i] = result.getString(i + 1);
+                    }
+                    rows.add(Answer.row(values));
+                }
+            }
+        }
+        return rows;
+    }
+
+    private void recover() {
+        try {
+            if (connection != null) {
+                run("ROLLBACK");
+            }
+        } catch (SQLException _) {
+            close();
+        }
+        Pause.millis(connection == null ? 200 : 20);
+    }
+
+    @Override
+    public void close() {
+        try {
+            if (connection != null) {
+                connection.close();
+            }
+        } catch (SQLException _) {
+            // It is broken already.
+        }
+        connection = null;
+    }
+}

@@ -1,0 +1,114 @@
+package dev.shunt.audit.faults;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Predicate;
+
+/** One node's files. */
+final class Disk {
+    private final Path root;
+    private final Path copy;
+    private boolean mounted;
+
+    Disk(Path root) throws IOException {
+        this.root = Files.createDirectories(root).toAbsolutePath();
+        copy = this.root.resolveSibling(root.getFileName() + ".copy");
+    }
+
+    Path data() {
+        return root.resolve("data");
+    }
+
+    /** A disk can be filled only if it is a small file system of its own, which takes root. */
+    void mount() {
+        Shell.run("mount", "-t", "tmpfs", "-o", "size=1g", "tmpfs", root.toString());
+        mounted = true;
+    }
+
+    void unmount() {
+        if (mounted) {
+            Shell.run("umount", root.toString());
+        }
+    }
+
+    /** Takes all free space, and can be repeated to take what the node has freed since. */
+    void fill() {
+        try (OutputStream filler =
+                Files.newOutputStream(Files.createTempFile(Files.createDirectories(filler()), "", ""))) {
+            byte[] block = new byte[1 << 20];
+            while (Files.getFileStore(root).getUsableSpace() > 0) {
+                filler.write(block);
+            }
+        } catch (IOException _) {
+            // It is full.
+        }
+    }
+
+    void makeRoom() {
+        Shell.run("rm", "-rf", filler().toString());
+    }
+
+    void wipe() {
+        Shell.run("rm", "-rf", data().toString());
+    }
+
+    void takeCopy() {
+        Shell.run("cp", "-a", data().toString(), copy.toString());
+    }
+
+    void returnToCopy() {
+        wipe();
+        Shell.run("mv", copy.toString(), data().toString());
+    }
+
+    /** The files of the log's entries, which are named after their first index. */
+    List<Path> logSegments() {
+        return files(name -> name.startsWith("log_"));
+    }
+
+    List<Path> shardFiles() {
+        return files(name -> name.endsWith(".sst"));
+    }
+
+    /** Flips a few bytes, or cuts off the end. Zeros that were only set aside for later are left alone. */
+    static void damage(Path file, Random random) {
+        try {
+            byte[] bytes = Files.readAllBytes(file);
+            int used = bytes.length;
+            while (used > 0 && bytes[used - 1] == 0) {
+                used--;
+            }
+            if (used == 0) {
+                return;
+            }
+            int place = random.nextInt(used);
+            for (int i = place; i < Math.min(used, place + 8); i++) {
+                bytes[i] ^= 0x5A;
+            }
+            try (OutputStream out = Files.newOutputStream(file)) {
+                out.write(bytes, 0, random.nextInt(4) == 0 ? place : bytes.length);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Path filler() {
+        return root.resolve("filler");
+    }
+
+    private List<Path> files(Predicate<String> name) {
+        try (var files = Files.walk(data())) {
+            return files.filter(file -> name.test(file.getFileName().toString()))
+                    .sorted()
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

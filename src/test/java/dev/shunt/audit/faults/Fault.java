@@ -1,0 +1,59 @@
+package dev.shunt.audit.faults;
+
+/** Everything that can be done to a fleet. Each fault undoes itself. */
+public enum Fault {
+    KILL_COORDINATOR,
+    KILL_FOLLOWER,
+    FREEZE_COORDINATOR,
+    FREEZE_FOLLOWER,
+    FREEZE_OVER_A_MINUTE,
+    KILL_MAJORITY,
+    KILL_ALL,
+    CUT_OFF,
+    MUTE,
+    DEAFEN,
+    CUT_BETWEEN_FOLLOWERS,
+    WIPED_DISK,
+    OLD_DISK,
+    DAMAGED_LOG,
+    DAMAGED_SHARDS,
+    PURGED_LOG,
+    /** Needs three nodes. */
+    OLD_DISK_IN_A_MAJORITY,
+    /** Needs root. */
+    FULL_DISK,
+    /** Needs root. */
+    ALL_DISKS_FULL,
+    /** Needs a node without a seat. */
+    GONE_FOR_GOOD,
+    HOST_LOST;
+
+    void inflict(Stage stage) {
+        var processes = new ProcessFaults(stage, name());
+        var network = new NetworkFaults(stage, name());
+        var disks = new DiskFaults(stage, name());
+        switch (this) {
+            case KILL_COORDINATOR -> processes.kill(stage.coordinator());
+            case KILL_FOLLOWER -> processes.kill(stage.follower());
+            case FREEZE_COORDINATOR -> processes.freeze(stage.coordinator(), 30);
+            case FREEZE_FOLLOWER -> processes.freeze(stage.follower(), 30);
+            case FREEZE_OVER_A_MINUTE -> processes.freeze(stage.coordinator(), 75);
+            case KILL_MAJORITY -> processes.killMajority();
+            case KILL_ALL -> processes.killAll();
+            case CUT_OFF -> network.cutOff();
+            case MUTE -> network.mute();
+            case DEAFEN -> network.deafen();
+            case CUT_BETWEEN_FOLLOWERS -> network.cutBetweenFollowers();
+            case WIPED_DISK -> disks.wipe();
+            case OLD_DISK -> disks.returnFromOldCopy();
+            case DAMAGED_LOG -> disks.damageLog();
+            case DAMAGED_SHARDS -> disks.damageShards();
+            case PURGED_LOG -> disks.missAPurge();
+            case OLD_DISK_IN_A_MAJORITY -> disks.forgetAnAcknowledgedWrite();
+            case FULL_DISK -> disks.fillOne();
+            case ALL_DISKS_FULL -> disks.fillAll();
+            case GONE_FOR_GOOD -> processes.loseForGood();
+            case HOST_LOST -> processes.loseHost();
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package dev.shunt.audit.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.shunt.audit.model.Answer;
+import dev.shunt.audit.model.Change;
+import dev.shunt.audit.model.Graph;
+import dev.shunt.audit.model.Probe;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** One line of a record. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+public sealed interface Event {
+    sealed interface Request extends Event {
+        Call call();
+    }
+
+    /**
+     * A transaction. A lane is a series of them, one at a time, over keys that no other lane writes; it ends with the
+     * first whose outcome is unknown. Each also stores its {@code seq} as the lane's head, and adds a receipt.
+     */
+    record Write(Call call, int lane, int seq, List<Change> changes) implements Request {}
+
+    /** An increment that is its own transaction, and the value that it returned. */
+    record Ticket(Call call, long number) implements Request {}
+
+    /** One snapshot. If it failed, this holds what came back before. A flushed read came after {@code FLUSH}. */
+    record Read(Call call, boolean flushed, List<Point> points, Map<Probe, Answer> answers) implements Request {
+        public Point point() {
+            return points.getFirst();
+        }
+    }
+
+    /** The heads of all lanes. They determine the base tables, as the edition determines the views. */
+    record Point(long seenAt, int edition, Map<Integer, Integer> heads) {
+        public int head(int lane) {
+            return heads.getOrDefault(lane, 0);
+        }
+
+        public long size() {
+            return heads.values().stream().mapToLong(Integer::longValue).sum();
+        }
+
+        public boolean includes(Point other) {
+            return other.heads.entrySet().stream().allMatch(head -> head(head.getKey()) >= head.getValue());
+        }
+    }
+
+    /** Commands that overlapped, and the edition that was live once they had all ended. */
+    record Migration(Kind kind, List<Command> commands, int liveAfter) implements Event {
+        public enum Kind {
+            APPLY,
+            REVERT,
+            /** The command was killed and run again. */
+            ATTACH,
+            CANCEL,
+            /** Two different graphs at once. */
+            RACE,
+            FAILING_ROW,
+            DATA_LOSS,
+            BAD_INPUT
+        }
+    }
+
+    /** A command that asked for a graph. It was run again for as long as it said that the cluster was out of reach. */
+    record Command(Graph graph, long start, long end, int runs, int exit, String output) {}
+
+    /** A time in which these nodes owe no service. The others do. */
+    record Fault(String name, long start, long end, Set<Integer> nodes) implements Event {}
+
+    /** A time in which these nodes run, but have no majority that can be trusted. */
+    record Minority(long start, long end, Set<Integer> nodes) implements Event {}
+
+    /** The cluster did not repair itself as it should. */
+    record Complaint(long time, String text) implements Event {}
+
+    /** The time under load. After it, each node owes a flushed read of everything. */
+    record Run(long seed, int nodes, long start, long end) implements Event {}
+}
