@@ -179,7 +179,13 @@ final class Oracle implements AutoCloseable {
             if (!old.columnNames().contains(column.name())) {
                 statements.add(alter + " ADD " + column.sql());
             } else if (!old.columns().contains(column)) {
-                statements.add("%s ALTER %s TYPE %s".formatted(alter, column.name(), column.type()));
+                List.of(
+                                "TYPE " + column.type(),
+                                column.notNull() ? "SET NOT NULL" : "DROP NOT NULL",
+                                column.defaultValue().isEmpty()
+                                        ? "DROP DEFAULT"
+                                        : "SET DEFAULT " + column.defaultValue())
+                        .forEach(action -> statements.add(alter + " ALTER " + column.name() + " " + action));
             }
         }
     }

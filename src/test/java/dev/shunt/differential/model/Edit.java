@@ -6,9 +6,9 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** One kind of change to a graph. It may break a reader of the view, which PostgreSQL is asked to tell. */
-public sealed interface Edit permits HarmlessEdit, RuleEdit, TrapEdit {
+public sealed interface Edit permits HarmlessEdit, RuleEdit, TableEdit, TrapEdit {
     static List<Edit> all() {
-        return Stream.of(HarmlessEdit.values(), RuleEdit.values(), TrapEdit.values())
+        return Stream.of(HarmlessEdit.values(), RuleEdit.values(), TableEdit.values(), TrapEdit.values())
                 .<Edit>flatMap(Arrays::stream)
                 .toList();
     }

@@ -17,6 +17,8 @@ public enum RuleEdit implements Edit {
     REFINE_GROUPING,
     NARROW_FILTER,
     WIDEN_FILTER,
+    NARROW_PART,
+    MOVE_THRESHOLD,
     CHANGE_HAVING,
     ADD_FAILURE,
     REFILTER_FAILING_VIEW,
@@ -26,10 +28,7 @@ public enum RuleEdit implements Edit {
     ADD_ROLLUP_VIEW,
     COPY_VIEW,
     DROP_VIEW,
-    REPLACE_QUERY,
-    ADD_BASE_COLUMN,
-    DROP_BASE_COLUMN,
-    WIDEN_BASE_COLUMN;
+    REPLACE_QUERY;
 
     @Override
     public Optional<Schema> applyAt(Site site) {
@@ -47,8 +46,11 @@ public enum RuleEdit implements Edit {
             case COARSEN_GROUPING ->
                 site.grouped().flatMap(it -> coarsen(it, site.dice())).map(site::with);
             case REFINE_GROUPING -> site.grouped().map(it -> site.with(refine(it, site)));
-            case NARROW_FILTER ->
-                site.select().map(it -> site.with(it.withWhere(Lists.plus(it.where(), generator.wherePredicate(it)))));
+            case NARROW_FILTER -> site.select().map(it -> site.with(narrow(it, site)));
+            case NARROW_PART -> narrowPart(site).map(site::with);
+            case MOVE_THRESHOLD ->
+                site.rewriting(
+                        "(?<=[<>=] )\\d(?=\\))", String.valueOf(site.dice().between(0, 4)));
             case WIDEN_FILTER ->
                 site.select().filter(it -> !it.where().isEmpty()).map(it -> widen(it, site));
             case CHANGE_HAVING -> site.grouped().map(it -> site.with(changeHaving(it, site)));
@@ -70,18 +72,7 @@ public enum RuleEdit implements Edit {
                 Optional.of(new Schema(schema.tables(), Lists.minus(schema.views(), site.view())))
                         .filter(it -> it.views().stream()
                                 .noneMatch(view -> view.reads(site.view().name())));
-            case REPLACE_QUERY -> {
-                Query query = generator.selectGiving(site.view().query().columns(schema));
-                yield Optional.of(schema.replacing(
-                                site.position(),
-                                new View(
-                                        site.view().name(),
-                                        query,
-                                        false,
-                                        site.view().size())))
-                        .filter(_ -> generator.size() <= 2 * site.view().size());
-            }
-            case ADD_BASE_COLUMN, DROP_BASE_COLUMN, WIDEN_BASE_COLUMN -> alterTable(site);
+            case REPLACE_QUERY -> Optional.of(replaceQuery(site, generator));
         };
     }
 
@@ -187,29 +178,32 @@ public enum RuleEdit implements Edit {
                 .map(it -> site.with(new Query.Combined(it, operator, branch)));
     }
 
-    private Optional<Schema> alterTable(Site site) {
-        Dice dice = site.dice();
-        List<Table> tables = site.schema().tables();
-        Table table = dice.pick(tables);
-        int index = dice.between(
-                this == DROP_BASE_COLUMN ? table.keyWidth() + 1 : 0,
-                table.columns().size());
-        boolean withDefault = dice.percent(60);
-        Table.Column added = Table.Column.draw(dice, Domain.draw(dice), withDefault && dice.percent(50), withDefault);
-        if (this != ADD_BASE_COLUMN && index == table.columns().size()) {
+    private static Schema replaceQuery(Site site, QueryGenerator generator) {
+        View old = site.view();
+        Query query = generator.selectGiving(old.query().columns(site.schema()));
+        return generator.size() > 2 * old.size()
+                ? site.schema()
+                : site.schema().replacing(site.position(), new View(old.name(), query, false, old.size()));
+    }
+
+    private static Select narrow(Select select, Site site) {
+        return select.withWhere(Lists.plus(select.where(), site.generator().wherePredicate(select)));
+    }
+
+    /** Narrows the first branch of a set operation, or the first subquery in FROM. */
+    private static Optional<Query> narrowPart(Site site) {
+        if (site.view().mayFail()) {
             return Optional.empty();
         }
-        List<Table.Column> columns = this == ADD_BASE_COLUMN
-                ? Lists.plus(table.columns(), added)
-                : this == DROP_BASE_COLUMN
-                        ? Lists.minus(table.columns(), table.columns().get(index))
-                        : Lists.replaced(
-                                table.columns(),
-                                index,
-                                table.columns().get(index).widened());
-        var altered = new Table(table.name(), columns, table.keyWidth());
-        return Optional.of(new Schema(
-                Lists.replaced(tables, tables.indexOf(table), altered),
-                site.schema().views()));
+        if (site.view().query() instanceof Query.Combined(Select left, String operator, Query right)) {
+            return Optional.of(new Query.Combined(narrow(left, site), operator, right));
+        }
+        return site.select().flatMap(select -> {
+            Source first = select.from().getFirst();
+            return first.subquery()
+                    .filter(Select.class::isInstance)
+                    .map(inner -> first.reading(first.name(), Optional.of(narrow((Select) inner, site))))
+                    .map(narrowed -> select.withFrom(Lists.replaced(select.from(), 0, narrowed)));
+        });
     }
 }

@@ -39,9 +39,9 @@ public record Table(String name, List<Column> columns, int keyWidth) {
             columns.add(Column.draw(dice, dice.oneOf(Domain.INTEGER, Domain.TEXT), true, false));
         }
         int keyWidth = columns.size();
-        columns.add(Column.draw(dice, Domain.INTEGER, false, false));
+        columns.add(Column.draw(dice, Domain.INTEGER, dice.percent(30), false));
         columns.addAll(
-                dice.several(2, 4, () -> Column.draw(dice, Domain.draw(dice), dice.percent(20), dice.percent(20))));
+                dice.several(2, 4, () -> Column.draw(dice, Domain.draw(dice), dice.percent(35), dice.percent(20))));
         return new Table(dice.name("base"), columns, keyWidth);
     }
 

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** Edits that look harmless, and are so on some data, but not with NULLs, duplicates or empty inputs. */
 public enum TrapEdit implements Edit {
@@ -43,14 +42,7 @@ public enum TrapEdit implements Edit {
                 dice.percent(50)
                         ? site.rewriting("\\(DISTINCT ", "(")
                         : site.rewriting("(COUNT|SUM|AVG)\\((r_\\d+\\.[id]_\\d+)\\)", "$1(DISTINCT $2)");
-            case TOGGLE_DISTINCT ->
-                site.plain()
-                        .filter(_ -> site.mayMerge())
-                        .map(it -> it.withForm(new Form.Distinct()))
-                        .or(() -> site.select()
-                                .filter(it -> it.form() instanceof Form.Distinct)
-                                .map(it -> it.withForm(new Form.Plain())))
-                        .map(site::with);
+            case TOGGLE_DISTINCT -> toggleDistinct(site).map(site::with);
             case TOGGLE_ALL -> site.combined().filter(_ -> site.mayMerge()).map(it -> site.with(toggleAll(it)));
             case CHANGE_JOIN_KIND ->
                 joining.map(it -> site.with(withLastJoin(
@@ -61,25 +53,12 @@ public enum TrapEdit implements Edit {
             case WHERE_TO_ON -> joining.flatMap(it -> whereToOn(it, dice)).map(site::with);
             case WHERE_TO_FILTER ->
                 site.grouped().flatMap(it -> whereToFilter(it, dice)).map(site::with);
-            case EXCLUDED_MIDDLE ->
-                site.select().map(it -> {
-                    String predicate = site.generator().rows(it).predicate();
-                    return site.with(
-                            it.withWhere(Lists.plus(it.where(), "(%s OR NOT %s)".formatted(predicate, predicate))));
-                });
+            case EXCLUDED_MIDDLE -> site.select().map(it -> site.with(excludeMiddle(it, site)));
             case NULL_SAFE_EQUALITY ->
                 dice.percent(50)
                         ? site.rewriting("^\\((r_[\\w.]+) = (r_[\\w.]+)\\)$", "($1 IS NOT DISTINCT FROM $2)")
                         : site.rewriting("\\((r_[\\w.]+) <> ", "($1 IS DISTINCT FROM ");
-            case DEFAULT_FOR_NULL ->
-                site.withItem(
-                        site.plain(),
-                        item -> new Item(
-                                "COALESCE(%s, %s)"
-                                        .formatted(
-                                                item.sql(),
-                                                Domain.of(item.name()).literal(dice)),
-                                item.name()));
+            case DEFAULT_FOR_NULL -> site.withItem(site.plain(), item -> withDefault(item, dice));
             case ROLL_UP_FINER_VIEW ->
                 site.plain().filter(it -> it.grouping().isPresent()).map(it -> rollUp(it, site));
             case GROUP_BY_CONSTANT ->
@@ -93,6 +72,25 @@ public enum TrapEdit implements Edit {
                         ? site.rewriting("(ROW_NUMBER|DENSE_RANK)\\(", "RANK(")
                         : site.rewriting(" <= 2\\)", " <= 3)");
         };
+    }
+
+    private static Optional<Select> toggleDistinct(Site site) {
+        return site.plain()
+                .filter(_ -> site.mayMerge())
+                .map(it -> it.withForm(new Form.Distinct()))
+                .or(() -> site.select()
+                        .filter(it -> it.form() instanceof Form.Distinct)
+                        .map(it -> it.withForm(new Form.Plain())));
+    }
+
+    private static Select excludeMiddle(Select select, Site site) {
+        String predicate = site.generator().rows(select).predicate();
+        return select.withWhere(Lists.plus(select.where(), "(%1$s OR NOT %1$s)".formatted(predicate)));
+    }
+
+    private static Item withDefault(Item item, Dice dice) {
+        String literal = Domain.of(item.name()).literal(dice);
+        return new Item("COALESCE(%s, %s)".formatted(item.sql(), literal), item.name());
     }
 
     private static Query toggleAll(Query.Combined old) {
@@ -163,15 +161,17 @@ public enum TrapEdit implements Edit {
         if (item.sql().startsWith("COUNT(") && domain == Domain.INTEGER) {
             return "CAST(SUM(%s) AS BIGINT)";
         }
-        String fallback = domain == Domain.BOOLEAN ? "BOOL_OR" : domain == Domain.MIXED ? "SUM" : "MAX";
-        return Stream.of("SUM", "AVG", "MIN", "MAX", "BOOL_AND")
-                        .filter(function -> item.sql().startsWith(function + "("))
-                        .filter(function -> domain == Domain.MIXED
-                                ? !function.startsWith("M")
-                                : domain != Domain.BOOLEAN || function.startsWith("B"))
-                        .filter(_ -> !item.sql().contains("::"))
+        List<String> determined = switch (domain) {
+            case BOOLEAN -> List.of("BOOL_OR", "BOOL_AND");
+            case MIXED -> List.of("SUM", "AVG");
+            default -> List.of("MAX", "MIN", "SUM");
+        };
+        // A cast after the call would give a sum of sums another domain.
+        return determined.stream()
+                        .filter(function -> item.sql().startsWith(function + "(")
+                                && !item.sql().contains("::"))
                         .findFirst()
-                        .orElse(fallback)
+                        .orElse(determined.getFirst())
                 + "(%s)";
     }
 
