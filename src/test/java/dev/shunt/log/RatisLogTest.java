@@ -116,6 +116,28 @@ class RatisLogTest {
         }
     }
 
+    /** Such a follower gets the entry that begins the move, but seldom the one that ends it. */
+    @Test
+    void followersThatLoseTheirSeatsWhileTheyRunDoNotHalt() throws Exception {
+        try (var rig = new LogRig(folder, 5, 5)) {
+            rig.writeLittle();
+            rig.assertHealthy(0, 1, 2, 3, 4);
+            int leader = rig.leader();
+
+            rig.log(leader)
+                    .reseat(nodes(leader, (leader + 1) % 5, (leader + 2) % 5))
+                    .join();
+            // Cut off, they cannot learn how it ended before their Ratis servers time out.
+            rig.network.isolate(new NodeId((leader + 3) % 5));
+            rig.network.isolate(new NodeId((leader + 4) % 5));
+            Thread.sleep(4_000);
+            rig.network.heal();
+            eventually(() -> assertThat(runsRatis((leader + 3) % 5) || runsRatis((leader + 4) % 5))
+                    .isFalse());
+            assertThat(rig.halts).isEmpty();
+        }
+    }
+
     @Test
     void anApplierThatThrowsStopsTheNode() throws IOException {
         try (var rig = new LogRig(folder, 1, 1)) {

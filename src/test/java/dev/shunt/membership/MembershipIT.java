@@ -12,11 +12,13 @@ import dev.shunt.testing.LocalCluster;
 import dev.shunt.topology.Standing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +39,7 @@ class MembershipIT {
             assertThat(cluster.shunt("drain", "1").exit()).isEqualTo(3);
             traffic.awaitProgress();
 
+            List<String> firstCommand = cluster.commandOf(2);
             cluster.growTo(5);
 
             assertThat(awaitHealthy(cluster, 5, 5).nodes()).allMatch(node -> node.shardsLed() > 0);
@@ -51,10 +54,16 @@ class MembershipIT {
             traffic.close();
 
             cluster.close();
+            if (coordinator != 2) {
+                // This names only nodes 0 to 2.
+                cluster.startByHand(2, firstCommand);
+                eventually(() -> assertThat(isRunning(cluster, 2)).isTrue());
+            }
             cluster.up();
             assertThat(isRunning(cluster, follower) || isRunning(cluster, coordinator))
                     .isFalse();
             verify(cluster, traffic, awaitHealthy(cluster, 3, 3).coordinator());
+            assertNoNodeHalted(cluster);
         }
     }
 
@@ -83,6 +92,7 @@ class MembershipIT {
             traffic.awaitProgress();
             traffic.close();
             verify(cluster, traffic, survivor);
+            assertNoNodeHalted(cluster);
         }
     }
 
@@ -117,6 +127,13 @@ class MembershipIT {
         try (Connection connection = cluster.connect(node);
                 Statement statement = connection.createStatement()) {
             traffic.verify(statement);
+        }
+    }
+
+    private static void assertNoNodeHalted(LocalCluster cluster) throws IOException {
+        for (int node = 0; node < cluster.size(); node++) {
+            assertThat(Files.readString(new NodeFolder(cluster.folderOf(node)).output()))
+                    .doesNotContainIgnoringCase("stopping, ");
         }
     }
 

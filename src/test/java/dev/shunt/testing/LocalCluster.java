@@ -138,6 +138,26 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    /** The arguments that a running node was started with. */
+    public List<String> commandOf(int node) {
+        List<String> arguments = List.of(ProcessHandle.of(pid(node))
+                .flatMap(process -> process.info().arguments())
+                .orElseThrow());
+        return arguments.subList(arguments.indexOf("node"), arguments.size());
+    }
+
+    /** Starts a node as an operator would, and does not wait for it. */
+    public void startByHand(int node, List<String> arguments) throws IOException {
+        var command = new ArrayList<>(List.of(LAUNCHER.toString()));
+        command.addAll(arguments);
+        Files.createDirectories(folderOf(node));
+        new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        folderOf(node).resolve("node.log").toFile()))
+                .start();
+    }
+
     /** Sends KILL, STOP or CONT. */
     public void signal(String signal, int node) {
         require(run(List.of("sh", "-c", "kill -" + signal + " " + pid(node))));

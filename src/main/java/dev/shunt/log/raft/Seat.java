@@ -89,9 +89,9 @@ public final class Seat implements AutoCloseable {
         return division.getInfo().isAlive() && !machine.usurped();
     }
 
-    /** Ratis closes a server that fails, but also one that finds that it has no seat. */
+    /** Ratis closes a server that fails, but also one that finds that it has no seat, or is losing it. */
     public boolean hasFailed() {
-        return !division.getInfo().isAlive() && seating().includes(self);
+        return !division.getInfo().isAlive() && seating().current().contains(self);
     }
 
     public boolean leads() {
