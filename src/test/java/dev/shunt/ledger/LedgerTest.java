@@ -104,15 +104,18 @@ class LedgerTest {
     @Test
     void aSwapWaitsForACheckpointThatHoldsTheFinishedFills() {
         startGeneration();
+        begin(ORDERS);
+        apply(TERM, new Step.Swap(1));
+        apply(TERM, new Step.Publish(new Publication(new EpochId(1, 1), CommitPoint.START, 1, List.of()), 0));
         begin(ORDERS + TOTALS);
-        assertThat(apply(TERM, new Step.Swap(1)).applied()).isFalse();
+        assertThat(apply(TERM, new Step.Swap(2)).applied()).isFalse();
 
         checkpoint(ledger.state().nextCheckpoint(), false);
-        assertThat(apply(TERM, new Step.Swap(1)).applied()).isFalse();
+        assertThat(apply(TERM, new Step.Swap(2)).applied()).isFalse();
 
         checkpoint(ledger.state().nextCheckpoint(), true);
-        assertThat(apply(TERM, new Step.Swap(1)).applied()).isTrue();
-        assertThat(apply(TERM, new Step.RollBack(1, "too late", 0)).applied()).isFalse();
+        assertThat(apply(TERM, new Step.Swap(2)).applied()).isTrue();
+        assertThat(apply(TERM, new Step.RollBack(2, "too late", 0)).applied()).isFalse();
     }
 
     @Test
@@ -142,7 +145,8 @@ class LedgerTest {
                 TERM,
                 new Step.RecordCheckpoint(
                         new Checkpoint(id, CommitPoint.START),
-                        Optional.of(new FillProgress(1, filled, Map.of(), Map.of()))));
+                        Optional.of(new FillProgress(
+                                ledger.state().journal().lastMigration(), filled, Map.of(), Map.of()))));
     }
 
     private void startGeneration() {
@@ -162,7 +166,11 @@ class LedgerTest {
                         List.of(new SourceFile("graph.sql", sql)),
                         new PlanOptions(false, false, false, Optional.empty()),
                         journal.firstFreeNumber());
-        apply(TERM, new Step.BeginMigration(new Migration(1, "token", "ann", plan, 0, 0), journal.firstFreeNumber()));
+        apply(
+                TERM,
+                new Step.BeginMigration(
+                        new Migration(journal.lastMigration() + 1, "token", "ann", plan, 0, 0),
+                        journal.firstFreeNumber()));
     }
 
     private static Optional<WritePart.Conditions> read(String key, long point) {

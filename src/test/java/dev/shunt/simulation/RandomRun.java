@@ -56,9 +56,8 @@ final class RandomRun {
             world.runFor(LONG_ABSENCE);
         }
         world.runFor(ofSeconds(world.between(3, 20)));
-        storm.end();
         ending = true;
-        Calm.settle(cluster, work);
+        Calm.settle(cluster, CompletableFuture.allOf(work, storm.end()));
     }
 
     private CompletableFuture<Void> keepMigrating() {

@@ -85,7 +85,7 @@ record Setup(
     private static ClusterShape shape(int nodes, int hosts, int shards) {
         return new ClusterShape(
                 IntStream.range(0, nodes)
-                        .mapToObj(node -> new Peer(new NodeId(node), "host-" + node % hosts, "nowhere", 0))
+                        .mapToObj(node -> new Peer(new NodeId(node), "host-" + node % hosts, "founder", 1 + node))
                         .toList(),
                 shards);
     }

@@ -1,10 +1,12 @@
 package dev.shunt.simulation;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 
 import dev.shunt.coordinator.CoordinatorService;
 import dev.shunt.gateway.EventDrivenGateway;
 import dev.shunt.ledger.ClusterState;
+import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.audit.Audits;
 import dev.shunt.simulation.client.Client;
 import dev.shunt.simulation.client.Operator;
@@ -15,19 +17,23 @@ import dev.shunt.simulation.disk.SimulatedReplicas;
 import dev.shunt.simulation.log.LogGroup;
 import dev.shunt.simulation.network.Network;
 import dev.shunt.simulation.world.NodeProcess;
+import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.SimulatedThread;
 import dev.shunt.simulation.world.Weather;
 import dev.shunt.simulation.world.World;
+import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
+import dev.shunt.topology.Standing;
 import dev.shunt.transport.Transport;
 import dev.shunt.worker.Worker;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** Nodes put together as the real ones are, with clients on each, under audit. */
-final class SimulatedCluster {
+final class SimulatedCluster implements Observer {
     static {
         if (!World.TRACING) {
             System.setProperty("org.slf4j.simpleLogger.log.dev.shunt.coordinator", "off");
@@ -55,21 +61,44 @@ final class SimulatedCluster {
     SimulatedCluster(World world, Setup setup) {
         this.world = world;
         this.setup = setup;
-        network = new Network(world, nodes(), () -> weather);
+        network = new Network(world, () -> weather);
         log = new LogGroup(world, network, () -> weather, setup.shape().firstSeats());
         audits = Audits.watching(world);
         rows = new Rows(world, setup.orders());
         traffic = new Traffic(world, rows, setup.longestThought());
         operator = new Operator(world, audits.migrations(), this::anyDoor);
-        for (NodeId node : nodes()) {
-            disks.put(node, new SimulatedDisk());
-            boot(node);
-        }
+        nodes().forEach(this::boot);
         network.notice();
+        world.watch(this);
     }
 
+    /** A node that is added starts a little later, and one that is removed is switched off for good. */
+    @Override
+    public void committed(Commit commit) {
+        if (commit.after().shape().equals(commit.before().shape())) {
+            return;
+        }
+        for (NodeId node : nodes()) {
+            if (!members.containsKey(node)) {
+                world.count("node: added", node);
+                boot(node);
+                cutPower(node);
+                world.after(world.upTo(ofSeconds(2)), () -> revive(node));
+            }
+        }
+        for (NodeId node : shape().nodes(Standing.REMOVED)) {
+            world.count("node: removed", node);
+            world.after(world.upTo(ofSeconds(1)), () -> crash(node));
+        }
+    }
+
+    ClusterShape shape() {
+        return state().shape().orElse(setup.shape());
+    }
+
+    /** All but the removed. */
     List<NodeId> nodes() {
-        return setup.shape().nodes();
+        return shape().nodes();
     }
 
     Member member(NodeId node) {
@@ -77,7 +106,7 @@ final class SimulatedCluster {
     }
 
     SimulatedDisk disk(NodeId node) {
-        return disks.get(node);
+        return disks.computeIfAbsent(node, _ -> new SimulatedDisk());
     }
 
     /** The state after all that is committed. */
@@ -109,7 +138,7 @@ final class SimulatedCluster {
 
     /** Starts the node if it is dead, and wakes it if it is paused. */
     void revive(NodeId node) {
-        if (member(node).process.isRunning()) {
+        if (member(node).process.isRunning() || !nodes().contains(node)) {
             return;
         }
         world.trace("revived", node);
@@ -124,6 +153,7 @@ final class SimulatedCluster {
     private void boot(NodeId node) {
         var process = new NodeProcess(world, node, ++lastIncarnation);
         Transport transport = network.join(process, setup.encoding());
+        transport.serve(ToWorker.SHAPE, (_, offered) -> CompletableFuture.completedFuture(offered));
         Executor background = process.newPool(ofMillis(10));
         var replicas = new SimulatedReplicas(
                 world, () -> weather, process.newThread(), transport, disk(node), setup.hardware());

@@ -8,6 +8,7 @@ import dev.shunt.simulation.disk.SimulatedDisk;
 import dev.shunt.simulation.world.Weather;
 import dev.shunt.simulation.world.World;
 import dev.shunt.topology.NodeId;
+import dev.shunt.topology.Standing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Strikes at random: any faults at once, but never the loss of a second disk before the first is made good. */
@@ -37,7 +39,9 @@ final class Storm {
         LOSE_DISK,
         OLD_DISK,
         DAMAGE,
-        FULL_DISK
+        FULL_DISK,
+        ADD_NODE,
+        DRAIN_NODE
     }
 
     private final SimulatedCluster cluster;
@@ -45,6 +49,7 @@ final class Storm {
     private final List<Fault> faults = new ArrayList<>();
     private final Duration longestGap;
     private final List<Ambush> ambushes = new ArrayList<>();
+    private final List<CompletableFuture<?>> commands = new ArrayList<>();
     private final Map<NodeId, SimulatedDisk> backups = new HashMap<>();
     private final Set<NodeId> away = new HashSet<>();
     private long generationOfLastLoss = -1;
@@ -65,9 +70,11 @@ final class Storm {
         later(longestGap, this::next);
     }
 
-    void end() {
+    /** The future completes once the operator has had an answer to each of the storm's commands. */
+    CompletableFuture<Void> end() {
         over = true;
         ambushes.forEach(Ambush::callOff);
+        return CompletableFuture.allOf(commands.toArray(CompletableFuture[]::new));
     }
 
     /** Keeps a node down until the calm. */
@@ -125,6 +132,9 @@ final class Storm {
             case LOSE_DISK -> swapDisk(node, new SimulatedDisk());
             case OLD_DISK -> swapDisk(node, backups.getOrDefault(node, new SimulatedDisk()));
             case DAMAGE -> damage(node);
+            case ADD_NODE ->
+                commands.add(cluster.operator.addNode("joiner:" + world.between(1, 3), "host-" + world.between(0, 6)));
+            case DRAIN_NODE -> commands.add(cluster.operator.drain(node));
             case FULL_DISK -> {
                 cluster.disk(node).setFull(true);
                 later(LONGEST_FAULT, () -> cluster.disk(node).setFull(false));
@@ -178,7 +188,8 @@ final class Storm {
     /** Once a later generation has recorded a checkpoint, no save that counted on the last lost disk is under way. */
     private boolean takeLoss() {
         ClusterState state = cluster.state();
-        if (cluster.nodes().size() == 1 || state.checkpoint().id().generation() <= generationOfLastLoss) {
+        if (cluster.shape().nodes(Standing.MEMBER).size() == 1
+                || state.checkpoint().id().generation() <= generationOfLastLoss) {
             return false;
         }
         world.count("disk: lost data");

@@ -20,6 +20,7 @@ import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Put;
 import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.World;
+import dev.shunt.topology.NodeId;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
@@ -85,6 +86,15 @@ public final class Operator {
     public CompletableFuture<MigrationReport> cancel(long migration) {
         audit.cancelling(migration);
         return run(Protocol.CANCEL, new Watch(migration), MigrationReport.class).thenCompose(this::follow);
+    }
+
+    public CompletableFuture<Protocol.AddReply> addNode(String endpoint, String host) {
+        return run(Protocol.ADD_NODE, new Protocol.NewNode(endpoint, Optional.of(host)), Protocol.AddReply.class);
+    }
+
+    /** Starts the drain, and does not wait for its end. */
+    public CompletableFuture<Protocol.DrainReply> drain(NodeId node) {
+        return run(Protocol.DRAIN, new Protocol.Drain(node.number()), Protocol.DrainReply.class);
     }
 
     public CompletableFuture<Status> status() {

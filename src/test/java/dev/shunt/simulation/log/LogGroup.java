@@ -147,6 +147,9 @@ public final class LogGroup {
         }
         world.count("log: seats moved", next);
         seats = next;
+        if (!seats.contains(author.node())) {
+            world.after(Duration.ZERO, () -> elect(seats.first()));
+        }
         return true;
     }
 

@@ -24,24 +24,25 @@ public final class Network {
     private record Route(NodeId from, NodeId to) {}
 
     private final World world;
-    private final List<NodeId> nodes;
+
     private final Supplier<Weather> weather;
     private final SortedMap<NodeId, SimulatedTransport> transports = new TreeMap<>();
     private final Set<Route> cuts = new HashSet<>();
     private final List<Runnable> heldUp = new ArrayList<>();
 
-    public Network(World world, List<NodeId> nodes, Supplier<Weather> weather) {
+    public Network(World world, Supplier<Weather> weather) {
         this.world = world;
-        this.nodes = nodes;
+
         this.weather = weather;
     }
 
     /** With {@code encoding}, what the process sends goes through the real codec, which is slow. */
     public SimulatedTransport join(NodeProcess process, boolean encoding) {
-        var transport = new SimulatedTransport(world, this, process, nodes, encoding);
+        var transport = new SimulatedTransport(world, this, process, encoding);
         if (transports.put(process.node(), transport) != null) {
             resetConnectionsTo(process.node());
         }
+        transports.values().forEach(each -> each.meet(transports.keySet()));
         return transport;
     }
 

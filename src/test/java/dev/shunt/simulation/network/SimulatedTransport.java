@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -42,13 +41,12 @@ public final class SimulatedTransport implements Transport {
     private final SortedMap<NodeId, Connection> connections = new TreeMap<>();
     private final Map<String, Handler<?, ?>> handlers = new HashMap<>();
 
-    SimulatedTransport(World world, Network network, NodeProcess process, List<NodeId> nodes, boolean encoding) {
+    SimulatedTransport(World world, Network network, NodeProcess process, boolean encoding) {
         this.world = world;
         this.network = network;
         this.process = process;
         this.encoding = encoding;
         thread = process.newThread();
-        nodes.forEach(node -> connections.put(node, new Connection(world, thread)));
     }
 
     @Override
@@ -112,6 +110,10 @@ public final class SimulatedTransport implements Transport {
                     result -> answer.accept(copy(endpoint.reply(), result), null),
                     failure -> answer.accept(null, asSent(endpoint, failure)));
         });
+    }
+
+    void meet(Set<NodeId> nodes) {
+        nodes.forEach(node -> connections.computeIfAbsent(node, _ -> new Connection(world, thread)));
     }
 
     NodeProcess process() {
