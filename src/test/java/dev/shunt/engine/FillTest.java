@@ -1,6 +1,7 @@
 package dev.shunt.engine;
 
 import static dev.shunt.engine.Flows.FACTS;
+import static dev.shunt.engine.Flows.OTHERS;
 import static dev.shunt.engine.Flows.assertMatchesOracle;
 import static dev.shunt.engine.Flows.byGroup;
 import static dev.shunt.engine.Flows.column;
@@ -18,10 +19,12 @@ import static dev.shunt.engine.Flows.sums;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunt.algebra.JoinKind;
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Feed;
 import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Calls;
@@ -228,5 +231,28 @@ class FillTest {
         assertThat(rows(rig, reader)).isEmpty();
 
         finishAndCompare(dataflow(FACTS, both, reader));
+    }
+
+    /** The join reads the group and the id. The index orders a group's rows by value, so they move when that changes. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aScanStopsWithinAHotJoinKeyAndRowsMayMoveAcrossIt(boolean hotOnTheLeft) {
+        Store hot = index(4, flow(stored(FACTS), columns(1, 2, 0)));
+        Source.Side many = new Source.Side(hot.id(), Expression.TRUE, columns(0, 2));
+        Source.Side one = new Source.Side(OTHERS.id(), Expression.TRUE, columns(0, 1));
+        Source join = new Source.Joined(
+                JoinKind.INNER, 1, hotOnTheLeft ? many : one, hotOnTheLeft ? one : many, Expression.TRUE);
+        Store joined = index(5, flow(join, columns(0, 1, 3)));
+        Dataflow transition = dataflow(FACTS, OTHERS, hot, joined);
+        rig.write(dataflow(FACTS, OTHERS), List.of(row(OTHERS, 7, 1, 1)));
+        rig.write(dataflow(FACTS, OTHERS), each(0, 100, id -> row(FACTS, id, 7, id)));
+        rig.fill(dataflow(FACTS, OTHERS, hot), 1000);
+
+        rig.epoch(transition, List.of(), 10);
+        assertThat(rows(rig, joined)).hasSize(10);
+
+        rig.write(transition, List.of(row(FACTS, 3, 7, 120)));
+        rig.write(transition, List.of(row(FACTS, 90, 7, 2), row(OTHERS, 7, 2, 2)));
+        finishAndCompare(transition);
     }
 }

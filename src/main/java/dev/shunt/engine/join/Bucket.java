@@ -16,7 +16,7 @@ final class Bucket implements AutoCloseable {
     static final Bucket EMPTY = of(List.of());
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    record Copies(Object[] row, long count) {}
+    record Copies(byte[] position, Object[] row, long count) {}
 
     private final List<Copies> kept;
     private final Reader reader;
@@ -143,7 +143,7 @@ final class Bucket implements AutoCloseable {
                 long count = scan.count() - (change == null ? 0 : change.count());
                 Object[] row = count == 0 ? null : side.row(scan.row());
                 if (row != null) {
-                    return new Copies(row, count);
+                    return new Copies(scan.position(), row, count);
                 }
             }
             return null;

@@ -33,10 +33,17 @@ public final class Join implements Layout {
         Evaluator condition = joined.condition().equals(Expression.TRUE) ? null : Evaluator.lenient(joined.condition());
         JoinKind kind = joined.kind();
         int width = left.width() + (kind.keepsRightColumns() ? right.width() : 0);
-        passes.add(new Pass(kind == JoinKind.FULL ? JoinKind.LEFT : kind, false, condition, width));
+        // The side that can have many rows for a key is the better outer side, as only that can be scanned in pieces.
+        boolean exchanged = kind == JoinKind.INNER && left.unique && !right.unique;
+        passes.add(new Pass(kind == JoinKind.FULL ? JoinKind.LEFT : kind, exchanged, condition, width));
         if (kind == JoinKind.FULL) {
             passes.add(new Pass(JoinKind.ANTI, true, condition, width));
         }
+    }
+
+    /** Whether a row's position is its outer row's, and not its join key. */
+    boolean splitsKeys() {
+        return passes.size() == 1;
     }
 
     /** The columns of the left store that the join reads. */
@@ -57,13 +64,15 @@ public final class Join implements Layout {
      * Finds the join's changes from its stores' changes, which the state must already hold.
      *
      * @param wanted the join keys whose changes anyone will use
+     * @param reportsMoves whether to give rows that change only their position, which matters while a scan is under way
      */
     public void derive(
             StateReader state,
             List<Change> leftChanges,
             List<Change> rightChanges,
             Predicate<byte[]> wanted,
+            boolean reportsMoves,
             Consumer<Change> output) {
-        new JoinDelta(this, state, output).run(leftChanges, rightChanges, wanted);
+        new JoinDelta(this, state, reportsMoves, output).run(leftChanges, rightChanges, wanted);
     }
 }

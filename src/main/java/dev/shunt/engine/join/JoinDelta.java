@@ -13,10 +13,12 @@ import java.util.function.Predicate;
 final class JoinDelta {
     private final Join join;
     private final StateReader state;
+    private final boolean reportsMoves;
     private final Consumer<Change> output;
     private final KeyMap<Touched> touched = new KeyMap<>();
 
-    JoinDelta(Join join, StateReader state, Consumer<Change> output) {
+    JoinDelta(Join join, StateReader state, boolean reportsMoves, Consumer<Change> output) {
+        this.reportsMoves = reportsMoves;
         this.join = join;
         this.state = state;
         this.output = output;
@@ -33,7 +35,7 @@ final class JoinDelta {
                 for (Pass pass : join.passes) {
                     KeyDelta.Input outer = pass.exchanged() ? key.right : key.left;
                     KeyDelta.Input inner = pass.exchanged() ? key.left : key.right;
-                    new KeyDelta(pass, key.key, outer, inner, output).run();
+                    new KeyDelta(pass, join.splitsKeys() ? null : key.key, outer, inner, output).run();
                 }
             }
             // The rows of every key would otherwise stay in memory until the last is done.
@@ -44,7 +46,7 @@ final class JoinDelta {
 
     private void collect(Side side, List<Change> changes, Predicate<byte[]> wanted) {
         for (Change stored : changes) {
-            Change change = side.change(stored);
+            Change change = side.change(stored, reportsMoves);
             if (change == null) {
                 continue;
             }
@@ -76,7 +78,7 @@ final class JoinDelta {
             Touched key = fetched.get(index);
             Object[] row = values[index] == null ? null : side.row(side.layout.row(key.key, values[index]));
             if (row != null) {
-                inputOf(key, side).untouched = Bucket.of(List.of(new Bucket.Copies(row, 1)));
+                inputOf(key, side).untouched = Bucket.of(List.of(new Bucket.Copies(key.key, row, 1)));
             }
         }
     }

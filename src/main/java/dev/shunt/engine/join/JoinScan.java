@@ -1,5 +1,6 @@
 package dev.shunt.engine.join;
 
+import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.RowScan;
 import dev.shunt.storage.StateReader;
 import java.util.Arrays;
@@ -8,14 +9,18 @@ import java.util.Arrays;
 final class JoinScan implements RowScan {
     private final Join join;
     private final long limit;
-    private final SideScan left;
-    private final SideScan right;
+
+    /** The outer and the inner side of the first pass. */
+    private final SideScan leading;
+
+    private final SideScan following;
     private byte[] stoppedAt;
     private long rowsGiven;
+    private long outerRowsTaken;
 
     private byte[] key;
-    private Bucket leftRows;
-    private Bucket rightRows;
+    private Bucket leadingRows;
+    private Bucket followingRows;
     private int nextPass;
     private Pass pass;
     private Bucket.Cursor outerRows;
@@ -28,11 +33,16 @@ final class JoinScan implements RowScan {
     JoinScan(Join join, StateReader state, Range range) {
         this.join = join;
         this.limit = range.limit();
-        this.left = new SideScan(join.left, join.keyWidth, state, range);
+        boolean exchanged = join.passes.getFirst().exchanged();
+        // The range may start within a key, of which the inner side is then still needed whole.
+        byte[] firstKey =
+                range.from().length > range.prefix().length ? Keys.leading(range.from(), join.keyWidth) : range.from();
+        this.leading = new SideScan(exchanged ? join.right : join.left, join.keyWidth, state, range);
         try {
-            this.right = new SideScan(join.right, join.keyWidth, state, range);
+            this.following = new SideScan(
+                    exchanged ? join.left : join.right, join.keyWidth, state, Range.within(range.prefix(), firstKey));
         } catch (RuntimeException failure) {
-            left.close();
+            leading.close();
             throw failure;
         }
         this.nextPass = join.passes.size();
@@ -40,7 +50,7 @@ final class JoinScan implements RowScan {
 
     @Override
     public boolean next() {
-        while (true) {
+        while (stoppedAt == null) {
             if (innerRows != null) {
                 if (nextForOuterRow()) {
                     rowsGiven++;
@@ -50,36 +60,37 @@ final class JoinScan implements RowScan {
                 nextOuterRow();
             } else if (nextPass < join.passes.size()) {
                 pass = join.passes.get(nextPass++);
-                outerRows = (pass.exchanged() ? rightRows : leftRows).cursor();
+                outerRows = (nextPass == 1 ? leadingRows : followingRows).cursor();
             } else if (!nextKey()) {
                 return false;
             }
         }
+        return false;
     }
 
     private boolean nextKey() {
         if (!join.passes.getFirst().givesAlone(false)) {
-            if (right.key() == null) {
+            if (following.key() == null) {
                 return false;
             }
-            left.skipTo(right.key());
+            leading.skipTo(following.key());
         }
-        key = left.key();
-        if (join.passes.size() > 1
-                && right.key() != null
-                && (key == null || Arrays.compareUnsigned(right.key(), key) < 0)) {
-            key = right.key();
+        key = leading.key();
+        if (!join.splitsKeys()
+                && following.key() != null
+                && (key == null || Arrays.compareUnsigned(following.key(), key) < 0)) {
+            key = following.key();
         }
         if (key == null) {
             return false;
         }
-        if (leftRows != null && entriesRead() >= limit) {
+        if (leadingRows != null && entriesRead() >= limit) {
             stoppedAt = key;
             return false;
         }
-        right.skipTo(key);
-        leftRows = left.take(key);
-        rightRows = right.take(key);
+        following.skipTo(key);
+        leadingRows = leading.take(key);
+        followingRows = following.take(key);
         nextPass = 0;
         return true;
     }
@@ -89,8 +100,11 @@ final class JoinScan implements RowScan {
         if (outer == null) {
             outerRows.close();
             outerRows = null;
+        } else if (join.splitsKeys() && Math.max(outerRowsTaken, rowsGiven) >= limit) {
+            stoppedAt = outer.position();
         } else {
-            innerRows = (pass.exchanged() ? leftRows : rightRows).cursor();
+            outerRowsTaken++;
+            innerRows = (nextPass == 1 ? followingRows : leadingRows).cursor();
             matched = false;
         }
     }
@@ -118,7 +132,7 @@ final class JoinScan implements RowScan {
 
     @Override
     public byte[] position() {
-        return key;
+        return join.splitsKeys() ? outer.position() : key;
     }
 
     @Override
@@ -134,7 +148,7 @@ final class JoinScan implements RowScan {
     /** A join that multiplies rows is charged for what it gives, as that is then most of the work. */
     @Override
     public long entriesRead() {
-        return Math.max(left.entriesRead() + right.entriesRead(), rowsGiven);
+        return Math.max(leading.entriesRead() + following.entriesRead(), Math.max(outerRowsTaken, rowsGiven));
     }
 
     @Override
@@ -144,8 +158,8 @@ final class JoinScan implements RowScan {
 
     @Override
     public void close() {
-        try (left;
-                right;
+        try (leading;
+                following;
                 Bucket.Cursor _ = outerRows;
                 Bucket.Cursor _ = innerRows) {
             outerRows = null;

@@ -36,14 +36,20 @@ final class KeyDelta {
     }
 
     private final Pass pass;
-    private final byte[] key;
+    private final byte[] sharedPosition;
     private final Input outer;
     private final Input inner;
     private final Consumer<Change> output;
 
-    KeyDelta(Pass pass, byte[] key, Input outer, Input inner, Consumer<Change> output) {
+    /** The positions of the outer row in hand. */
+    private byte[] beforeAt;
+
+    private byte[] afterAt;
+
+    /** {@code sharedPosition} is null if each row has its outer row's. */
+    KeyDelta(Pass pass, byte[] sharedPosition, Input outer, Input inner, Consumer<Change> output) {
         this.pass = pass;
-        this.key = key;
+        this.sharedPosition = sharedPosition;
         this.outer = outer;
         this.inner = inner;
         this.output = output;
@@ -51,15 +57,22 @@ final class KeyDelta {
 
     void run() {
         for (Change change : outer.changes) {
+            turnTo(change.beforeAt(), change.afterAt());
             joinChanged(change.before(), change.after(), change.count());
         }
         if (untouchedMayChange()) {
             try (Bucket.Cursor rows = outer.untouched.cursor()) {
                 for (Bucket.Copies next = rows.next(); next != null; next = rows.next()) {
+                    turnTo(next.position(), next.position());
                     joinUntouched(next.row(), next.count());
                 }
             }
         }
+    }
+
+    private void turnTo(byte[] outerBeforeAt, byte[] outerAfterAt) {
+        beforeAt = sharedPosition == null ? outerBeforeAt : sharedPosition;
+        afterAt = sharedPosition == null ? outerAfterAt : sharedPosition;
     }
 
     /** Where only existence counts, the outer side is left unread unless the key gains or loses its last partner. */
@@ -143,7 +156,7 @@ final class KeyDelta {
     private int emit(Object[] before, Object[] after, long count) {
         int present = times(before != null, after != null);
         if (present != 0) {
-            output.accept(Change.at(key, before, after, count));
+            output.accept(new Change(beforeAt, before, afterAt, after, count));
         }
         return present;
     }

@@ -6,6 +6,7 @@ import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.Projection;
 import dev.shunt.engine.store.EntryLayout;
 import dev.shunt.expression.Expression;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /** One side of a join: a store, filtered and projected. */
@@ -37,8 +38,9 @@ final class Side {
     }
 
     /** The side's change for a store's change, or null if it has none. */
-    Change change(Change stored) {
-        if (!stored.affects(projection.mask())) {
+    Change change(Change stored, boolean reportsMoves) {
+        boolean moved = reportsMoves && !Arrays.equals(stored.beforeAt(), stored.afterAt());
+        if (!moved && !stored.affects(projection.mask())) {
             return null;
         }
         Object[] before = row(stored.before());
@@ -46,6 +48,6 @@ final class Side {
                 ? projection.projectAfter(stored, before)
                 : row(stored.after());
         Change change = new Change(stored.beforeAt(), before, stored.afterAt(), after, stored.count());
-        return change.isEmpty() ? null : change;
+        return change.isEmpty() && !(moved && after != null) ? null : change;
     }
 }

@@ -61,7 +61,7 @@ final class SideScan implements AutoCloseable {
             }
             Object[] row = side.row(scan.row());
             if (row != null) {
-                rows.add(new Bucket.Copies(row, scan.count()));
+                rows.add(new Bucket.Copies(scan.position(), row, scan.count()));
             }
             step();
         }

@@ -128,11 +128,17 @@ public final class ShardEpoch {
                         rowsChanged += batch.size();
                         feed(source, batch);
                     });
-                    joined.join().derive(shard.state, left, right, furthest::passed, batcher);
+                    joined.join().derive(shard.state, left, right, furthest::passed, isScanning(source), batcher);
                     batcher.flush();
                 }
             }
         }
+    }
+
+    private boolean isScanning(SourceNode source) {
+        return source.fills().stream()
+                .map(fill -> shard.cursors.of(fill.id()))
+                .anyMatch(cursor -> cursor.started() && !cursor.finished());
     }
 
     /** No feed wants the changes beyond this. */
