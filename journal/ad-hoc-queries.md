@@ -24,3 +24,8 @@ the joins. Next to a scan it does run on the shards, which pass on the rows wher
 **How we know.** 5,000 seeds of `RandomQueriesTest` (40,000 queries, each on three states of the data) agreed with
 PostgreSQL on the first run. That was suspicious, so we broke a rule on purpose, sinking the left-only part of an anti
 join's condition. 2 of 500 seeds noticed: the test can fail, but a rare shape needs a long run, not the 150 seeds of `./check`.
+
+**The memory estimate was wrong at first.** We compared it with the heap after a collection, for eight queries over
+500,000 rows. `MAX` of long texts held 976 MB and had counted 144, because a group's running value was not counted, and
+INTERSECT was 8% under. With both mended, the count is between 1.06 and 2.3 times the real use. DISTINCT and INTERSECT
+come closest to it, and sorts are furthest.

@@ -62,6 +62,18 @@ final class LocalGraph implements AutoCloseable {
         return plan(new Planner(), Codec.decode(Codec.encode(live), GraphVersion.class), desired, false);
     }
 
+    int stores() {
+        return live.dataflow().stores().size();
+    }
+
+    int storesIfBuiltAnew() {
+        return plan(planner, GraphVersion.EMPTY, schema, false)
+                .next()
+                .dataflow()
+                .stores()
+                .size();
+    }
+
     void swap(Plan plan, Schema desired) throws SQLException {
         live = plan.next();
         running = live.dataflow();

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
  * Some migrations are cancelled, and some meet a failover. For a long run, see {@link Seeds}.
  */
 class RandomEditsTest {
-    private static final int CHAIN_LENGTH = 8;
+    private static final int CHAIN_LENGTH = Integer.getInteger("fuzz.chain", 8);
     private static final int EPOCHS_UNDER_WRITES = 6;
 
     private final Tally tally = new Tally();
@@ -56,6 +56,9 @@ class RandomEditsTest {
                     throw new AssertionError(String.join("\n", change.before().statements()) + "\n" + history, e);
                 }
             }
+            // Equal counts would mean that a chain leaves nothing behind.
+            tally.count("stores after the chains", graph.stores());
+            tally.count("stores if built anew", graph.storesIfBuiltAnew());
         }
     }
 

@@ -99,6 +99,7 @@ class QueryRunnerTest {
             strings = {
                 "SELECT * FROM items ORDER BY name",
                 "SELECT DISTINCT name FROM items",
+                "SELECT MAX(repeat(name, 2000)) FROM items WHERE item < 100 GROUP BY item",
                 "SELECT COUNT(DISTINCT name) FROM items",
                 "SELECT COUNT(*) FROM lines JOIN items USING (item)",
                 "SELECT RANK() OVER (ORDER BY name) FROM items",

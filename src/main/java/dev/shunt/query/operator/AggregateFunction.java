@@ -43,15 +43,17 @@ final class AggregateFunction {
         if (value == null || (call.distinct() && !isNew(state, value, memory))) {
             return;
         }
-        if (state.count++ == 0) {
-            state.value = value;
-            return;
-        }
-        state.value = switch (call.kind()) {
+        Object gathered = state.count++ == 0 ? value : combine(state.value, value);
+        memory.holdBytes(MemoryAllowance.sizeOfValue(gathered) - MemoryAllowance.sizeOfValue(state.value));
+        state.value = gathered;
+    }
+
+    private Object combine(Object gathered, Object value) {
+        return switch (call.kind()) {
             case COUNT -> null;
-            case SUM, AVG -> add.evaluate(new Object[] {state.value, value});
-            case MIN, BOOL_AND -> Values.compare(state.value, value) < 0 ? state.value : value;
-            case MAX, BOOL_OR -> Values.compare(state.value, value) > 0 ? state.value : value;
+            case SUM, AVG -> add.evaluate(new Object[] {gathered, value});
+            case MIN, BOOL_AND -> Values.compare(gathered, value) < 0 ? gathered : value;
+            case MAX, BOOL_OR -> Values.compare(gathered, value) > 0 ? gathered : value;
         };
     }
 

@@ -11,7 +11,7 @@ public final class MemoryAllowance {
     private static final long STEP_BYTES = 32 * 1024;
 
     /** An array's header, and the entry or list slot that holds it. */
-    private static final long ROW_OVERHEAD_BYTES = 80;
+    private static final long ROW_OVERHEAD_BYTES = 104;
 
     private final long limitBytes;
     private final AtomicLong usedBytes = new AtomicLong();
@@ -73,13 +73,17 @@ public final class MemoryAllowance {
     private static long sizeOf(Object[] row) {
         long bytes = ROW_OVERHEAD_BYTES;
         for (Object value : row) {
-            bytes += switch (value) {
-                case null -> 8;
-                case String text -> 56 + 2L * text.length();
-                case BigDecimal number -> number.precision() <= 18 ? 48 : 112 + number.precision();
-                default -> 32;
-            };
+            bytes += sizeOfValue(value);
         }
         return bytes;
+    }
+
+    static long sizeOfValue(Object value) {
+        return switch (value) {
+            case null -> 8;
+            case String text -> 56 + 2L * text.length();
+            case BigDecimal number -> number.precision() <= 18 ? 48 : 112 + number.precision();
+            default -> 32;
+        };
     }
 }
