@@ -1,6 +1,6 @@
 # Operators: updates stay pairs, joins keep no state, extremes are mostly inline
 
-**Problem.** Larkspur turns 30,000 writes into about 1.1 million operator rows (write-amplification.md), and most of
+**Problem.** Larkspur turns 30,000 writes into over a million operator rows (write-amplification.md), and most of
 those are updates of a few columns in a wide row. The work of an epoch must follow these changes and not the tables.
 
 The first three choices were reasoned, and their alternatives were not built.
