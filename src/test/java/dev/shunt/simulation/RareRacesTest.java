@@ -12,6 +12,7 @@ import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToWorker;
+import dev.shunt.simulation.client.Client;
 import dev.shunt.simulation.disk.SimulatedReplicas;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Put;
@@ -30,7 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Races that once broke the cluster, staged by hand, as few random runs get there. */
+/** Races that few random runs get to, staged by hand. */
 class RareRacesTest {
     @Test
     void aCancelThatReachesTheLogAfterItsCoordinatorWasDeposedIsStillAnswered() {
@@ -56,6 +57,27 @@ class RareRacesTest {
 
         assertThat(rehearsal.await(cluster.operator.cancel(migration)).phase()).isEqualTo(Phase.ROLLED_BACK);
         assertThat(cluster.world.counts()).containsKey("step fenced: RollBack");
+        rehearsal.finish();
+    }
+
+    @Test
+    void aCoordinatorThatDoesNotKnowThatItWasDeposedAnswersNoRead() {
+        var rehearsal = new Rehearsal(1);
+        SimulatedCluster cluster = rehearsal.cluster;
+        cluster.traffic.stop();
+        cluster.world.runFor(ofSeconds(7));
+        NodeId old = cluster.log.leader().orElseThrow();
+        Client elsewhere = cluster.member(rehearsal.shardLeaderOtherThan(old)).client();
+        cluster.nodes().forEach(node -> cluster.network.cut(node, old));
+        cluster.log.elect(rehearsal.shardLeaderOtherThan(old), ofSeconds(20));
+        cluster.world.runFor(ofMillis(100));
+        Client.Reading basis = rehearsal.await(elsewhere.read(false, Duration.ZERO, _ -> false));
+        rehearsal.await(elsewhere.write(basis, List.of(new Put("orders", 1, List.of(1, 50), 1))));
+
+        CompletableFuture<Client.Reading> read = cluster.member(old).client().read(true, Duration.ZERO, _ -> false);
+        cluster.world.runFor(ofSeconds(1));
+
+        assertThat(read).isNotDone();
         rehearsal.finish();
     }
 

@@ -63,7 +63,7 @@ final class SimulatedCluster implements Observer {
         this.setup = setup;
         network = new Network(world, () -> weather);
         log = new LogGroup(world, network, () -> weather, setup.shape().firstSeats());
-        audits = Audits.watching(world);
+        audits = Audits.watching(world, setup.shape());
         rows = new Rows(world, setup.orders());
         traffic = new Traffic(world, rows, setup.longestThought());
         operator = new Operator(world, audits.migrations(), this::anyDoor);
