@@ -25,6 +25,14 @@ public final class Json {
 
     private Json() {}
 
+    /** Does ahead of time the reflection that the first use of these types would need. */
+    public static void prepare(Class<?>... types) {
+        for (Class<?> type : types) {
+            MAPPER.writerFor(type);
+            MAPPER.readerFor(type);
+        }
+    }
+
     public static String write(Object value) {
         try {
             return MAPPER.writeValueAsString(value);

@@ -1,9 +1,11 @@
 package dev.shunt.cli;
 
 import dev.shunt.admin.Json;
+import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
 import dev.shunt.client.Unreachable;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import picocli.CommandLine;
@@ -17,8 +19,9 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         version = "shunt 0.1.0",
         scope = ScopeType.INHERIT,
-        exitCodeOnInvalidInput = Exit.BAD_INPUT,
-        subcommands = {
+        exitCodeOnInvalidInput = Exit.BAD_INPUT)
+public final class Main {
+    private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
             UpCommand.class,
             DownCommand.class,
@@ -30,16 +33,27 @@ import picocli.CommandLine.ScopeType;
             CancelCommand.class,
             RevertCommand.class,
             AddNodeCommand.class,
-            DrainCommand.class
-        })
-public final class Main {
+            DrainCommand.class);
+
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(new CommandLine(new Main())
+        AdminClient.warmUp();
+        System.exit(commandLine(arguments)
                 .registerConverter(ClusterUrl.class, ClusterUrl::parse)
                 .setExecutionExceptionHandler(Main::report)
                 .execute(arguments));
+    }
+
+    /** Reading a command's annotations is slow, and counts toward a change's time to live, so only the one named is read. */
+    private static CommandLine commandLine(String[] arguments) {
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(command -> arguments.length > 0
+                        && command.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        var commandLine = new CommandLine(new Main());
+        (named.isEmpty() ? COMMANDS : named).forEach(commandLine::addSubcommand);
+        return commandLine;
     }
 
     /** The launcher script, which starts nodes with the right JVM and options. */

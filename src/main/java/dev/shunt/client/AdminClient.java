@@ -5,6 +5,7 @@ import dev.shunt.admin.Protocol;
 import dev.shunt.admin.Protocol.ApplyReply;
 import dev.shunt.admin.Protocol.MigrationReport;
 import dev.shunt.admin.Protocol.PlanReply;
+import dev.shunt.value.SqlState;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -12,8 +13,10 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TimeZone;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.postgresql.Driver;
 
 /** Makes the requests of {@link Protocol}, moving on from nodes that are dead, frozen or cut off. */
 public final class AdminClient implements AutoCloseable {
@@ -29,6 +32,18 @@ public final class AdminClient implements AutoCloseable {
 
     public AdminClient(ClusterUrl url) {
         this.url = url;
+    }
+
+    /** Loads the JSON mapper and the driver on other cores, while the caller is still reading its arguments. */
+    public static void warmUp() {
+        Thread.ofPlatform()
+                .daemon()
+                .start(() -> Json.prepare(
+                        Protocol.ApplyRequest.class, ApplyReply.class, MigrationReport.class, Protocol.Watch.class));
+        Thread.ofPlatform().daemon().start(() -> {
+            Driver.isRegistered();
+            TimeZone.getDefault();
+        });
     }
 
     public PlanReply plan(Protocol.PlanRequest request) {
@@ -88,6 +103,7 @@ public final class AdminClient implements AutoCloseable {
     private <T> T call(String command, Object request, Class<T> reply, Duration timeout) {
         String sql = "CALL shunt." + command + "('" + Json.write(request).replace("'", "''") + "')";
         long deadline = System.nanoTime() + PATIENCE.toNanos();
+        String trouble = "";
         for (int tries = 1; ; tries++) {
             try {
                 return Json.read(query(sql, timeout), reply);
@@ -95,10 +111,14 @@ public final class AdminClient implements AutoCloseable {
                 if (!isPassing(failure)) {
                     throw new IllegalStateException(failure.getMessage(), failure);
                 }
+                // A node that answered knows more than a connection that failed.
+                if (trouble.isEmpty() || SqlState.CLUSTER_UNAVAILABLE.code().equals(failure.getSQLState())) {
+                    trouble = String.valueOf(failure.getMessage());
+                }
                 close();
                 node = (node + 1) % url.addresses().size();
                 if (tries >= url.addresses().size() && System.nanoTime() - deadline > 0) {
-                    throw new Unreachable("Cannot reach the cluster at " + url + ": " + failure.getMessage());
+                    throw new Unreachable("Cannot reach the cluster at " + url + ": " + trouble);
                 }
                 if (tries % url.addresses().size() == 0) {
                     LockSupport.parkNanos(PAUSE_BETWEEN_ROUNDS.toNanos());

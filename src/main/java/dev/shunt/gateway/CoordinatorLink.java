@@ -42,7 +42,11 @@ final class CoordinatorLink {
 
     /** For requests that may be repeated: tries through a failover. */
     <Q, R> R ask(Endpoint<Q, R> endpoint, Q request) {
-        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        return ask(endpoint, request, PATIENCE);
+    }
+
+    <Q, R> R ask(Endpoint<Q, R> endpoint, Q request, Duration patience) {
+        long deadline = System.nanoTime() + patience.toNanos();
         String trouble = "no coordinator is in touch with " + transport.self()
                 + "; a majority of the log's nodes may be down or cut off";
         do {

@@ -14,11 +14,15 @@ import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Transport;
 import dev.shunt.worker.Worker;
+import java.time.Duration;
 
 /** Serves this node's client connections, each of which calls it on a thread of its own. */
 public final class Gateway implements Database, Worker.Readers {
     /** A write this large takes seconds to compute, so its client waits for that and not those who read after it. */
     private static final int ROWS_ACKNOWLEDGED_ONCE_VISIBLE = 200_000;
+
+    /** The command line has other nodes to try, and should hear why this one cannot help. */
+    private static final Duration COMMAND_PATIENCE = Duration.ofSeconds(1);
 
     private final Transport transport;
     private final CoordinatorLink coordinator;
@@ -82,7 +86,7 @@ public final class Gateway implements Database, Worker.Readers {
     @Override
     public String administer(String command, String request) {
         return coordinator
-                .ask(ToCoordinator.ADMINISTER, new ToCoordinator.Command(command, request))
+                .ask(ToCoordinator.ADMINISTER, new ToCoordinator.Command(command, request), COMMAND_PATIENCE)
                 .json();
     }
 
