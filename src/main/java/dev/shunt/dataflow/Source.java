@@ -12,15 +12,15 @@ public sealed interface Source {
     record Stored(StoreId store) implements Source {}
 
     /**
-     * All that a MINIMUM or MAXIMUM of live groups has been fed: the group's key, then the value. Coarser groups are filled
-     * from it. It is only for feeds, and cannot be read.
+     * All that a MINIMUM or MAXIMUM of live groups has been fed: the group's key, then the value. Coarser groups are
+     * filled from it. It is only for feeds, and cannot be read.
      */
     record FedValues(StoreId store, int accumulator) implements Source {}
 
     /**
-     * Pairs the rows whose first {@code keyWidth} key columns are equal, NULL matching NULL, and for which the condition
-     * holds. Both stores have the same partition width, of at most {@code keyWidth}, so matching rows share a shard.
-     * The condition and the result see the left side's columns, then the right side's.
+     * Pairs the rows whose first {@code keyWidth} key columns are equal, NULL matching NULL, and for which the
+     * condition holds. Both stores have the same partition width, of at most {@code keyWidth}, so matching rows share a
+     * shard. The condition and the result see the left side's columns, then the right side's.
      */
     record Joined(JoinKind kind, int keyWidth, Side left, Side right, Expression condition) implements Source {}
 

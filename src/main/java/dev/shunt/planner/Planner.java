@@ -11,6 +11,8 @@ public final class Planner {
     private final GraphReader reader = new GraphReader();
 
     /**
+     * Plans the way from the live version to the desired sources.
+     *
      * @throws dev.shunt.value.SqlException if the sources are not a valid graph
      * @throws Refusal if the change would lose data or cannot be made safely
      */

@@ -21,8 +21,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Each rule's golden plans, with those in which it must decline. Every plan is also carried out under writes. To fill in
- * the plan of a new case, leave it empty and run with {@code -Dgolden.write=true}; then review it.
+ * Each rule's golden plans, with those in which it must decline. Every plan is also carried out under writes. To fill
+ * in the plan of a new case, leave it empty and run with {@code -Dgolden.write=true}; then review it.
  */
 class ScenarioTest {
     private static Connection postgres;

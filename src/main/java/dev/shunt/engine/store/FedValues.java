@@ -16,8 +16,8 @@ import java.util.List;
 import java.util.function.ToIntBiFunction;
 
 /**
- * Reads a {@link Source.FedValues}. A value's position is the key that it has, or would have, in the overflow, so a scan
- * can stop within a large group.
+ * Reads a {@link Source.FedValues}. A value's position is the key that it has, or would have, in the overflow, so a
+ * scan can stop within a large group.
  */
 public final class FedValues {
     private final Store.Groups groups;

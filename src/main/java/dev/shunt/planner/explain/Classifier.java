@@ -18,6 +18,8 @@ public final class Classifier {
     public record Definition(ViewDigest digest, List<Field> fields) {}
 
     /**
+     * What the plan does to one view.
+     *
      * @param steps the work on the view's account
      * @param losesState whether a store that was kept for the view is freed
      * @param isReadAlike whether it is computed from the same state in the same way

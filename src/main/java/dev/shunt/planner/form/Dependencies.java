@@ -9,6 +9,9 @@ import java.util.Set;
 
 /** What rows have in common if they agree on some terms, going by keys and equalities. */
 public final class Dependencies {
+    /** A join's key holds those of its sides, and so can double at each step of a chain. */
+    private static final int LONGEST_KEY = 32;
+
     private final Rows rows;
     private final Set<Term> given;
     /** Terms known up to SQL equality, which is enough to find a row by its key. */
@@ -36,7 +39,9 @@ public final class Dependencies {
                     .ifPresent(leaves ->
                             leaves.forEach(leaf -> key.add(rows.classOf(leaf).getFirst())));
         }
-        return of(rows, key).fixesRow() ? Optional.of(minimal(rows, key)) : Optional.empty();
+        return key.size() <= LONGEST_KEY && of(rows, key).fixesRow()
+                ? Optional.of(minimal(rows, key))
+                : Optional.empty();
     }
 
     /** The terms, in their order, without those that the rest determine. */

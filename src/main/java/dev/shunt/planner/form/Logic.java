@@ -15,6 +15,9 @@ import java.util.Set;
 
 /** Puts questions about terms to {@code expression.logic}, which knows only numbered columns. */
 public final class Logic {
+    /** Trying each conjunct against more than this many on the same leaves takes long, and seldom finds anything. */
+    private static final int MOST_PREMISES = 12;
+
     private final List<Leaf> leaves;
 
     private Logic(Term... terms) {
@@ -115,7 +118,9 @@ public final class Logic {
                     .toList();
             boolean mayBeTrivial = conjunct instanceof Term.Call call
                     && (call.function() == Function.OR || call.function() == Function.NOT);
-            if ((mayBeTrivial || !related.isEmpty()) && implies(Terms.and(related), conjunct)) {
+            if ((mayBeTrivial || !related.isEmpty())
+                    && related.size() <= MOST_PREMISES
+                    && implies(Terms.and(related), conjunct)) {
                 kept.remove(conjunct);
             }
         }

@@ -18,7 +18,7 @@ public sealed interface Term extends Identity.Bearer {
         return 1;
     }
 
-    /** @param scale the number of decimals, if every value has the same */
+    /** An attribute of an instance. {@code scale} is its number of decimals, if every value has the same. */
     record Leaf(Instance instance, Attribute attribute, boolean neverNull, OptionalInt scale, Identity id)
             implements Term {
         @Override

@@ -69,8 +69,8 @@ final class Aggregation {
     }
 
     /**
-     * Whether the condition only picks some values of one key that is text or a flag. Such a key has few values, so it is
-     * cheap to keep the groups of all, and then views that pick differently share them.
+     * Whether the condition only picks some values of one key that is text or a flag. Such a key has few values, so it
+     * is cheap to keep the groups of all, and then views that pick differently share them.
      */
     private static boolean picksCategories(Term condition, List<Term> keys) {
         return keys.stream()
@@ -154,8 +154,8 @@ final class Aggregation {
     }
 
     /**
-     * Finite values are added exactly, so that a delete undoes an insert. Of the others NaN is the greatest, so the least
-     * plus the greatest is what they add up to.
+     * Finite values are added exactly, so that a delete undoes an insert. Of the others NaN is the greatest, so the
+     * least plus the greatest is what they add up to.
      */
     private static Term sumOfDoubles(Term value, Measurer measurer) {
         Term exact = Terms.call(Function.EXACT_NUMERIC, Type.NUMERIC, value);

@@ -6,8 +6,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * A relation within a view, with what it has not yet had to evaluate. PostgreSQL merges subqueries into the query around
- * them, so a column fails only for the rows that reach its use, and a conjunct is guarded by those written elsewhere.
+ * A relation within a view, with what it has not yet had to evaluate. PostgreSQL merges subqueries into the query
+ * around them, so a column fails only for the rows that reach its use, and a conjunct is guarded by those written
+ * elsewhere.
  *
  * @param carried the rows, with the columns and then the conjuncts that can fail, which are not yet applied
  * @param risky for each column, whether this view's part of it can fail

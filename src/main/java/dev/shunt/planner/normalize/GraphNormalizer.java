@@ -17,6 +17,7 @@ import java.util.Map;
 public final class GraphNormalizer {
     // Written out, a chain of views can double at each step. Beyond these sizes a view is stored for its readers.
     private static final int MOST_INSTANCES = 16;
+    private static final int MOST_CONDITIONS = 64;
     private static final int MOST_BRANCHES = 64;
     private static final int LARGEST_TERM = 400;
 
@@ -51,8 +52,10 @@ public final class GraphNormalizer {
 
     private static boolean isLarge(Block block) {
         return block.rows().instances().size() > MOST_INSTANCES
+                || block.rows().conditions().size() > MOST_CONDITIONS
                 || (block.rows().soleAtom().orElse(null) instanceof Atom.Union union
                         && union.branches().size() > MOST_BRANCHES)
+                || block.rows().conditions().stream().anyMatch(GraphNormalizer::isLarge)
                 || block.columns().stream().anyMatch(GraphNormalizer::isLarge);
     }
 

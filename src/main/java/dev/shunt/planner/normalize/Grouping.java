@@ -22,8 +22,10 @@ import java.util.Optional;
  * The normal form of one GROUP BY.
  *
  * <p>Groups of whole groups are groups of the rows beneath: each of those rows is in one finer group, whose keys decide
- * its coarser group. Counts, sums and extremes of the finer groups add up to those of the rows. So a reader that rolls a
- * view up to some grain is the same whatever grain the view has. A filter on the finer keys is one on the rows. A filter or a key that uses one of the finer measures, as HAVING does, breaks that argument, and then the finer groups are the input.
+ * its coarser group. Counts, sums and extremes of the finer groups add up to those of the rows. So a reader that rolls
+ * a view up to some grain is the same whatever grain the view has. A filter on the finer keys is one on the rows. A
+ * filter or a key that uses one of the finer measures, as HAVING does, breaks that argument, and then the finer groups
+ * are the input.
  */
 final class Grouping {
     /** A value and the rows over which to measure it. */

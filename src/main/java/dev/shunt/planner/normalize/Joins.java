@@ -98,8 +98,8 @@ final class Joins {
     }
 
     /**
-     * The columns of a side that may have no match. Only leaves pass through the join and the rest is computed above it,
-     * so that a change of formula changes no state.
+     * The columns of a side that may have no match. Only leaves pass through the join and the rest is computed above
+     * it, so that a change of formula changes no state.
      */
     private static List<Term> padded(Instance join, Side side, List<Term> columns, List<Boolean> risky) {
         Term matched = join.leaf(new Passed(side, Terms.TRUE));

@@ -151,7 +151,9 @@ final class GroupPlacer {
                 id, keyWidth, design.shape().partitionWidth(), List.of(placed), List.of(), Optional.empty()));
     }
 
-    /** The live accumulator that is least work to turn into this column. The first has its own meaning, and stays first. */
+    /**
+     * The live accumulator that is least work to turn into this column. The first has its own meaning, and stays first.
+     */
     private Optional<Match> nearest(Store.Groups store, int column) {
         return store.accumulators().stream()
                 .limit(column == 0 ? 1 : Long.MAX_VALUE)
@@ -190,8 +192,8 @@ final class GroupPlacer {
     }
 
     /**
-     * A total of an accumulator that starts at zero is owed nothing: all of it will arrive as changes. That saves a scan
-     * for groups that exist. New groups scan their input anyway, and would only be rewritten with each piece.
+     * A total of an accumulator that starts at zero is owed nothing: all of it will arrive as changes. That saves a
+     * scan for groups that exist. New groups scan their input anyway, and would only be rewritten with each piece.
      */
     private boolean startsAtNothing(Wire wire, Cell cell) {
         Expression value = wire.columns().getLast();

@@ -10,11 +10,11 @@ import java.util.Optional;
 /**
  * The wires that turn a fork of one part into another, by the rows that differ.
  *
- * <p>Safety: a fork starts as the sum of the old wires, and the old wires keep it so. The others are filled, so they end
- * as new minus old, and the total is the sum of the new wires. This holds for any two parts of one shape, whatever they
- * mean; pairing wires only decides how little is written. An old wire may be moved onto forks of its inputs, since they
- * start equal, and then it brings along the patches made above. Only rows that an old wire gives are taken back, each by
- * one wire, so no count is ever negative.
+ * <p>Safety: a fork starts as the sum of the old wires, and the old wires keep it so. The others are filled, so they
+ * end as new minus old, and the total is the sum of the new wires. This holds for any two parts of one shape, whatever
+ * they mean; pairing wires only decides how little is written. An old wire may be moved onto forks of its inputs, since
+ * they start equal, and then it brings along the patches made above. Only rows that an old wire gives are taken back,
+ * each by one wire, so no count is ever negative.
  *
  * @param distance a rough measure of how much differs
  * @param isEmpty whether the old part is the new one already

@@ -25,7 +25,9 @@ import java.util.stream.Collectors;
  * Fills an accumulator from finer live groups, in place of the rows beneath them.
  *
  * <p>Safety: both group the same rows, and the finer key decides the coarser one, so the finer totals add up to the
- * coarser at every point. A total's state is only its value, so at the swap it can be fed from the rows instead. A minimum or maximum needs every value to survive deletes, so it takes all those that the finer one was fed, which must have had the same route.
+ * coarser at every point. A total's state is only its value, so at the swap it can be fed from the rows instead. A
+ * minimum or maximum needs every value to survive deletes, so it takes all those that the finer one was fed, which must
+ * have had the same route.
  */
 final class RollUp {
     private record Candidate(Wire wire, int keyWidth, int formulaSize) {}
@@ -56,7 +58,9 @@ final class RollUp {
                         design.countsUnit(cell) ? List.of(nearest.wire, usual.getLast()) : List.of(nearest.wire));
     }
 
-    /** Groups of more rows will do if their key tells which. Tried are no conditions, and those on each set of leaves. */
+    /**
+     * Groups of more rows will do if their key tells which. Tried are no conditions, and those on each set of leaves.
+     */
     private static List<List<Term>> filtersToLift(Rows rows) {
         var filters = new ArrayList<List<Term>>(List.of(List.of()));
         filters.addAll(rows.conditions().stream()

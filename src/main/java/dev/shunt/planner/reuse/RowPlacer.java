@@ -129,7 +129,9 @@ final class RowPlacer {
         }
     }
 
-    /** The new wires with the store's columns. Unread ones are taken from the only old wire, if it has the same input. */
+    /**
+     * The new wires with the store's columns. Unread ones are taken from the only old wire, if it has the same input.
+     */
     private Optional<List<Wire>> arranged(
             Store.Derived store, List<Integer> positions, BiPredicate<Wire, Wire> sameInput) {
         List<Wire> before = bench.circuit().wiresInto(Part.whole(store.id()));

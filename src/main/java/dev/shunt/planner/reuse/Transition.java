@@ -23,9 +23,9 @@ import java.util.Set;
 /**
  * The dataflows during and after a change.
  *
- * <p>A part is built only if something would need it even with every live part fed as it is now. After that, a live part
- * takes the wires of its new definition wherever those need nothing more. So a rewording builds nothing, and state that
- * an earlier change left behind goes as soon as nothing has to read it.
+ * <p>A part is built only if something would need it even with every live part fed as it is now. After that, a live
+ * part takes the wires of its new definition wherever those need nothing more. So a rewording builds nothing, and state
+ * that an earlier change left behind goes as soon as nothing has to read it.
  */
 public final class Transition {
     private final Workbench bench;
@@ -37,26 +37,12 @@ public final class Transition {
 
     Transition(Workbench bench, List<Wire> readers, Collection<StoreId> checks) {
         this.bench = bench;
-        Circuit live = bench.live().circuit();
         Set<Part> roots = bench.circuit().readBy(readers);
         checks.forEach(check -> roots.add(Part.whole(check)));
-        Set<Part> needed = bench.circuit().upstreamOf(roots);
-
-        Circuit next = bench.circuit().copy();
-        bench.rewirings().forEach((part, wires) -> {
-            boolean available = next.readBy(wires).stream().allMatch(read -> live.has(read) || needed.contains(read));
-            if (available
-                    && (inputs(wires).equals(inputs(live.wiresInto(part))) || !next.dependsOn(wires, part.store()))) {
-                next.connect(part, wires);
-            }
-        });
-        for (Store store : bench.circuit().stores()) {
-            if (store instanceof Store.Derived derived && derived.forkOf().isPresent()) {
-                next.put(Stores.like(derived, store.id(), List.of(), Optional.empty()));
-            }
-        }
-        kept = next.upstreamOf(roots);
         var limits = new RankLimits();
+
+        Circuit next = rewired(bench.circuit().upstreamOf(roots));
+        kept = next.upstreamOf(roots);
         limits.admit(readers);
         kept.forEach(part -> limits.admit(next.wiresInto(part)));
         limits.applyTo(next);
@@ -65,22 +51,41 @@ public final class Transition {
 
         Circuit meanwhile = bench.circuit().copy();
         bench.steps().forEach((part, step) -> meanwhile.connect(part, step.during()));
-        var running = new HashSet<>(kept);
-        live.stores().forEach(store -> running.addAll(Part.of(store)));
-        Set<Part> all = meanwhile.upstreamOf(running);
+        var wanted = new HashSet<>(kept);
+        bench.live().circuit().stores().forEach(store -> wanted.addAll(Part.of(store)));
+        Set<Part> running = meanwhile.upstreamOf(wanted);
         steps = bench.steps().values().stream()
-                .filter(step -> all.contains(step.part()))
+                .filter(step -> running.contains(step.part()))
                 .toList();
         makeForksWait(meanwhile);
-        live.stores().forEach(limits::admit);
+        bench.live().circuit().stores().forEach(limits::admit);
         steps.forEach(step -> limits.admit(step.during()));
         limits.applyTo(meanwhile);
-        during = new Lowering(meanwhile, all, bench::nextNumber).dataflow();
+        during = new Lowering(meanwhile, running, bench::nextNumber).dataflow();
+    }
+
+    /** The circuit after the swap, when forks stand alone. {@code needed} is what must exist whatever is rewired. */
+    private Circuit rewired(Set<Part> needed) {
+        Circuit live = bench.live().circuit();
+        Circuit next = bench.circuit().copy();
+        bench.rewirings().forEach((part, wires) -> {
+            boolean available = next.readBy(wires).stream().allMatch(read -> live.has(read) || needed.contains(read));
+            boolean sameInputs = inputs(wires).equals(inputs(live.wiresInto(part)));
+            if (available && (sameInputs || !next.dependsOn(wires, part.store()))) {
+                next.connect(part, wires);
+            }
+        });
+        for (Store store : bench.circuit().stores()) {
+            if (store instanceof Store.Derived derived && derived.forkOf().isPresent()) {
+                next.put(Stores.like(derived, store.id(), List.of(), Optional.empty()));
+            }
+        }
+        return next;
     }
 
     /**
-     * After the swap nothing says what a fork came from, so a checkpoint must hold it first. The swap waits for one only
-     * if there is a fill, so where there is none, a fork is given one of no rows.
+     * After the swap nothing says what a fork came from, so a checkpoint must hold it first. The swap waits for one
+     * only if there is a fill, so where there is none, a fork is given one of no rows.
      */
     private void makeForksWait(Circuit meanwhile) {
         if (steps.stream().flatMap(step -> step.during().stream()).anyMatch(Wire::fill)) {

@@ -136,8 +136,8 @@ final class Workbench {
     }
 
     /**
-     * With a fill, unless the input has no rows yet to give. An input that is itself being filled could pass its rows on
-     * as changes, but then nothing would pace them, and each piece would rewrite all the stores below.
+     * With a fill, unless the input has no rows yet to give. An input that is itself being filled could pass its rows
+     * on as changes, but then nothing would pace them, and each piece would rewrite all the stores below.
      */
     Wire filled(Wire wire) {
         return wire.withFill(

@@ -63,7 +63,9 @@ public final class Circuit {
         return parts;
     }
 
-    /** Whether the store feeds the readers by any of its parts, however indirectly, so that they cannot also feed it. */
+    /**
+     * Whether the store feeds the readers by any of its parts, however indirectly, so that they cannot also feed it.
+     */
     public boolean dependsOn(List<Wire> readers, StoreId store) {
         var seen = new HashSet<StoreId>();
         var open = new ArrayDeque<>(readers);

@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.OptionalLong;
 
 /**
- * Sets how many ranks each ranking shows. It keeps all of its rows anyway, and each reader filters by rank itself, so the
- * limit only saves work, and may change from one dataflow to the next.
+ * Sets how many ranks each ranking shows. It keeps all of its rows anyway, and each reader filters by rank itself, so
+ * the limit only saves work, and may change from one dataflow to the next.
  */
 public final class RankLimits {
     private static final long ALL = Long.MAX_VALUE;
