@@ -66,6 +66,7 @@ class ScenarioTest {
         try (var rig = new PlannerRig(postgres, scenario.live())) {
             for (Scenario.Edit edit : scenario.edits()) {
                 rig.epoch(writes.next(rig.live().catalog(), 60), 0);
+                rig.verify("before the edit");
                 Plan plan = rig.begin(edit.graph(), PlannerRig.USUAL);
                 if (plan.tables().stream().allMatch(table -> table.changeClass() == ChangeClass.METADATA)) {
                     assertNoRowIsTouched(rig.epoch(List.of(), 100));
