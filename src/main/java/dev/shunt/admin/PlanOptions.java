@@ -2,5 +2,4 @@ package dev.shunt.admin;
 
 import java.util.Optional;
 
-public record PlanOptions(
-        boolean fullRefresh, boolean allowRebuild, boolean allowDataLoss, Optional<Long> windowMillis) {}
+public record PlanOptions(boolean fullRefresh, boolean allowRebuild, boolean allowDataLoss, Optional<Budget> budget) {}

@@ -1,5 +1,6 @@
 package dev.shunt.admin;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.topology.Standing;
 import java.util.List;
@@ -36,7 +37,8 @@ public interface Protocol {
             long liveVersion,
             List<TableChange> tables,
             int untouched,
-            double estimatedSeconds) {}
+            double estimatedSeconds,
+            Optional<Estimate> estimate) {}
 
     /**
      * @param token chosen by the caller, so that a repeated request finds the migration that it started
@@ -74,13 +76,19 @@ public interface Protocol {
             String detail,
             List<TableChange> tables,
             List<TableWork> work,
-            double estimatedSeconds,
+            Estimate estimate,
             long startedAtMillis,
             long elapsedMillis,
             int refusedSteps) {
+        /** A migration that is late still finishes. */
+        @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+        public boolean late() {
+            return elapsedMillis > 1000 * estimate.upperSeconds();
+        }
+
         public MigrationReport withRefusedSteps(int count) {
             return new MigrationReport(
-                    id, author, phase, detail, tables, work, estimatedSeconds, startedAtMillis, elapsedMillis, count);
+                    id, author, phase, detail, tables, work, estimate, startedAtMillis, elapsedMillis, count);
         }
     }
 

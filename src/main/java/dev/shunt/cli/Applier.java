@@ -1,5 +1,6 @@
 package dev.shunt.cli;
 
+import dev.shunt.admin.Budget;
 import dev.shunt.admin.Protocol;
 import dev.shunt.admin.Protocol.MigrationReport;
 import dev.shunt.algebra.SourceFile;
@@ -24,8 +25,8 @@ final class Applier {
 
     private long lastLineAtMillis;
 
-    int apply(List<SourceFile> sources, AdminClient client, ClusterOptions cluster) {
-        Protocol.PlanRequest request = flags.request(sources);
+    int apply(List<SourceFile> sources, Budget standing, AdminClient client, ClusterOptions cluster) {
+        Protocol.PlanRequest request = flags.request(sources, standing);
         Optional<Long> plannedVersion = Optional.empty();
         if (!yes) {
             Protocol.PlanReply plan = client.plan(request);

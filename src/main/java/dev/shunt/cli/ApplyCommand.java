@@ -26,7 +26,7 @@ final class ApplyCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (AdminClient client = cluster.connect()) {
-            return applier.apply(GraphFolder.read(graph), client, cluster);
+            return applier.apply(GraphFolder.read(graph), BudgetFile.beside(graph), client, cluster);
         }
     }
 }

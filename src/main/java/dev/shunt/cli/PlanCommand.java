@@ -30,7 +30,7 @@ final class PlanCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (AdminClient client = cluster.connect()) {
-            Protocol.PlanReply plan = client.plan(flags.request(GraphFolder.read(graph)));
+            Protocol.PlanReply plan = client.plan(flags.request(GraphFolder.read(graph), BudgetFile.beside(graph)));
             if (plan.problem().isPresent()) {
                 return cluster.fail(plan.problem().get());
             }

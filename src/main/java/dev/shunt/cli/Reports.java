@@ -45,17 +45,21 @@ final class Reports {
             if (!table.readsFrom().isEmpty()) {
                 text.add(indent + "reads: " + String.join(", ", table.readsFrom()));
             }
+            plan.estimate()
+                    .flatMap(estimate -> EstimateReports.table(estimate, table.name()))
+                    .ifPresent(cost -> text.add(indent + cost));
         }
         if (shown.size() < plan.tables().size()) {
             text.add("  and " + (plan.tables().size() - shown.size()) + " more");
         }
-        return text.add(String.format(
-                        Locale.ROOT,
-                        "%s, %d untouched; about %.1f s.",
-                        classes(plan.tables()),
-                        plan.untouched(),
-                        plan.estimatedSeconds()))
-                .toString();
+        text.add(String.format(
+                Locale.ROOT,
+                "%s, %d untouched; about %.1f s.",
+                classes(plan.tables()),
+                plan.untouched(),
+                plan.estimatedSeconds()));
+        plan.estimate().flatMap(EstimateReports::total).ifPresent(text::add);
+        return text.toString();
     }
 
     static String migration(MigrationReport report) {
@@ -67,7 +71,7 @@ final class Reports {
         };
         return String.format(
                 Locale.ROOT,
-                "Migration %d %s %.1f s: %s; %,d rows read, %,d written%s.%s",
+                "Migration %d %s %.1f s: %s; %,d rows read, %,d written%s. %s%s",
                 report.id(),
                 state,
                 report.elapsedMillis() / 1000.0,
@@ -79,6 +83,7 @@ final class Reports {
                 report.refusedSteps() == 0
                         ? ""
                         : "; " + report.refusedSteps() + " steps of a deposed coordinator refused",
+                EstimateReports.againstOutcome(report),
                 report.detail().isEmpty() ? "" : " Reason: " + report.detail());
     }
 

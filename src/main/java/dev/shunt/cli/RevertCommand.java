@@ -1,5 +1,6 @@
 package dev.shunt.cli;
 
+import dev.shunt.admin.Budget;
 import dev.shunt.admin.Protocol;
 import dev.shunt.client.AdminClient;
 import java.util.concurrent.Callable;
@@ -19,7 +20,7 @@ final class RevertCommand implements Callable<Integer> {
         try (AdminClient client = cluster.connect()) {
             return client.priorSources()
                     .files()
-                    .map(sources -> applier.apply(sources, client, cluster))
+                    .map(sources -> applier.apply(sources, Budget.UNLIMITED, client, cluster))
                     .orElseGet(() -> cluster.fail(new Protocol.Problem(
                             Protocol.Problem.Kind.REFUSED, "There is no earlier version. Nothing was changed.")));
         }

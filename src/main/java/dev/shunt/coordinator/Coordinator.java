@@ -46,12 +46,18 @@ final class Coordinator {
         roster = new Roster(term);
         prober = new Prober(term, roster);
         replicas = new ReplicaKeeper(term, roster);
-        pace = new Pace(surroundings.limits());
+        pace = new Pace(surroundings.limits(), term.loop().now());
         layouts = new Layouts(term, surroundings.background());
         generations = new Generations(term, roster, pace);
         writes = new WriteIntake(term, roster, pace);
         reads = new ReadPoints(term, generations);
-        migrations = new Migrations(term, surroundings.planner(), surroundings.background());
+        migrations = new Migrations(
+                term,
+                new Admissions(
+                        term,
+                        new Surveyor(term, roster, pace.meter()),
+                        surroundings.planner(),
+                        surroundings.background()));
         seats = new SeatKeeper(term, roster);
         membership = new Membership(term, roster, replicas, generations);
         administration =
@@ -94,6 +100,7 @@ final class Coordinator {
     }
 
     private void review() {
+        pace.meter().committed(term.loop().now(), term.ledger().committed());
         prober.review();
         replicas.review();
         seats.review();

@@ -45,6 +45,7 @@ final class EpochDriver {
     private EpochId epoch;
     private CommitPoint point;
     private Optional<Stage> stage = Optional.empty();
+    private Optional<FillPace> fills = Optional.empty();
     private Duration startedAt;
     private boolean busy = true;
     private boolean filled;
@@ -111,6 +112,7 @@ final class EpochDriver {
         return term.state().journal().filling().isPresent()
                 && !filled
                 && caughtUp
+                && fills.filter(current -> current.isDue(term.loop().now())).isPresent()
                 && checkpoints.pressure() < PRESSURE_THAT_STOPS_FILLS;
     }
 
@@ -119,12 +121,12 @@ final class EpochDriver {
         startedAt = term.loop().now();
         epoch = epoch.next();
         Optional<byte[]> dataflow = enter(work.journal());
-        long fillRows = wantsToFill() ? pace.fillRowsPerShard() : 0;
+        long fillRows = wantsToFill() ? fills.orElseThrow().take(startedAt) : 0;
         Map<NodeId, ChangeBlock> changes = route(work.writes());
         crew.order(
                 ToWorker.RUN,
                 (node, fence) -> new ToWorker.RunEpoch(fence, epoch, dataflow, changes.get(node), fillRows),
-                reports -> finish(work, fillRows > 0, reports));
+                reports -> finish(work, fillRows, reports));
     }
 
     /** The journal's dataflow, if the workers do not have it yet. */
@@ -135,9 +137,7 @@ final class EpochDriver {
         }
         stage = next;
         filled = false;
-        if (journal.filling().isPresent()) {
-            pace.restart();
-        }
+        fills = journal.filling().map(running -> pace.begin(running.migration(), startedAt));
         return Optional.of(Codec.encodeCompressed(journal.dataflow()));
     }
 
@@ -155,7 +155,7 @@ final class EpochDriver {
                         Map.Entry::getKey, entry -> entry.getValue().build()));
     }
 
-    private void finish(Ledger.Work work, boolean scanned, List<EpochReport> reports) {
+    private void finish(Ledger.Work work, long fillRows, List<EpochReport> reports) {
         Duration took = term.loop().since(startedAt);
         Stretch writes = work.writes();
         LOG.debug(
@@ -165,11 +165,9 @@ final class EpochDriver {
                 reports.stream()
                         .mapToLong(report -> report.outcome().rowsChanged())
                         .sum(),
-                scanned ? pace.fillRowsPerShard() : 0,
+                fillRows,
                 took.toMillis());
-        if (caughtUp) {
-            pace.observe(took, writes.rows(), scanned);
-        }
+        measure(took, writes.rows(), fillRows > 0, reports);
         point = writes.end();
         busy = false;
         checkpoints.worked(
@@ -186,6 +184,24 @@ final class EpochDriver {
             var publication =
                     new Publication(epoch, point, work.journal().live().number(), failures);
             crew.record(new Step.Publish(publication, term.loop().wallMillis()), () -> {});
+        }
+    }
+
+    private void measure(Duration took, long rowsWritten, boolean scanned, List<EpochReport> reports) {
+        if (caughtUp) {
+            pace.observe(took, rowsWritten, scanned);
+        }
+        if (scanned) {
+            fills.orElseThrow().observe(took, term.ledger().unpublishedRows() - rowsWritten > pace.epochRows());
+        }
+        if (caughtUp && fills.isEmpty()) {
+            pace.meter()
+                    .countEpoch(
+                            term.loop().now(),
+                            took,
+                            reports.stream().map(EpochReport::rowsWritten).toList());
+        } else {
+            pace.meter().skipEpoch(term.loop().now());
         }
     }
 

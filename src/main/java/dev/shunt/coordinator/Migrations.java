@@ -1,18 +1,19 @@
 package dev.shunt.coordinator;
 
+import dev.shunt.admin.Estimate;
 import dev.shunt.admin.Protocol.ApplyReply;
 import dev.shunt.admin.Protocol.ApplyRequest;
 import dev.shunt.admin.Protocol.MigrationReport;
 import dev.shunt.admin.Protocol.PlanReply;
 import dev.shunt.admin.Protocol.PlanRequest;
 import dev.shunt.admin.Protocol.Problem;
+import dev.shunt.estimate.Pacing;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.Step;
 import dev.shunt.log.ReplicatedLog;
 import dev.shunt.planner.Plan;
-import dev.shunt.planner.Planner;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
@@ -22,7 +23,6 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /** Plans and admits migrations, and swaps each in once the journal says that it is ready. */
 final class Migrations {
@@ -31,21 +31,18 @@ final class Migrations {
     private record Watcher(long migration, Duration since, CompletableFuture<MigrationReport> report) {}
 
     private final Term term;
-    private final Planner planner;
-    private final Executor background;
+    private final Admissions admissions;
     private final List<Watcher> watchers = new ArrayList<>();
     private boolean swapping;
 
-    Migrations(Term term, Planner planner, Executor background) {
+    Migrations(Term term, Admissions admissions) {
         this.term = term;
-        this.planner = planner;
-        this.background = background;
+        this.admissions = admissions;
     }
 
     CompletableFuture<PlanReply> plan(PlanRequest request) {
         Journal journal = term.state().journal();
-        return CompletableFuture.supplyAsync(
-                () -> Admission.judge(planner, journal, request).reply(journal.live()), background);
+        return admissions.judge(journal, request).thenApply(admission -> admission.reply(journal.live()));
     }
 
     CompletableFuture<ApplyReply> apply(ApplyRequest request) {
@@ -54,25 +51,24 @@ final class Migrations {
         if (answer.isPresent()) {
             return CompletableFuture.completedFuture(answer.get());
         }
-        long now = term.loop().wallMillis();
-        return CompletableFuture.supplyAsync(() -> Admission.judge(planner, journal, request.plan()), background)
-                .thenCompose(admission -> switch (admission) {
-                    case Admission.Refused(Problem problem) ->
-                        CompletableFuture.completedFuture(ApplyReply.refused(problem));
-                    case Admission.Admitted(Plan plan, var _)
-                    when plan.tables().isEmpty() -> CompletableFuture.completedFuture(ApplyReply.NOTHING_TO_DO);
-                    case Admission.Admitted(Plan plan, double seconds) ->
-                        begin(
-                                request,
-                                journal,
-                                new Migration(
-                                        journal.lastMigration() + 1,
-                                        request.token(),
-                                        request.author(),
-                                        plan,
-                                        seconds,
-                                        now));
-                });
+
+        return admissions.judge(journal, request.plan()).thenCompose(admission -> switch (admission) {
+            case Admission.Refused(Problem problem) -> CompletableFuture.completedFuture(ApplyReply.refused(problem));
+            case Admission.Admitted(Plan plan, var _, var _)
+            when plan.tables().isEmpty() -> CompletableFuture.completedFuture(ApplyReply.NOTHING_TO_DO);
+            case Admission.Admitted(Plan plan, Estimate estimate, Pacing pacing) ->
+                begin(
+                        request,
+                        journal,
+                        new Migration(
+                                journal.lastMigration() + 1,
+                                request.token(),
+                                request.author(),
+                                plan,
+                                estimate,
+                                pacing,
+                                term.loop().wallMillis()));
+        });
     }
 
     CompletableFuture<MigrationReport> watch(long migration) {

@@ -1,5 +1,6 @@
 package dev.shunt.coordinator;
 
+import dev.shunt.ledger.Migration;
 import java.time.Duration;
 
 /** Sizes epochs by how long the last ones took, so that a write appears soon however costly the graph is. */
@@ -7,33 +8,32 @@ final class Pace {
     /** A write waits for at most the running epoch and two more. */
     private static final Duration EPOCH_TARGET = Duration.ofMillis(1500);
 
-    private static final Duration FILL_TARGET = Duration.ofMillis(800);
     private static final long LEAST_EPOCH_ROWS = 20_000;
     private static final long FIRST_EPOCH_ROWS = 100_000;
-    private static final long LEAST_FILL_ROWS = 4_000;
-    private static final long FIRST_FILL_ROWS = 25_000;
 
     private final Limits limits;
+    private final TrafficMeter meter;
     private long epochRows;
-    private long fillRows;
+    private Duration plainEpoch = Duration.ZERO;
 
-    Pace(Limits limits) {
+    Pace(Limits limits, Duration now) {
         this.limits = limits;
-        restart();
+        meter = new TrafficMeter(now);
+        epochRows = Math.min(FIRST_EPOCH_ROWS, limits.epochRows());
+    }
+
+    TrafficMeter meter() {
+        return meter;
     }
 
     /** What was learnt of one dataflow says little about the next. */
-    void restart() {
+    FillPace begin(Migration migration, Duration now) {
         epochRows = Math.min(FIRST_EPOCH_ROWS, limits.epochRows());
-        fillRows = Math.min(FIRST_FILL_ROWS, limits.fillRowsPerShard());
+        return new FillPace(migration.pacing(), limits.fillRowsPerShard(), plainEpoch, now);
     }
 
     long epochRows() {
         return epochRows;
-    }
-
-    long fillRowsPerShard() {
-        return fillRows;
     }
 
     /** Writers wait beyond this, as more could not be shown within the promised time. */
@@ -43,15 +43,16 @@ final class Pace {
 
     void observe(Duration took, long rowsWritten, boolean scanned) {
         if (2 * rowsWritten >= epochRows) {
-            epochRows = adjust(epochRows, took, EPOCH_TARGET, LEAST_EPOCH_ROWS, limits.epochRows());
+            epochRows = adjusted(took);
         }
-        if (scanned) {
-            fillRows = adjust(fillRows, took, FILL_TARGET, LEAST_FILL_ROWS, limits.fillRowsPerShard());
+        if (!scanned) {
+            plainEpoch = plainEpoch.plus(took).dividedBy(2);
         }
     }
 
-    private static long adjust(long rows, Duration took, Duration target, long least, long most) {
-        double factor = Math.clamp((double) target.toNanos() / Math.max(1, took.toNanos()), 0.5, 2);
-        return Math.clamp((long) (rows * factor), Math.min(least, most), most);
+    private long adjusted(Duration took) {
+        double factor = Math.clamp((double) EPOCH_TARGET.toNanos() / Math.max(1, took.toNanos()), 0.5, 2);
+        return Math.clamp(
+                (long) (epochRows * factor), Math.min(LEAST_EPOCH_ROWS, limits.epochRows()), limits.epochRows());
     }
 }

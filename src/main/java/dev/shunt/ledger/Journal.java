@@ -60,7 +60,7 @@ public record Journal(
                     detail,
                     migration.plan().tables(),
                     work,
-                    migration.estimatedSeconds(),
+                    migration.estimate(),
                     migration.startedAtMillis(),
                     nowMillis - migration.startedAtMillis(),
                     refusedSteps);

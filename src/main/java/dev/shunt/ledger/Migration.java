@@ -1,15 +1,21 @@
 package dev.shunt.ledger;
 
+import dev.shunt.admin.Estimate;
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.Store;
+import dev.shunt.estimate.Pacing;
 import dev.shunt.planner.Plan;
 import java.util.List;
 import java.util.Optional;
 
 /** A plan that was admitted. {@code token} comes from the request that started it. */
 public record Migration(
-        long id, String token, String author, Plan plan, double estimatedSeconds, long startedAtMillis) {
+        long id, String token, String author, Plan plan, Estimate estimate, Pacing pacing, long startedAtMillis) {
     public boolean needsFilling() {
+        return needsFilling(plan);
+    }
+
+    public static boolean needsFilling(Plan plan) {
         return plan.transition().stores().stream()
                 .anyMatch(store -> store instanceof Store.Derived derived
                         && (derived.forkOf().isPresent()

@@ -1,7 +1,9 @@
 package dev.shunt.protocol;
 
 import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
+import dev.shunt.estimate.sample.EntryRun;
 import dev.shunt.replica.ShardReplicas;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.ClusterShape;
@@ -27,6 +29,8 @@ public interface ToWorker {
 
     Endpoint<AwaitCheckpoint, Saved> SAVED = new Endpoint<>("saved", AwaitCheckpoint.class, Saved.class);
     Endpoint<Discard, Void> DISCARD = new Endpoint<>("discard", Discard.class, Void.class);
+    Endpoint<TakeSamples, Samples> SAMPLE = new Endpoint<>("sample", TakeSamples.class, Samples.class);
+
     Endpoint<Exchange, Void> EXCHANGE = new Endpoint<>("exchange", Exchange.class, Void.class);
     Endpoint<OpenScan, Page> OPEN_SCAN = new Endpoint<>("open-scan", OpenScan.class, Page.class);
     Endpoint<ScanId, Page> NEXT_PAGE = new Endpoint<>("next-page", ScanId.class, Page.class);
@@ -76,7 +80,13 @@ public interface ToWorker {
     record RunEpoch(
             Fence fence, EpochId epoch, Optional<byte[]> dataflow, ChangeBlock changes, long fillRowsPerShard) {}
 
-    record EpochReport(EpochOutcome outcome, double unsavedPressure) {}
+    /** {@code rowsWritten} has the entries that the epoch wrote to each store, where it wrote any. */
+    record EpochReport(EpochOutcome outcome, double unsavedPressure, Map<StoreId, Long> rowsWritten) {}
+
+    /** Asks about the shards that the node led in its newest epoch. It changes nothing, so it needs no fence. */
+    record TakeSamples(List<StoreId> stores, int entriesPerShard) {}
+
+    record Samples(Map<ShardId, Map<StoreId, List<EntryRun>>> shards) {}
 
     record CutCheckpoint(
             Fence fence,

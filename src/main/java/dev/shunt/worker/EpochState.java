@@ -4,6 +4,8 @@ import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.FlowReader;
+import dev.shunt.estimate.sample.EntryRun;
+import dev.shunt.estimate.sample.Sampler;
 import dev.shunt.storage.StateSnapshot;
 import dev.shunt.topology.ShardId;
 import dev.shunt.value.RowCursor;
@@ -12,6 +14,7 @@ import dev.shunt.value.SqlState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The shards that this node led, as one epoch left them, and the scans that are open on them. */
 final class EpochState {
@@ -28,6 +31,21 @@ final class EpochState {
 
     RowCursor open(ShardId shard, Flow flow, List<Object> keyPrefix) {
         return FlowReader.open(snapshots.get(shard), shard, stores::get, flow, keyPrefix);
+    }
+
+    Set<ShardId> shards() {
+        return snapshots.keySet();
+    }
+
+    /** The seed is fixed, so that the same state gives the same estimate. */
+    List<EntryRun> sample(ShardId shard, StoreId store, int entries) {
+        return stores.containsKey(store)
+                ? Sampler.sample(
+                        snapshots.get(shard),
+                        store.number(),
+                        entries,
+                        ((long) shard.number() << Integer.SIZE) + store.number())
+                : List.of();
     }
 
     /** Keeps a scan between pages, under a new number, so that a doubled request cannot skip rows. */

@@ -3,6 +3,7 @@ package dev.shunt.worker;
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.Retention;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /** The epochs that this node can still be asked to read. Scans use it from any thread. */
@@ -19,6 +20,12 @@ final class EpochStates {
             throw EpochState.lost();
         }
         return state;
+    }
+
+    EpochState newest() {
+        return Optional.ofNullable(states.lastEntry())
+                .orElseThrow(EpochState::lost)
+                .getValue();
     }
 
     void retain(Retention retention) {

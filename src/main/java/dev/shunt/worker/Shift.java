@@ -42,6 +42,7 @@ final class Shift {
     private final List<ShardId> led;
     private final Map<NodeId, Long> brokenConnections = new HashMap<>();
     private final SortedMap<ShardId, ShardState> states = new TreeMap<>();
+    private final WriteMeter meter = new WriteMeter();
     private volatile Engine engine;
     private volatile boolean messageLost;
     private Dataflow dataflow = Dataflow.EMPTY;
@@ -189,6 +190,7 @@ final class Shift {
 
     private CompletableFuture<EpochReport> seal(EpochId epoch, EpochOutcome outcome) {
         checkNotEnded();
+        Map<StoreId, Long> written = meter.sinceLastEpoch(dataflow, states.values());
         var snapshots = new ConcurrentHashMap<ShardId, StateSnapshot>();
         CompletableFuture<Void> sealing = CompletableFuture.allOf(led.stream()
                 .map(shard -> CompletableFuture.runAsync(
@@ -199,7 +201,7 @@ final class Shift {
                 .thenApplyAsync(
                         _ -> {
                             sealed = epoch;
-                            return new EpochReport(outcome, replicas.pressure().unsaved());
+                            return new EpochReport(outcome, replicas.pressure().unsaved(), written);
                         },
                         threads.loop());
     }

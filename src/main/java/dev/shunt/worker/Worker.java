@@ -78,6 +78,7 @@ public final class Worker {
             return CompletableFuture.completedFuture(null);
         });
         new ScanService(epochs, threads.scans).serve(transport);
+        new SampleService(epochs, threads.scans).serve(transport);
     }
 
     private Report probed(NodeId coordinator, Probe probe) {

@@ -2,6 +2,7 @@ package dev.shunt.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.admin.Estimate;
 import dev.shunt.admin.PlanOptions;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.coordinator.CoordinatorService;
@@ -9,6 +10,7 @@ import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.estimate.Pacing;
 import dev.shunt.loop.ThreadLoop;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
@@ -169,7 +171,14 @@ class LedgerTest {
         apply(
                 TERM,
                 new Step.BeginMigration(
-                        new Migration(journal.lastMigration() + 1, "token", "ann", plan, 0, 0),
+                        new Migration(
+                                journal.lastMigration() + 1,
+                                "token",
+                                "ann",
+                                plan,
+                                Estimate.OF_METADATA,
+                                Pacing.FREE,
+                                0),
                         journal.firstFreeNumber()));
     }
 

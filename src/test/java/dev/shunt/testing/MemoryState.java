@@ -151,6 +151,15 @@ public final class MemoryState implements ShardState {
         }
 
         @Override
+        public long approximateBytes(int space, byte[] from, byte[] until) {
+            NavigableMap<byte[], byte[]> entries = find(spaces, space).entries;
+            return (until == null ? entries.tailMap(from) : entries.subMap(from, until))
+                    .entrySet().stream()
+                            .mapToLong(entry -> entry.getKey().length + entry.getValue().length)
+                            .sum();
+        }
+
+        @Override
         public byte[] get(int space, byte[] key) {
             return find(spaces, space).entries.get(key);
         }

@@ -8,9 +8,12 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
+import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 
 /**
@@ -77,6 +80,17 @@ public final class DiskVersion {
                 values.add(database.get(options, DiskKeys.of(layer, key)));
             }
             return values;
+        });
+    }
+
+    /** {@code until} is null for the layer's end. */
+    public long approximateBytes(int layer, byte[] from, byte[] until) {
+        return read(() -> {
+            try (var start = new Slice(DiskKeys.of(layer, from));
+                    var limit = new Slice(until == null ? DiskKeys.start(layer + 1) : DiskKeys.of(layer, until))) {
+                return database.getApproximateSizes(
+                                List.of(new Range(start, limit)), SizeApproximationFlag.INCLUDE_FILES)[0];
+            }
         });
     }
 

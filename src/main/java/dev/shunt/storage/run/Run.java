@@ -83,6 +83,11 @@ public final class Run {
         return from < 0 ? null : Arrays.copyOfRange(data, from, bounds[2 * index + 2]);
     }
 
+    /** The bytes of the entries from one key up to another, which is null for the end. */
+    public int bytesBetween(byte[] from, byte[] until) {
+        return bounds[2 * (until == null ? size() : lowerBound(until))] - bounds[2 * lowerBound(from)];
+    }
+
     /** Adds a cursor over the range, unless the run has nothing there. */
     public void addCursor(KeyRange range, List<Cursor> cursors) {
         int first = range.start().length == 0 ? 0 : lowerBound(range.start());

@@ -67,6 +67,14 @@ record SealedLayer(int layer, LayerImage image, DiskVersion disk, Run mirror) im
         return index < 0 ? null : mirror.value(index);
     }
 
+    long approximateBytes(byte[] from, byte[] until) {
+        long saved = mirror == null ? disk.approximateBytes(layer, from, until) : mirror.bytesBetween(from, until);
+        return saved
+                + image.runs().stream()
+                        .mapToLong(run -> run.bytesBetween(from, until))
+                        .sum();
+    }
+
     @Override
     public void addCursors(KeyRange range, List<Cursor> cursors) {
         for (Run run : image.runs()) {

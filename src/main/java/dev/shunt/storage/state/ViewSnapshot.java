@@ -3,6 +3,7 @@ package dev.shunt.storage.state;
 import dev.shunt.storage.StateSnapshot;
 import dev.shunt.storage.StorageException;
 import dev.shunt.storage.run.KeyRange;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -35,13 +36,20 @@ final class ViewSnapshot implements StateSnapshot {
         return new LiveEntries(Overlays.cursor(chain(space), new KeyRange(prefix, from)), this::openView);
     }
 
-    private LayerReader[] chain(int space) {
+    @Override
+    public long approximateBytes(int space, byte[] from, byte[] until) {
+        return Arrays.stream(chain(space))
+                .mapToLong(layer -> layer.approximateBytes(from, until))
+                .sum();
+    }
+
+    private SealedLayer[] chain(int space) {
         View view = openView();
         List<Integer> layers = view.layout().chains().get(space);
         if (layers == null) {
             throw new IllegalArgumentException("The snapshot has no space " + space);
         }
-        LayerReader[] chain = new LayerReader[layers.size()];
+        SealedLayer[] chain = new SealedLayer[layers.size()];
         for (int level = 0; level < chain.length; level++) {
             chain[level] = view.layer(layers.get(level));
         }

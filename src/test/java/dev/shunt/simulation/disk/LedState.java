@@ -137,6 +137,11 @@ final class LedState implements ShardState {
         }
 
         @Override
+        public long approximateBytes(int space, byte[] from, byte[] until) {
+            return intact().approximateBytes(space, from, until);
+        }
+
+        @Override
         public byte[] get(int space, byte[] key) {
             return intact().get(space, key);
         }

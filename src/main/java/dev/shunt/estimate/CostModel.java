@@ -1,0 +1,188 @@
+package dev.shunt.estimate;
+
+import dev.shunt.admin.Budget;
+import dev.shunt.admin.Estimate;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.planner.Plan;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+
+/** Turns the count of a plan's work into seconds and bytes. */
+public final class CostModel {
+    /** Finding a node gone, starting a generation, and redoing what no checkpoint held. */
+    private static final double FAILOVER_SECONDS = 6;
+
+    /** Fills keep about this part of the time however busy the cluster is. */
+    private static final double LEAST_SHARE = 0.25;
+
+    /** Epochs that are longer for a fill merge more writes, so only this part of the present load stays. */
+    private static final double LOAD_THAT_STAYS = 0.5;
+
+    /** Allows for a sample's error, and for files that a compaction holds twice. */
+    private static final double DISK_DOUBT = 2.5;
+
+    /** What is written stays in memory for about this much work: until a checkpoint is due, and then saved. */
+    private static final double UNSAVED_SECONDS = 4;
+
+    private static final double HEAP_PER_WRITTEN_ROW = 250;
+
+    /** A fill that is over within this time cannot make an epoch too long, however costly its rows are. */
+    private static final double HARMLESS_SECONDS = 1;
+
+    private final Plan plan;
+    private final Observations observed;
+    private final Speed speed;
+    private final double cpuShare;
+    private final WorkCount count;
+    private final int shards;
+
+    private CostModel(Plan plan, Scope scope, Observations observed, Speed speed, double cpuShare) {
+        this.plan = plan;
+        this.observed = observed;
+        this.speed = speed;
+        this.cpuShare = cpuShare;
+        count = new WorkCount(scope, observed);
+        shards = observed.shape().shardCount();
+    }
+
+    public static Forecast forecast(Plan plan, Scope scope, Observations observed, Speed speed, Budget budget) {
+        return new CostModel(plan, scope, observed, speed, budget.cpuShare().orElse(1.0)).forecast();
+    }
+
+    static double upperSeconds(double seconds, Speed speed) {
+        return seconds * speed.doubt() + FAILOVER_SECONDS;
+    }
+
+    private Forecast forecast() {
+        double upkeepSteps = count.total(work -> work.upkeepSteps);
+        double upkeep = secondsFor(upkeepSteps);
+        double spare =
+                Math.max(LEAST_SHARE, 1 - LOAD_THAT_STAYS * (observed.traffic().load() + upkeep));
+        // On average half of the added state has been filled, and must be kept fresh out of the same share.
+        double allowed = Math.max(cpuShare - upkeep / 2, cpuShare / 2);
+        double share = cpuShare < 1 ? Math.min(spare, allowed) : spare;
+        double stepsPerShard = (count.steps() + count.total(CostModel::waitForHotShard)) / shards;
+        double workSeconds = stepsPerShard / speed.stepsPerSecond();
+        double seconds = speed.overheadSeconds() + workSeconds / share;
+        double rowsWritten = count.total(work -> work.rowsWritten);
+        double bytes = count.total(this::bytesOnFullestNode);
+        var estimate = new Estimate(
+                seconds,
+                upperSeconds(seconds, speed),
+                (long) count.fills().values().stream()
+                        .mapToDouble(Contents.Supply::entriesRead)
+                        .sum(),
+                (long) rowsWritten,
+                (long) (DISK_DOUBT * bytes),
+                (long) (memoryBytes(rowsWritten) * Math.min(1, UNSAVED_SECONDS / Math.max(1, workSeconds))),
+                upkeep(upkeep),
+                new Estimate.Basis(share < spare ? 0 : stepsPerShard, share),
+                tables(share));
+        Collection<FanOut.Scan> scans = new FanOut(count).scans();
+        return new Forecast(
+                estimate,
+                pacing(scans, share < spare ? Optional.of(workSeconds / share) : Optional.empty()),
+                upkeep,
+                upkeepSteps / shards / speed.bestStepsPerSecond(),
+                (long) (bytes / DISK_DOUBT),
+                hottestKey(scans));
+    }
+
+    private double secondsFor(double steps) {
+        return steps / shards / speed.stepsPerSecond();
+    }
+
+    /** The steps that the other shards could have taken while the fullest writes its rows. */
+    private static double waitForHotShard(WorkCount.StoreWork work) {
+        return (work.skew - 1) * work.rowsWritten * Steps.WRITE;
+    }
+
+    private double bytesOnFullestNode(WorkCount.StoreWork work) {
+        double even = (double) observed.shape().replicaCount()
+                / observed.shape().staying().size();
+        return work.bytesWritten * Math.min(1, even + (work.skew - 1) / shards);
+    }
+
+    private double memoryBytes(double rowsWritten) {
+        return (rowsWritten * HEAP_PER_WRITTEN_ROW + 2 * count.total(work -> work.bytesWritten))
+                / observed.shape().staying().size();
+    }
+
+    private Estimate.Upkeep upkeep(double share) {
+        Set<StoreId> kept = plan.next().dataflow().storesById().keySet();
+        double freedRows = observed.traffic().rowsPerSecond().entrySet().stream()
+                .filter(store -> !kept.contains(store.getKey()))
+                .mapToDouble(Map.Entry::getValue)
+                .sum();
+        double allRows = observed.traffic().rowsPerSecond().values().stream()
+                .mapToDouble(Double::doubleValue)
+                .sum();
+        double load = observed.traffic().load();
+        double arriving = count.arrivalsPerSecond();
+        return new Estimate.Upkeep(
+                Math.round(arriving),
+                share == 0 ? 0 : Math.round(arriving * cpuShare / share),
+                load,
+                load * (1 - freedRows / Math.max(1, allRows)) + share);
+    }
+
+    private List<Estimate.Table> tables(double share) {
+        var tables = new ArrayList<Estimate.Table>();
+        plan.work().forEach((view, work) -> {
+            List<Contents.Supply> scans = present(work.fills(), count.fills());
+            List<WorkCount.StoreWork> stores = present(work.stores(), count.stores());
+            tables.add(new Estimate.Table(
+                    view,
+                    (long) sum(scans, Contents.Supply::entriesRead),
+                    (long) sum(stores, store -> store.rowsWritten),
+                    secondsFor(sum(scans, Contents.Supply::steps)
+                                    + sum(stores, store -> store.steps + waitForHotShard(store)))
+                            / share,
+                    (long) (DISK_DOUBT * sum(stores, this::bytesOnFullestNode))));
+        });
+        return tables;
+    }
+
+    /** {@code spreadOver} is present if the fills must not end sooner than in so many seconds. */
+    private Pacing pacing(Collection<FanOut.Scan> scans, Optional<Double> spreadOver) {
+        double rowsPerSecond = scans.stream()
+                .filter(scan -> secondsFor(scan.steps()) > HARMLESS_SECONDS)
+                .mapToDouble(scan -> speed.stepsPerSecond() * scan.charge() / scan.steps())
+                .min()
+                .orElse(Pacing.FREE.rowsPerSecond());
+        double rowsPerShard = sum(scans, FanOut.Scan::charge) / shards;
+        return new Pacing(
+                rowsPerSecond, spreadOver.filter(_ -> rowsPerShard > 0).map(seconds -> rowsPerShard / seconds));
+    }
+
+    private Optional<Forecast.HotKey> hottestKey(Collection<FanOut.Scan> scans) {
+        return scans.stream()
+                .max(Comparator.comparingDouble(FanOut.Scan::indivisibleSteps))
+                .map(scan -> new Forecast.HotKey(
+                        viewOf(scan.target()),
+                        (long) scan.supply().indivisibleRows(),
+                        scan.indivisibleSteps() / speed.bestStepsPerSecond()));
+    }
+
+    private String viewOf(StoreId store) {
+        return plan.work().entrySet().stream()
+                .filter(view -> view.getValue().stores().contains(store))
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElse("a view");
+    }
+
+    private static <K, V> List<V> present(List<K> keys, Map<K, V> values) {
+        return keys.stream().filter(values::containsKey).map(values::get).toList();
+    }
+
+    private static <T> double sum(Collection<T> items, ToDoubleFunction<T> amount) {
+        return items.stream().mapToDouble(amount).sum();
+    }
+}

@@ -1,0 +1,57 @@
+package dev.shunt.estimate;
+
+import dev.shunt.dataflow.StoreId;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** What one row of a fill can set off in the epoch that scans it, down to the last store that it reaches. */
+final class FanOut {
+    private final WorkCount count;
+
+    /** The steps that follow from each entry that is written to a store. */
+    private final Map<StoreId, Double> stepsBelow = new HashMap<>();
+
+    private final Map<Integer, Scan> scans = new LinkedHashMap<>();
+
+    /** A fill: its feeds, and the steps that they take in all for each row of its source. */
+    record Scan(Contents.Supply supply, StoreId target, int feeds, double stepsPerRow) {
+        double steps() {
+            return supply.steps() + stepsPerRow * supply.rows().size();
+        }
+
+        /** What the engine takes from its budget for the whole scan. */
+        double charge() {
+            return supply.entriesRead() * feeds;
+        }
+
+        double indivisibleSteps() {
+            return supply.indivisibleSteps() + stepsPerRow * supply.indivisibleRows();
+        }
+
+        private Scan plus(Scan other) {
+            return new Scan(supply, target, feeds + other.feeds, stepsPerRow + other.stepsPerRow);
+        }
+    }
+
+    FanOut(WorkCount count) {
+        this.count = count;
+        count.edges().reversed().forEach(this::add);
+    }
+
+    Collection<Scan> scans() {
+        return scans.values();
+    }
+
+    private void add(WorkCount.Edge edge) {
+        double steps = edge.steps() + edge.writes() * stepsBelow.getOrDefault(edge.target(), 0.0);
+        edge.feed()
+                .fill()
+                .ifPresent(fill -> scans.merge(fill, new Scan(edge.supply(), edge.target(), 1, steps), Scan::plus));
+        // Fills count too: a shard may finish one while other shards still write to its source.
+        for (StoreId store : Scope.storesOf(edge.source())) {
+            stepsBelow.merge(store, steps * edge.sourceRows() / Math.max(1, count.rowsOf(store)), Double::sum);
+        }
+    }
+}

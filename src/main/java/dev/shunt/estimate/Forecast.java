@@ -1,0 +1,40 @@
+package dev.shunt.estimate;
+
+import dev.shunt.admin.Estimate;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * An estimate, with the figures that only admission and pacing need.
+ *
+ * @param upkeepShare the part of the cluster that it takes to keep the added state fresh
+ * @param keptBytes the extra disk that is expected to stay in use on the fullest node
+ * @param leastUpkeepShare the same as {@code upkeepShare}, on the cluster's best day
+ * @param hottestKey the longest piece of a fill that cannot be spread over epochs
+ */
+public record Forecast(
+        Estimate estimate,
+        Pacing pacing,
+        double upkeepShare,
+        double leastUpkeepShare,
+        long keptBytes,
+        Optional<HotKey> hottestKey) {
+    /** Where the model has failed. Nothing speaks against the migration, and nothing is learnt from it. */
+    public static Forecast blind(Speed speed) {
+        double seconds = speed.overheadSeconds();
+        var estimate = new Estimate(
+                seconds,
+                CostModel.upperSeconds(seconds, speed),
+                0,
+                0,
+                0,
+                0,
+                Estimate.Upkeep.NONE,
+                Estimate.Basis.NONE,
+                List.of());
+        return new Forecast(estimate, Pacing.FREE, 0, 0, 0, Optional.empty());
+    }
+
+    /** {@code leastSeconds} is how long it holds up all writes, on the cluster's best day. */
+    public record HotKey(String view, long rows, double leastSeconds) {}
+}

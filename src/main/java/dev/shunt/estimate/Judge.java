@@ -1,0 +1,151 @@
+package dev.shunt.estimate;
+
+import dev.shunt.admin.Budget;
+import dev.shunt.admin.Estimate;
+import dev.shunt.admin.Units;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Holds a forecast against a budget. A limit that was asked for is judged by the upper bound. A limit that nobody asked
+ * for is judged by the most hopeful figure, because a wrong refusal would leave no way to make the change.
+ */
+public final class Judge {
+    private static final double FRESHNESS_SECONDS = 10;
+
+    /** Writers are stopped when a disk has less than this. */
+    private static final long DISK_RESERVE_BYTES = 256 << 20;
+
+    /** The next estimate will differ a little, and the remedy should hold for that too. */
+    private static final double MARGIN_OF_REMEDY = 1.5;
+
+    /** {@code dueToTraffic} if it would not hold once writes had stopped. */
+    public record Objection(String figures, String remedy, boolean dueToTraffic) {}
+
+    private final Forecast forecast;
+    private final Estimate estimate;
+    private final Budget budget;
+
+    private Judge(Forecast forecast, Budget budget) {
+        this.forecast = forecast;
+        this.estimate = forecast.estimate();
+        this.budget = budget;
+    }
+
+    /** Empty if the migration is admitted. */
+    public static List<Objection> objections(Forecast forecast, Budget budget, long freeDiskBytes) {
+        var judge = new Judge(forecast, budget);
+        return Stream.of(
+                        judge.hotKey(),
+                        judge.freshness().or(judge::convergence),
+                        judge.window(),
+                        judge.freeDisk(freeDiskBytes).or(judge::disk),
+                        judge.memory())
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    public static String explain(List<Objection> objections) {
+        return objections.stream()
+                .map(objection -> objection.figures + " " + objection.remedy + "\n")
+                .collect(Collectors.joining("", "", "Nothing was changed."));
+    }
+
+    private Optional<Objection> window() {
+        return budget.windowMillis()
+                .filter(millis -> millis < 1000 * estimate.upperSeconds())
+                .map(millis -> new Objection(
+                        format(
+                                "The change would take about %.1f s, or up to %.1f s with a failover, and the window is %.1f s.",
+                                estimate.seconds(), estimate.upperSeconds(), millis / 1000.0),
+                        format(
+                                "It would be admitted with --window %.0fs; %s would shorten it.",
+                                Math.ceil(MARGIN_OF_REMEDY * estimate.upperSeconds()),
+                                forecast.pacing().allowedRowsPerSecond().isPresent()
+                                        ? "a larger --cpu-share"
+                                        : "more nodes"),
+                        false));
+    }
+
+    private Optional<Objection> disk() {
+        return size("disk", estimate.diskBytes(), budget.diskBytes());
+    }
+
+    private Optional<Objection> memory() {
+        return size("memory", estimate.memoryBytes(), budget.memoryBytes());
+    }
+
+    private static Optional<Objection> size(String resource, long needed, Optional<Long> allowed) {
+        return allowed.filter(bytes -> bytes < needed)
+                .map(bytes -> new Objection(
+                        format(
+                                "The change could take %s more %s on the fullest node, and %s is allowed.",
+                                Units.size(needed), resource, Units.size(bytes)),
+                        format(
+                                "It would be admitted with --max-%s %s; more nodes would share it.",
+                                resource, Units.size((long) (MARGIN_OF_REMEDY * needed))),
+                        false));
+    }
+
+    /** Whoever limits the disk wants to be sure of it, so then the upper bound must fit too. */
+    private Optional<Objection> freeDisk(long freeBytes) {
+        long needed = budget.diskBytes().isPresent() ? estimate.diskBytes() : forecast.keptBytes();
+        long usable = Math.max(0, freeBytes - DISK_RESERVE_BYTES);
+        return objectIf(
+                needed > Math.max(usable, DISK_RESERVE_BYTES / 16),
+                format(
+                        "The change would write %,d rows and could take %s more disk on the fullest node, which has %s to spare.",
+                        estimate.rowsWritten(), Units.size(estimate.diskBytes()), Units.size(usable)),
+                "Free some disk or add nodes, or see whether a join gives more rows than was meant.",
+                false);
+    }
+
+    private Optional<Objection> convergence() {
+        double needed = MARGIN_OF_REMEDY * forecast.upkeepShare();
+        return objectIf(
+                budget.cpuShare()
+                        .filter(share -> share < 1 && share <= forecast.upkeepShare())
+                        .isPresent(),
+                format(
+                        "With its share of the cluster the change could take in %,d rows/s while %,d rows/s arrive, and would never catch up.",
+                        estimate.upkeep().capacityRowsPerSecond(),
+                        estimate.upkeep().arrivingRowsPerSecond()),
+                format(
+                        "It would be admitted with --cpu-share %s, or when there are fewer writes.",
+                        Units.percent(Math.min(1, needed))),
+                true);
+    }
+
+    private Optional<Objection> freshness() {
+        long arriving = estimate.upkeep().arrivingRowsPerSecond();
+        return objectIf(
+                forecast.leastUpkeepShare() > 1,
+                format(
+                        "The cluster could not keep the new graph fresh: at best it would take in %,.0f rows/s while %,d rows/s arrive.",
+                        arriving / forecast.leastUpkeepShare(), arriving),
+                "It needs more nodes and shards, or fewer writes.",
+                true);
+    }
+
+    private Optional<Objection> hotKey() {
+        return forecast.hottestKey()
+                .filter(key -> key.leastSeconds() > FRESHNESS_SECONDS)
+                .map(key -> new Objection(
+                        format(
+                                "One key of a join for %s gives about %,d rows. One shard must make them in one go, which would hold back every write for %.0f s or more.",
+                                key.view(), key.rows(), key.leastSeconds()),
+                        "Join on more columns, or aggregate before the join.",
+                        false));
+    }
+
+    private static Optional<Objection> objectIf(boolean holds, String figures, String remedy, boolean dueToTraffic) {
+        return holds ? Optional.of(new Objection(figures, remedy, dueToTraffic)) : Optional.empty();
+    }
+
+    private static String format(String format, Object... arguments) {
+        return String.format(Locale.ROOT, format, arguments);
+    }
+}

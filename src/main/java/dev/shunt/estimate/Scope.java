@@ -1,0 +1,85 @@
+package dev.shunt.estimate;
+
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.Source;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The part of a transition that is work: the feeds that it adds to the live dataflow. */
+public final class Scope {
+    /** Rows that all feeds together evaluate for one estimate, which bounds the time that it takes. */
+    private static final int ROWS_TO_FOLLOW = 40_000;
+
+    private final Map<StoreId, Store> live;
+    private final Map<StoreId, Store> stores;
+    private final Map<StoreId, List<Feed>> added = new LinkedHashMap<>();
+
+    public Scope(Dataflow live, Dataflow transition) {
+        this.live = live.storesById();
+        stores = transition.storesById();
+        for (Store store : transition.stores()) {
+            if (store instanceof Store.Derived derived) {
+                List<Feed> before = this.live.get(store.id()) instanceof Store.Derived old ? old.feeds() : List.of();
+                List<Feed> feeds = derived.feeds().stream()
+                        .filter(feed -> !before.contains(feed))
+                        .toList();
+                if (!feeds.isEmpty() || !isLive(store.id())) {
+                    added.put(store.id(), feeds);
+                }
+            }
+        }
+    }
+
+    /** The live stores whose rows the added feeds will meet. */
+    public List<StoreId> sampled() {
+        return added.values().stream()
+                .flatMap(List::stream)
+                .flatMap(feed -> storesOf(feed.flow().source()).stream())
+                .flatMap(store -> holderOf(store).stream())
+                .distinct()
+                .toList();
+    }
+
+    public int rowsToSample() {
+        int feeds = added.values().stream().mapToInt(List::size).sum();
+        return Math.clamp(ROWS_TO_FOLLOW / Math.max(1, feeds), 200, 2_000);
+    }
+
+    /** In the order of the dataflow. */
+    Map<StoreId, List<Feed>> added() {
+        return added;
+    }
+
+    Store store(StoreId id) {
+        return stores.get(id);
+    }
+
+    boolean isLive(StoreId id) {
+        return live.containsKey(id);
+    }
+
+    /** The live store that has the rows which this one starts with, if it starts with any. */
+    Optional<StoreId> holderOf(StoreId id) {
+        if (isLive(id)) {
+            return Optional.of(id);
+        }
+        return stores.get(id) instanceof Store.Derived derived
+                ? derived.forkOf().flatMap(this::holderOf)
+                : Optional.empty();
+    }
+
+    static List<StoreId> storesOf(Source source) {
+        return switch (source) {
+            case Source.Unit _ -> List.of();
+            case Source.Stored(StoreId store) -> List.of(store);
+            case Source.FedValues values -> List.of(values.store());
+            case Source.Joined joined ->
+                List.of(joined.left().store(), joined.right().store());
+        };
+    }
+}

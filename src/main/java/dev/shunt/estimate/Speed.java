@@ -1,0 +1,74 @@
+package dev.shunt.estimate;
+
+import dev.shunt.admin.Estimate;
+import dev.shunt.admin.Protocol;
+import dev.shunt.admin.Protocol.MigrationReport;
+import java.util.List;
+
+/**
+ * How fast this cluster migrates: a first guess, corrected by the migrations that it has finished.
+ *
+ * @param stepsPerSecond of one shard, while all are at work
+ * @param overheadSeconds what even the smallest fill takes: an epoch, a checkpoint and the swap
+ * @param doubt the factor by which a migration may plausibly take longer than expected
+ */
+public record Speed(double stepsPerSecond, double overheadSeconds, double doubt) {
+    static final Speed FIRST_GUESS = new Speed(600_000, 0.6, 6);
+
+    private static final double LEAST_DOUBT = 3;
+
+    /** Each migration counts this much less than the one after it. */
+    private static final double FADING = 0.8;
+
+    /** The first guess counts as much as a migration with this many seconds of work. */
+    private static final double WEIGHT_OF_GUESS = 0.5;
+
+    /** No one migration counts for more, since the model's error differs from one plan to the next. */
+    private static final double MOST_WEIGHT = 3;
+
+    /** {@code history} has the oldest first. */
+    public static Speed learntFrom(List<MigrationReport> history) {
+        var rate = new Mean(FIRST_GUESS.stepsPerSecond, WEIGHT_OF_GUESS);
+        var overhead = new Mean(FIRST_GUESS.overheadSeconds, 1);
+        for (MigrationReport report : history) {
+            Estimate.Basis basis = report.estimate().basis();
+            if (report.phase() == Protocol.Phase.DONE && basis.stepsPerShard() > 0) {
+                double seconds = report.elapsedMillis() / 1000.0;
+                double steps = basis.stepsPerShard() / basis.share();
+                double expectedWork = steps / rate.value();
+                if (expectedWork < overhead.value() / 2) {
+                    overhead.add(Math.max(seconds - expectedWork, seconds / 2), 1);
+                } else {
+                    double work = Math.max(seconds - overhead.value(), seconds / 3);
+                    rate.add(steps / work, Math.min(expectedWork, MOST_WEIGHT));
+                }
+            }
+        }
+        double doubt = LEAST_DOUBT + (FIRST_GUESS.doubt - LEAST_DOUBT) * WEIGHT_OF_GUESS / rate.weight;
+        return new Speed(rate.value(), overhead.value(), Math.min(doubt, FIRST_GUESS.doubt));
+    }
+
+    /** For refusals that nobody asked for, which must not rest on a bad day. */
+    double bestStepsPerSecond() {
+        return 2 * Math.max(stepsPerSecond, FIRST_GUESS.stepsPerSecond);
+    }
+
+    /** A geometric mean, which one migration that met a failover does not spoil. */
+    private static final class Mean {
+        private double sum;
+        private double weight;
+
+        Mean(double value, double weight) {
+            add(value, weight);
+        }
+
+        void add(double value, double more) {
+            sum = FADING * sum + more * Math.log(Math.max(value, 1e-3));
+            weight = FADING * weight + more;
+        }
+
+        double value() {
+            return Math.exp(sum / weight);
+        }
+    }
+}

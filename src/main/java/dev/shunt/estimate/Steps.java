@@ -1,0 +1,23 @@
+package dev.shunt.estimate;
+
+/** What the engine's operations cost, next to reading one entry. {@link Speed} says how long that takes. */
+final class Steps {
+    static final double READ = 1;
+
+    /** Putting two rows of a join together, and testing them. */
+    static final double PAIR = 0.2;
+
+    /** Testing a row against a feed's filter. */
+    static final double FILTER = 0.2;
+
+    /** Computing a row that passed, and adding it to a tally. */
+    static final double FEED = 1.5;
+
+    /** Sending a tally, reading and writing its entry, and saving that on every replica. */
+    static final double WRITE = 8;
+
+    /** Looking up the other side of a join for a changed row. */
+    static final double PROBE = 4;
+
+    private Steps() {}
+}

@@ -1,0 +1,199 @@
+package dev.shunt.estimate;
+
+import dev.shunt.dataflow.Accumulator;
+import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.Source;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.estimate.sample.KeyCounts;
+import dev.shunt.estimate.sample.Sample;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * Counts a transition's work by following samples down it. A fill pays for all the rows of its source. A feed also pays
+ * for the changes of its source: once for those that the migration makes, and for ever for those that writers make.
+ */
+final class WorkCount {
+    /** About how many rows a shard feeds in an epoch. A group is written once in each epoch that meets it. */
+    private static final double ROWS_OF_AN_EPOCH = 100_000;
+
+    /** About how many values of a MINIMUM or MAXIMUM lie in the group's own entry. Each other takes one more. */
+    private static final int VALUES_IN_A_GROUP = 12;
+
+    /** One added feed, and what it does for each row of its source. */
+    record Edge(Feed feed, StoreId target, Contents.Supply supply, double feedSteps, double writes, double entryBytes) {
+        Source source() {
+            return feed.flow().source();
+        }
+
+        double sourceRows() {
+            return supply.rows().size();
+        }
+
+        double steps() {
+            return feedSteps + writes * Steps.WRITE;
+        }
+    }
+
+    /** The migration's work on one store, and the work of keeping it fresh each second. */
+    static final class StoreWork {
+        double steps;
+        double rowsWritten;
+        double bytesWritten;
+        double upkeepSteps;
+        double changesPerSecond;
+
+        /** How many times its even share the fullest shard gets. */
+        double skew = 1;
+    }
+
+    private final Scope scope;
+    private final Observations observed;
+    private final Contents contents;
+    private final List<Edge> edges = new ArrayList<>();
+    private final Map<StoreId, StoreWork> stores = new LinkedHashMap<>();
+    private final Map<Integer, Contents.Supply> fills = new LinkedHashMap<>();
+
+    WorkCount(Scope scope, Observations observed) {
+        this.scope = scope;
+        this.observed = observed;
+        contents = new Contents(scope, observed.samples());
+        scope.added().forEach((id, feeds) -> count((Store.Derived) scope.store(id), feeds));
+    }
+
+    /** In the order of the dataflow. */
+    List<Edge> edges() {
+        return edges;
+    }
+
+    Map<StoreId, StoreWork> stores() {
+        return stores;
+    }
+
+    Map<Integer, Contents.Supply> fills() {
+        return fills;
+    }
+
+    double rowsOf(StoreId store) {
+        return contents.of(store).size();
+    }
+
+    double total(ToDoubleFunction<StoreWork> amount) {
+        return stores.values().stream().mapToDouble(amount).sum();
+    }
+
+    double steps() {
+        return total(work -> work.steps)
+                + fills.values().stream().mapToDouble(Contents.Supply::steps).sum();
+    }
+
+    /** The changes of live stores that the added feeds take in. */
+    double arrivalsPerSecond() {
+        return edges.stream()
+                .flatMap(edge -> Scope.storesOf(edge.source()).stream())
+                .filter(scope::isLive)
+                .distinct()
+                .mapToDouble(observed.traffic()::of)
+                .sum();
+    }
+
+    private void count(Store.Derived store, List<Feed> feeds) {
+        var work = new StoreWork();
+        var given = new ArrayList<Sample>();
+        for (Feed feed : feeds) {
+            Contents.Supply supply = contents.of(feed.flow().source());
+            Sample fed =
+                    supply.rows().where(feed.flow().filter()).select(feed.flow().columns());
+            given.add(fed);
+            double rows = Math.max(1, supply.rows().size());
+            var edge = new Edge(
+                    feed,
+                    store.id(),
+                    supply,
+                    Steps.FILTER + Steps.FEED * fed.size() / rows,
+                    writes(store, feed, fed, rows) / rows / sharers(store, feed, feeds),
+                    Contents.entryBytes(store, fed));
+            edges.add(edge);
+            charge(edge, work);
+        }
+        if (scope.holderOf(store.id()).isEmpty()) {
+            contents.define(store, feeds, given);
+            work.skew = skew(store);
+        }
+        stores.put(store.id(), work);
+    }
+
+    private void charge(Edge edge, StoreWork work) {
+        double rows = edge.sourceRows();
+        double migrated = edge.feed.fill().isPresent() ? rows : changes(edge, this::migrated);
+        edge.feed.fill().ifPresent(fill -> fills.put(fill, edge.supply));
+        double probes = edge.source() instanceof Source.Joined ? Steps.PROBE : 0;
+        work.steps += migrated * (edge.steps() + (edge.feed.fill().isPresent() ? 0 : probes));
+        work.rowsWritten += migrated * edge.writes;
+        work.bytesWritten += migrated * edge.writes * edge.entryBytes;
+        double changes = changes(edge, this::changesPerSecond);
+        work.upkeepSteps += changes * (edge.steps() + probes);
+        work.changesPerSecond += changes * edge.writes;
+    }
+
+    /** A source changes by the same share of its rows as its stores do. */
+    private double changes(Edge edge, ToDoubleFunction<StoreId> changesOfStore) {
+        return Scope.storesOf(edge.source()).stream()
+                .mapToDouble(
+                        store -> changesOfStore.applyAsDouble(store) * edge.sourceRows() / Math.max(1, rowsOf(store)))
+                .sum();
+    }
+
+    private double migrated(StoreId store) {
+        return stores.containsKey(store) ? stores.get(store).rowsWritten : 0;
+    }
+
+    private double changesPerSecond(StoreId store) {
+        return scope.holderOf(store)
+                .map(observed.traffic()::of)
+                .orElseGet(() -> stores.containsKey(store) ? stores.get(store).changesPerSecond : 0);
+    }
+
+    /** Feeds of one source into the same groups mostly add to the same tallies. */
+    private static long sharers(Store store, Feed feed, List<Feed> feeds) {
+        return store instanceof Store.Groups
+                ? feeds.stream()
+                        .filter(other ->
+                                other.flow().source().equals(feed.flow().source()))
+                        .count()
+                : 1;
+    }
+
+    private double writes(Store store, Feed feed, Sample fed, double sourceRows) {
+        if (!(store instanceof Store.Groups groups) || fed.rows().isEmpty()) {
+            return fed.size();
+        }
+        var keys = new KeyCounts(fed, groups.keyColumns());
+        double count = keys.distinct();
+        double epochs =
+                Math.ceil(sourceRows / (ROWS_OF_AN_EPOCH * observed.shape().shardCount()));
+        double met = epochs * count * -Math.expm1(-fed.size() / epochs / count);
+        double writes = Math.max(count, Math.min(met, keys.keysOfRuns()));
+        for (Accumulator accumulator : groups.accumulators()) {
+            int column = feed.accumulators().indexOf(accumulator.id());
+            if (column >= 0
+                    && (accumulator.kind() == Accumulator.Kind.MINIMUM
+                            || accumulator.kind() == Accumulator.Kind.MAXIMUM)) {
+                var columns = new ArrayList<>(groups.keyColumns());
+                columns.add(groups.keyWidth() + column);
+                writes += Math.max(0, new KeyCounts(fed, columns).distinct() - count * VALUES_IN_A_GROUP);
+            }
+        }
+        return writes;
+    }
+
+    private double skew(Store store) {
+        Sample rows = contents.of(store.id());
+        double hottest = new KeyCounts(rows, store.keyColumns().subList(0, store.partitionWidth())).rowsOfHottestKey();
+        return 1 + hottest / Math.max(1, rows.size()) * (observed.shape().shardCount() - 1);
+    }
+}

@@ -1,0 +1,151 @@
+package dev.shunt.estimate.sample;
+
+import dev.shunt.algebra.JoinKind;
+import dev.shunt.dataflow.Source;
+import dev.shunt.dataflow.Store;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+
+/**
+ * A join's rows, from samples of its stores. Two small samples seldom share a key, so the pairs are counted from how
+ * the keys are spread: common keys one by one, and the rest as if the side with fewer keys had only keys of the other.
+ *
+ * @param pairs the pairs of rows with equal keys, which the condition has to look at
+ * @param pairsOfHottestKey those of one key, which are all made in one epoch by one shard
+ */
+public record JoinSample(Sample rows, double pairs, double pairsOfHottestKey) {
+    public static JoinSample of(
+            Source.Joined join, Store leftStore, Sample leftRows, Store rightStore, Sample rightRows) {
+        Side left = Side.of(join.left(), leftStore, leftRows, join.keyWidth());
+        Side right = Side.of(join.right(), rightStore, rightRows, join.keyWidth());
+        var common = new LinkedHashSet<List<Object>>();
+        left.addKnownKeys(common);
+        right.addKnownKeys(common);
+        double keys = Math.max(left.keys, right.keys);
+        ToDoubleFunction<List<Object>> onLeft = left.rowsOfKey(keys);
+        ToDoubleFunction<List<Object>> onRight = right.rowsOfKey(keys);
+        double hottest = keys > common.size() ? onLeft.applyAsDouble(null) * onRight.applyAsDouble(null) : 0;
+        double pairs = hottest * (keys - common.size());
+        for (List<Object> key : common) {
+            double ofKey = onLeft.applyAsDouble(key) * onRight.applyAsDouble(key);
+            pairs += ofKey;
+            hottest = Math.max(hottest, ofKey);
+        }
+        if (!join.kind().keepsRightColumns()) {
+            // The search for a match ends at the first.
+            double matched = Math.min(
+                    1, paired(left, right, pairs).where(join.condition()).size() / left.size());
+            Sample kept = left.columns.scaled(join.kind() == JoinKind.SEMI ? matched : Math.max(0.05, 1 - matched));
+            return new JoinSample(left.columns.rows().isEmpty() ? Sample.EMPTY : kept, left.columns.size(), 0);
+        }
+        Sample rows = paired(left, right, pairs).where(join.condition());
+        double matches = rows.size();
+        if (join.kind() != JoinKind.INNER) {
+            rows = rows.plus(left.unmatched(matches, 0, right.width));
+        }
+        if (join.kind() == JoinKind.FULL) {
+            rows = rows.plus(right.unmatched(matches, left.width, 0));
+        }
+        return new JoinSample(rows, pairs, hottest);
+    }
+
+    /** Gives each row of the larger side a partner: one with its key if the sample has that, or else any. */
+    private static Sample paired(Side left, Side right, double pairs) {
+        if (pairs == 0) {
+            return Sample.EMPTY;
+        }
+        boolean leftLeads = left.columns.size() >= right.columns.size();
+        Side leader = leftLeads ? left : right;
+        Side follower = leftLeads ? right : left;
+        var rows = new ArrayList<Sample.Row>();
+        for (Sample.Row row : leader.keyed.rows()) {
+            KeyCounts.Bucket bucket = follower.counts.buckets().get(leader.counts.keyOf(row));
+            if (bucket != null || !follower.counts.isWhole()) {
+                List<Sample.Row> partners = bucket == null ? follower.keyed.rows() : bucket.rows;
+                rows.add(pair(left, right, leftLeads, row, partners.get(31 * rows.size() % partners.size())));
+            }
+        }
+        if (rows.isEmpty()) {
+            rows.add(pair(
+                    left,
+                    right,
+                    true,
+                    left.keyed.rows().getFirst(),
+                    right.keyed.rows().getFirst()));
+        }
+        var sample = new Sample(rows);
+        return sample.scaled(pairs / sample.size());
+    }
+
+    private static Sample.Row pair(Side left, Side right, boolean leftLeads, Sample.Row row, Sample.Row partner) {
+        var values = new Object[left.width + right.width];
+        System.arraycopy((leftLeads ? row : partner).values(), 0, values, 0, left.width);
+        System.arraycopy((leftLeads ? partner : row).values(), 0, values, left.width, right.width);
+        return new Sample.Row(values, row.weight(), row.run());
+    }
+
+    /** {@code keyed} has the side's columns, and then its join key. */
+    private record Side(int width, Sample columns, Sample keyed, KeyCounts counts, double keys) {
+        static Side of(Source.Side side, Store store, Sample stored, int keyWidth) {
+            int width = side.columns().size();
+            Sample passed = stored.where(side.filter());
+            Sample columns = passed.select(side.columns());
+            var keyed = new ArrayList<Sample.Row>();
+            for (Sample.Row row : columns.rows()) {
+                Object[] values = Arrays.copyOf(row.values(), width + keyWidth);
+                Object[] source = passed.rows().get(keyed.size()).values();
+                for (int column = 0; column < keyWidth; column++) {
+                    values[width + column] = source[store.keyColumns().get(column)];
+                }
+                keyed.add(new Sample.Row(values, row.weight(), row.run()));
+            }
+            var counts = new KeyCounts(
+                    new Sample(keyed),
+                    IntStream.range(width, width + keyWidth).boxed().toList());
+            boolean unique =
+                    !(store instanceof Store.Index) && store.keyColumns().size() == keyWidth;
+            return new Side(width, columns, new Sample(keyed), counts, unique ? columns.size() : counts.distinct());
+        }
+
+        double size() {
+            return Math.max(1, columns.size());
+        }
+
+        void addKnownKeys(Set<List<Object>> known) {
+            counts.buckets().forEach((key, bucket) -> {
+                if (counts.knows(bucket)) {
+                    known.add(key);
+                }
+            });
+        }
+
+        /** Takes null for any key that is not common on either side. */
+        ToDoubleFunction<List<Object>> rowsOfKey(double keysOfJoin) {
+            List<KeyCounts.Bucket> known =
+                    counts.buckets().values().stream().filter(counts::knows).toList();
+            double rareRows = columns.size()
+                    - known.stream().mapToDouble(bucket -> bucket.weight).sum();
+            double ofRareKey = counts.isWhole() ? 0 : Math.max(0, rareRows) / Math.max(1, keysOfJoin - known.size());
+            return key -> {
+                KeyCounts.Bucket bucket = counts.buckets().get(key);
+                return bucket != null && counts.knows(bucket) ? bucket.weight : ofRareKey;
+            };
+        }
+
+        Sample unmatched(double matches, int nullsBefore, int nullsAfter) {
+            double share = 1 - matches / size();
+            var rows = new ArrayList<Sample.Row>();
+            for (Sample.Row row : share > 0 ? columns.rows() : List.<Sample.Row>of()) {
+                var values = new Object[nullsBefore + width + nullsAfter];
+                System.arraycopy(row.values(), 0, values, nullsBefore, width);
+                rows.add(new Sample.Row(values, row.weight() * share, row.run()));
+            }
+            return new Sample(rows);
+        }
+    }
+}

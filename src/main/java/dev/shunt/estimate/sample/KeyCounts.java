@@ -1,0 +1,108 @@
+package dev.shunt.estimate.sample;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+
+/** How the rows of a sample fall on the values of some columns, and how many values the sample has missed. */
+public final class KeyCounts {
+    /** A key that turns up in this many runs is common enough for the sample to show how many rows it has. */
+    private static final int RUNS_OF_A_KNOWN_KEY = 4;
+
+    /** The sampled rows of one key. */
+    static final class Bucket {
+        final List<Sample.Row> rows = new ArrayList<>(2);
+        double weight;
+        private int runs;
+        private double weightOfRuns;
+
+        private void add(Sample.Row row) {
+            if (rows.isEmpty() || rows.getLast().run() != row.run()) {
+                runs++;
+                weightOfRuns += row.weight();
+            }
+            rows.add(row);
+            weight += row.weight();
+        }
+    }
+
+    private final List<Integer> columns;
+    private final Map<List<Object>, Bucket> buckets = new LinkedHashMap<>();
+    private final boolean whole;
+
+    public KeyCounts(Sample sample, List<Integer> columns) {
+        this.columns = columns;
+        whole = sample.isWhole();
+        sample.rows()
+                .forEach(row ->
+                        buckets.computeIfAbsent(keyOf(row), _ -> new Bucket()).add(row));
+    }
+
+    List<Object> keyOf(Sample.Row row) {
+        var key = new Object[columns.size()];
+        Arrays.setAll(key, index -> row.values()[columns.get(index)]);
+        return Arrays.asList(key);
+    }
+
+    Map<List<Object>, Bucket> buckets() {
+        return buckets;
+    }
+
+    boolean isWhole() {
+        return whole;
+    }
+
+    boolean knows(Bucket bucket) {
+        return whole || bucket.runs >= RUNS_OF_A_KNOWN_KEY;
+    }
+
+    /** Zero if no key is common. */
+    public double rowsOfHottestKey() {
+        return buckets.values().stream()
+                .filter(this::knows)
+                .mapToDouble(bucket -> bucket.weight)
+                .max()
+                .orElse(0);
+    }
+
+    /** The number of keys, seen or not. */
+    public double distinct() {
+        return buckets.size() + unseen();
+    }
+
+    /**
+     * Chao's estimate, from the keys seen in one run and in two. It cannot be more than the rows that the former stand
+     * for, and is just that if no key came twice.
+     */
+    private double unseen() {
+        double once = 0;
+        double twice = 0;
+        double most = 0;
+        for (Bucket bucket : buckets.values()) {
+            if (bucket.runs == 1) {
+                once++;
+                most += bucket.weightOfRuns - 1;
+            } else if (bucket.runs == 2) {
+                twice++;
+            }
+        }
+        return twice == 0 && 2 * once > buckets.size() ? most : Math.min(most, once * once / (2 * twice + 1));
+    }
+
+    /** How many keys it would take if each run had keys of its own: at most what a scan meets, piece by piece. */
+    public double keysOfRuns() {
+        return buckets.values().stream()
+                .mapToDouble(bucket -> bucket.weightOfRuns)
+                .sum();
+    }
+
+    /** How many keys each bucket stands for. Those that were seen only once stand for the unseen ones too. */
+    ToDoubleFunction<Bucket> keysOfBucket() {
+        long once = buckets.values().stream().filter(bucket -> bucket.runs == 1).count();
+        double each = 1 + unseen() / Math.max(1, once);
+        return bucket -> bucket.runs == 1 ? each : 1;
+    }
+}

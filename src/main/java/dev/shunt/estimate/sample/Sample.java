@@ -1,0 +1,120 @@
+package dev.shunt.estimate.sample;
+
+import dev.shunt.dataflow.Store;
+import dev.shunt.engine.row.Keys;
+import dev.shunt.engine.row.Projection;
+import dev.shunt.engine.row.RowScan;
+import dev.shunt.engine.store.Layout;
+import dev.shunt.expression.Evaluator;
+import dev.shunt.expression.Expression;
+import dev.shunt.value.RowCodec;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Some rows that stand for all those of a store, a source or a flow. */
+public record Sample(List<Row> rows) {
+    public static final Sample EMPTY = new Sample(List.of());
+    public static final Sample UNIT = new Sample(List.of(new Row(new Object[0], 1, 0)));
+
+    /**
+     * @param weight how many rows it stands for
+     * @param run the same for rows that were drawn together, and so are no evidence that a value is common
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Rows are never compared.
+    public record Row(Object[] values, double weight, int run) {
+        Row scaled(double factor) {
+            return new Row(values, weight * factor, run);
+        }
+    }
+
+    public static Sample of(Store store, List<EntryRun> runs) {
+        var columns = new BitSet();
+        columns.set(0, width(store));
+        Layout layout = Layout.of(store, columns);
+        var rows = new ArrayList<Row>();
+        for (EntryRun run : runs) {
+            int first = rows.size();
+            try (RowScan scan = layout.scan(run.asState(), RowScan.Range.within(Keys.EMPTY))) {
+                while (scan.next()) {
+                    rows.add(new Row(scan.row(), run.weight() * scan.count(), run.weight() == 1 ? rows.size() : first));
+                }
+            }
+        }
+        return new Sample(rows);
+    }
+
+    private static int width(Store store) {
+        return switch (store) {
+            case Store.Table table -> table.missingValues().size();
+            case Store.Groups groups ->
+                groups.keyWidth() + groups.accumulators().size();
+            case Store.Derived derived ->
+                derived.feeds().stream()
+                        .mapToInt(feed -> feed.flow().columns().size())
+                        .findFirst()
+                        .orElse(0);
+        };
+    }
+
+    /** How many rows there are in all. */
+    public double size() {
+        double size = 0;
+        for (Row row : rows) {
+            size += row.weight;
+        }
+        return size;
+    }
+
+    /** Whether it holds every row. */
+    boolean isWhole() {
+        return rows.stream().allMatch(row -> row.weight <= 1);
+    }
+
+    /** The mean size of a row when it is encoded. */
+    public double rowBytes() {
+        return rows.stream()
+                .limit(32)
+                .mapToInt(row -> RowCodec.encode(row.values).length)
+                .average()
+                .orElse(0);
+    }
+
+    /** A filter that no sampled row passes may still pass a few, so then half of one row is let through. */
+    public Sample where(Expression filter) {
+        if (filter.equals(Expression.TRUE)) {
+            return this;
+        }
+        Evaluator test = Evaluator.lenient(filter);
+        List<Row> passed = rows.stream().filter(row -> test.test(row.values)).toList();
+        return passed.isEmpty() && !isWhole()
+                ? new Sample(List.of(new Row(rows.getFirst().values, size() / rows.size() / 2, 0)))
+                : new Sample(passed);
+    }
+
+    public Sample select(List<Expression> columns) {
+        var projection = new Projection(Expression.TRUE, columns, Expression.ONE);
+        return new Sample(rows.stream()
+                .map(row -> new Row(projection.project(row.values), row.weight, row.run))
+                .toList());
+    }
+
+    public Sample scaled(double factor) {
+        return new Sample(rows.stream().map(row -> row.scaled(factor)).toList());
+    }
+
+    /** The rows of both, thinned out so that samples do not grow on their way down a graph. */
+    public Sample plus(Sample other) {
+        int most = Math.max(1024, Math.max(rows.size(), other.rows.size()));
+        List<Row> both = Stream.concat(rows.stream(), other.rows.stream()).toList();
+        if (both.size() <= 2 * most - most / 2) {
+            return new Sample(both);
+        }
+        var half = new Sample(IntStream.range(0, both.size() / 2)
+                .mapToObj(index -> both.get(2 * index))
+                .toList());
+        return half.scaled((size() + other.size()) / half.size());
+    }
+}
