@@ -93,7 +93,8 @@ final class EpochDriver {
             return;
         }
         boolean redefined = !stage.equals(Optional.of(Stage.of(term.state().journal())));
-        boolean filling = wantsToFill();
+        boolean filling = wantsToFill()
+                && fills.filter(current -> current.isDue(term.loop().now())).isPresent();
         boolean written = !point.covers(term.ledger().committed());
         boolean due = urgent
                 || !caughtUp
@@ -112,7 +113,6 @@ final class EpochDriver {
         return term.state().journal().filling().isPresent()
                 && !filled
                 && caughtUp
-                && fills.filter(current -> current.isDue(term.loop().now())).isPresent()
                 && checkpoints.pressure() < PRESSURE_THAT_STOPS_FILLS;
     }
 

@@ -2,8 +2,6 @@ package dev.shunt.coordinator;
 
 import dev.shunt.estimate.Pacing;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -18,7 +16,9 @@ final class FillPace {
     /** Beyond this the floor gives way, as it must have come from a wrong estimate. */
     private static final Duration TOO_LONG = Duration.ofSeconds(3);
 
-    private static final long MOST_FIRST_ROWS = 25_000;
+    private static final Duration GAP_WITHIN_SHARE = Duration.ofMillis(250);
+
+    private static final long MOST_FIRST_ROWS = 100_000;
     private static final long MOST_FLOOR_ROWS = 20_000;
     private static final double FIRST_SECONDS = 0.5;
     private static final double FLOOR_SECONDS = 0.15;
@@ -30,7 +30,7 @@ final class FillPace {
     private final double lowestFloor;
     private double floor;
     private double rows;
-    private Duration paidUntil;
+    private Duration lastPieceAt;
 
     /** {@code plainEpoch} is how long the writes alone have been taking. */
     FillPace(Pacing pacing, long mostRows, Duration plainEpoch, Duration now) {
@@ -38,33 +38,32 @@ final class FillPace {
         target = Duration.ofMillis(
                 Math.clamp(2 * plainEpoch.toMillis(), LEAST_TARGET.toMillis(), MOST_TARGET.toMillis()));
         double rate = pacing.rowsPerSecond();
-        ceiling = Math.clamp(
-                Math.min(CEILING_SECONDS * rate, allowedRowsPerSecond.orElse(Double.MAX_VALUE)), 1, mostRows);
+        ceiling = Math.clamp(CEILING_SECONDS * rate, 1, mostRows);
         floor = Math.clamp(Math.min(FLOOR_SECONDS * rate, MOST_FLOOR_ROWS), 1, ceiling);
         lowestFloor = Math.max(1, floor / 32);
         rows = Math.clamp(Math.min(FIRST_SECONDS * rate, MOST_FIRST_ROWS), floor, ceiling);
-        paidUntil = now;
+        lastPieceAt = now.minus(GAP_WITHIN_SHARE);
     }
 
-    /** False while the migration has had its share of the cluster. */
+    /** Whether an epoch should start for the fills alone. */
     boolean isDue(Duration now) {
-        return now.compareTo(paidUntil) >= 0;
+        return allowedRowsPerSecond.isEmpty() || now.minus(lastPieceAt).compareTo(GAP_WITHIN_SHARE) >= 0;
     }
 
-    /** The rows for each shard in an epoch that starts now. */
+    /**
+     * The rows for each shard in an epoch that starts now. Never none, as a scan keeps ahead of new keys only if it
+     * runs in every epoch that adds some.
+     */
     long take(Duration now) {
-        long piece = (long) rows;
-        allowedRowsPerSecond.ifPresent(allowed -> {
-            Duration cost = Duration.ofNanos((long) (1e9 * piece / allowed));
-            // A piece that had to wait for an epoch of writes to end is not charged for the wait.
-            paidUntil = Collections.max(List.of(paidUntil, now.minus(cost))).plus(cost);
-        });
-        return piece;
+        double seconds = now.minus(lastPieceAt).toNanos() / 1e9;
+        lastPieceAt = now;
+        double earned = allowedRowsPerSecond.map(allowed -> allowed * seconds).orElse(rows);
+        return Math.max(1, Math.round(Math.min(rows, earned)));
     }
 
     /** {@code lagging} if more writes are waiting than the next epoch can take. */
     void observe(Duration took, boolean lagging) {
-        double factor = Math.min((double) target.toNanos() / Math.max(1, took.toNanos()), lagging ? 0.5 : 2);
+        double factor = Math.min((double) target.toNanos() / Math.max(1, took.toNanos()), lagging ? 0.5 : 3);
         if (took.compareTo(TOO_LONG) > 0) {
             floor = Math.max(lowestFloor, floor * factor);
         }

@@ -114,7 +114,7 @@ final class Contents {
                 join.rows(),
                 Math.max(entries, rows),
                 entries * Steps.READ + join.pairs() * Steps.PAIR,
-                join.pairsOfHottestKey() * Math.min(1, rows / Math.max(1, join.pairs())),
-                join.pairsOfHottestKey() * Steps.PAIR);
+                join.indivisiblePairs() * Math.min(1, rows / Math.max(1, join.pairs())),
+                join.indivisiblePairs() * Steps.PAIR);
     }
 }

@@ -151,12 +151,14 @@ public final class CostModel {
 
     /** {@code spreadOver} is present if the fills must not end sooner than in so many seconds. */
     private Pacing pacing(Collection<FanOut.Scan> scans, Optional<Double> spreadOver) {
-        double rowsPerSecond = scans.stream()
-                .filter(scan -> secondsFor(scan.steps()) > HARMLESS_SECONDS)
-                .mapToDouble(scan -> speed.stepsPerSecond() * scan.charge() / scan.steps())
-                .min()
-                .orElse(Pacing.FREE.rowsPerSecond());
         double rowsPerShard = sum(scans, FanOut.Scan::charge) / shards;
+        double rowsPerSecond = Pacing.FREE.rowsPerSecond();
+        if (rowsPerShard > 0 && secondsFor(count.steps()) > HARMLESS_SECONDS) {
+            rowsPerSecond = scans.stream()
+                    .filter(scan -> secondsFor(scan.steps()) > HARMLESS_SECONDS)
+                    .mapToDouble(scan -> speed.stepsPerSecond() * scan.charge() / scan.steps())
+                    .reduce(rowsPerShard / secondsFor(count.steps()), Math::min);
+        }
         return new Pacing(
                 rowsPerSecond, spreadOver.filter(_ -> rowsPerShard > 0).map(seconds -> rowsPerShard / seconds));
     }

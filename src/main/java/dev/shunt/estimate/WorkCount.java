@@ -168,9 +168,15 @@ final class WorkCount {
                 : 1;
     }
 
-    private double writes(Store store, Feed feed, Sample fed, double sourceRows) {
-        if (!(store instanceof Store.Groups groups) || fed.rows().isEmpty()) {
-            return fed.size();
+    private double writes(Store store, Feed feed, Sample given, double sourceRows) {
+        if (!(store instanceof Store.Groups groups)) {
+            return given.size();
+        }
+        Sample fed = new Sample(given.rows().stream()
+                .filter(row -> addsAnything(row, groups.keyWidth()))
+                .toList());
+        if (fed.rows().isEmpty()) {
+            return 0;
         }
         var keys = new KeyCounts(fed, groups.keyColumns());
         double count = keys.distinct();
@@ -189,6 +195,17 @@ final class WorkCount {
             }
         }
         return writes;
+    }
+
+    private static boolean addsAnything(Sample.Row row, int keyWidth) {
+        for (int column = keyWidth; column < row.values().length; column++) {
+            if (row.values()[column] instanceof Number number
+                    ? number.doubleValue() != 0
+                    : row.values()[column] != null) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private double skew(Store store) {

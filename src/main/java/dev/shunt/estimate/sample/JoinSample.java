@@ -16,9 +16,9 @@ import java.util.stream.IntStream;
  * the keys are spread: common keys one by one, and the rest as if the side with fewer keys had only keys of the other.
  *
  * @param pairs the pairs of rows with equal keys, which the condition has to look at
- * @param pairsOfHottestKey those of one key, which are all made in one epoch by one shard
+ * @param indivisiblePairs the most that a fill must make in one epoch, because they have one position
  */
-public record JoinSample(Sample rows, double pairs, double pairsOfHottestKey) {
+public record JoinSample(Sample rows, double pairs, double indivisiblePairs) {
     public static JoinSample of(
             Source.Joined join, Store leftStore, Sample leftRows, Store rightStore, Sample rightRows) {
         Side left = Side.of(join.left(), leftStore, leftRows, join.keyWidth());
@@ -29,21 +29,27 @@ public record JoinSample(Sample rows, double pairs, double pairsOfHottestKey) {
         double keys = Math.max(left.keys, right.keys);
         ToDoubleFunction<List<Object>> onLeft = left.rowsOfKey(keys);
         ToDoubleFunction<List<Object>> onRight = right.rowsOfKey(keys);
-        double hottest = keys > common.size() ? onLeft.applyAsDouble(null) * onRight.applyAsDouble(null) : 0;
-        double pairs = hottest * (keys - common.size());
+        double pairs = Math.max(0, keys - common.size()) * onLeft.applyAsDouble(null) * onRight.applyAsDouble(null);
+        double indivisible = 0;
         for (List<Object> key : common) {
-            double ofKey = onLeft.applyAsDouble(key) * onRight.applyAsDouble(key);
-            pairs += ofKey;
-            hottest = Math.max(hottest, ofKey);
+            double lefts = onLeft.applyAsDouble(key);
+            double rights = onRight.applyAsDouble(key);
+            pairs += lefts * rights;
+            indivisible =
+                    Math.max(indivisible, join.kind() == JoinKind.FULL ? lefts * rights : Math.min(lefts, rights));
         }
+        Sample paired = pairs == 0 ? Sample.EMPTY : pair(left, right, left.size() >= right.size() ? onRight : onLeft);
+        return of(join, left, right, paired.scaled(pairs / paired.size()), indivisible);
+    }
+
+    private static JoinSample of(Source.Joined join, Side left, Side right, Sample paired, double indivisible) {
         if (!join.kind().keepsRightColumns()) {
             // The search for a match ends at the first.
-            double matched = Math.min(
-                    1, paired(left, right, pairs).where(join.condition()).size() / left.size());
+            double matched = Math.min(1, paired.where(join.condition()).size() / left.size());
             Sample kept = left.columns.scaled(join.kind() == JoinKind.SEMI ? matched : Math.max(0.05, 1 - matched));
             return new JoinSample(left.columns.rows().isEmpty() ? Sample.EMPTY : kept, left.columns.size(), 0);
         }
-        Sample rows = paired(left, right, pairs).where(join.condition());
+        Sample rows = paired.where(join.condition());
         double matches = rows.size();
         if (join.kind() != JoinKind.INNER) {
             rows = rows.plus(left.unmatched(matches, 0, right.width));
@@ -51,23 +57,23 @@ public record JoinSample(Sample rows, double pairs, double pairsOfHottestKey) {
         if (join.kind() == JoinKind.FULL) {
             rows = rows.plus(right.unmatched(matches, left.width, 0));
         }
-        return new JoinSample(rows, pairs, hottest);
+        return new JoinSample(rows, paired.size(), indivisible);
     }
 
     /** Gives each row of the larger side a partner: one with its key if the sample has that, or else any. */
-    private static Sample paired(Side left, Side right, double pairs) {
-        if (pairs == 0) {
-            return Sample.EMPTY;
-        }
-        boolean leftLeads = left.columns.size() >= right.columns.size();
+    private static Sample pair(Side left, Side right, ToDoubleFunction<List<Object>> partnersOfKey) {
+        boolean leftLeads = left.size() >= right.size();
         Side leader = leftLeads ? left : right;
         Side follower = leftLeads ? right : left;
         var rows = new ArrayList<Sample.Row>();
         for (Sample.Row row : leader.keyed.rows()) {
-            KeyCounts.Bucket bucket = follower.counts.buckets().get(leader.counts.keyOf(row));
-            if (bucket != null || !follower.counts.isWhole()) {
-                List<Sample.Row> partners = bucket == null ? follower.keyed.rows() : bucket.rows;
-                rows.add(pair(left, right, leftLeads, row, partners.get(31 * rows.size() % partners.size())));
+            List<Object> key = leader.counts.keyOf(row);
+            double partners = partnersOfKey.applyAsDouble(key);
+            if (partners > 0) {
+                KeyCounts.Bucket bucket = follower.counts.buckets().get(key);
+                List<Sample.Row> choice = bucket == null ? follower.keyed.rows() : bucket.rows;
+                Sample.Row partner = choice.get(31 * rows.size() % choice.size());
+                rows.add(pair(left, right, leftLeads, row, partner).scaled(partners));
             }
         }
         if (rows.isEmpty()) {
@@ -78,8 +84,7 @@ public record JoinSample(Sample rows, double pairs, double pairsOfHottestKey) {
                     left.keyed.rows().getFirst(),
                     right.keyed.rows().getFirst()));
         }
-        var sample = new Sample(rows);
-        return sample.scaled(pairs / sample.size());
+        return new Sample(rows);
     }
 
     private static Sample.Row pair(Side left, Side right, boolean leftLeads, Sample.Row row, Sample.Row partner) {

@@ -1,0 +1,67 @@
+package dev.shunt.coordinator;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.estimate.Pacing;
+import java.time.Duration;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class FillPaceTest {
+    private static final long MOST_ROWS = 1_000_000;
+
+    @Test
+    void fillsTakeWhatTheWritesLeave() {
+        assertThat(settled(rate(100_000), ofMillis(100), 100_000)).isBetween(65_000L, 75_000L);
+        assertThat(settled(rate(100_000), ofMillis(600), 100_000)).isBetween(18_000L, 22_000L);
+    }
+
+    @Test
+    void fillsDoNotStarveWhenTheWritesTakeAllTheTime() {
+        assertThat(settled(rate(100_000), ofSeconds(2), 100_000)).isEqualTo(15_000);
+    }
+
+    @Test
+    void fillsBackOffWhileWritesAreWaiting() {
+        FillPace pace = rate(100_000);
+        long before = pace.take(Duration.ZERO);
+        pace.observe(ofMillis(100), true);
+        assertThat(pace.take(Duration.ZERO)).isEqualTo(before / 2);
+    }
+
+    @Test
+    void aCheapFillDoesNotSizeThePiecesOfACostlyOneThatFollows() {
+        FillPace pace = rate(200);
+        assertThat(pace.take(Duration.ZERO)).isEqualTo(100);
+        assertThat(settled(pace, ofMillis(10), 1e7)).isEqualTo(600);
+    }
+
+    @Test
+    void theFloorGivesWayWhenRowsCostFarMoreThanWasEstimated() {
+        assertThat(settled(rate(100_000), ofMillis(100), 1_000)).isLessThan(3_000);
+    }
+
+    @Test
+    void aShareSpreadsThePiecesOut() {
+        var pace = new FillPace(new Pacing(100_000, Optional.of(400.0)), MOST_ROWS, Duration.ZERO, Duration.ZERO);
+        long rows = 0;
+        for (Duration now = Duration.ZERO; now.compareTo(ofSeconds(20)) < 0; now = now.plusMillis(50)) {
+            rows += pace.isDue(now) ? pace.take(now) : 0;
+        }
+        assertThat(rows).isEqualTo(20 * 400);
+    }
+
+    private static FillPace rate(double estimatedRowsPerSecond) {
+        return new FillPace(
+                new Pacing(estimatedRowsPerSecond, Optional.empty()), MOST_ROWS, Duration.ZERO, Duration.ZERO);
+    }
+
+    private static long settled(FillPace pace, Duration writes, double trueRowsPerSecond) {
+        for (int epoch = 0; epoch < 50; epoch++) {
+            pace.observe(writes.plusMillis((long) (1000 * pace.take(Duration.ZERO) / trueRowsPerSecond)), false);
+        }
+        return pace.take(Duration.ZERO);
+    }
+}

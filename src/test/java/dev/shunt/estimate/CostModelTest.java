@@ -1,0 +1,123 @@
+package dev.shunt.estimate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.admin.Budget;
+import dev.shunt.admin.Estimate;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.EpochOutcome;
+import dev.shunt.planner.Plan;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Estimates from samples, against the rows that the engine then reads and writes. */
+class CostModelTest {
+    private static final int ORDERS = 30_000;
+    private static final int CUSTOMERS = 5_000;
+    private static final String TABLES = """
+            CREATE TABLE orders (id BIGINT PRIMARY KEY, customer BIGINT NOT NULL, region BIGINT NOT NULL, amount BIGINT NOT NULL);
+            CREATE TABLE customers (id BIGINT PRIMARY KEY, region BIGINT NOT NULL, tier BIGINT NOT NULL);
+            """;
+    private static final long MUCH_DISK = 100L << 30;
+
+    private EstimateRig rig;
+
+    /** A third of the orders are of customer 7. */
+    @BeforeEach
+    void load() {
+        rig = new EstimateRig(TABLES);
+        var random = new Random(1);
+        rig.load("orders", ORDERS, id -> new Object[] {
+            id, random.nextInt(3) == 0 ? 7 : random.nextLong(CUSTOMERS), random.nextLong(1_000), random.nextLong(10_000)
+        });
+        rig.load("customers", CUSTOMERS, id -> new Object[] {id, random.nextLong(1_000), id % 3});
+    }
+
+    @AfterEach
+    void close() {
+        rig.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT region, sum(amount) FROM orders GROUP BY region",
+                "SELECT customer, count(*) FROM orders GROUP BY customer",
+                "SELECT region, amount, count(*) FROM orders GROUP BY region, amount",
+                "SELECT region, amount, count(*) FROM orders WHERE amount < 200 GROUP BY region, amount",
+                "SELECT region % 10 AS r, max(amount) FROM orders GROUP BY region % 10",
+                "SELECT c.tier, o.amount, count(*) FROM orders o JOIN customers c ON o.customer = c.id GROUP BY c.tier, o.amount",
+                "SELECT o.amount, c.id, count(*) FROM orders o JOIN customers c ON o.region = c.region GROUP BY o.amount, c.id",
+                "SELECT * FROM (SELECT id, rank() OVER (PARTITION BY region ORDER BY amount) AS r FROM orders) t WHERE r <= 3"
+            })
+    void rowsAreWithinAFactorOfTwo(String query) {
+        assertFits(rig.plan(with(query)));
+    }
+
+    @Test
+    void anEditOfLiveGroupsIsEstimatedFromThem() {
+        rig.migrate(rig.plan(with("SELECT region, amount, count(*) FROM orders GROUP BY region, amount")));
+        assertFits(rig.plan(with("SELECT region, count(*) FROM orders GROUP BY region")));
+    }
+
+    @Test
+    void aJoinThatWouldFillTheDiskIsRefusedWithoutAnyLimit() {
+        Forecast forecast = rig.forecast(
+                rig.plan(
+                        with(
+                                "SELECT a.amount, b.id, count(*) FROM orders a JOIN orders b ON a.customer = b.customer AND a.amount < b.amount GROUP BY a.amount, b.id")));
+
+        assertThat(forecast.estimate().rowsWritten()).isBetween(25_000_000L, 100_000_000L);
+        assertThat(Judge.explain(Judge.objections(forecast, Budget.UNLIMITED, 400 << 20)))
+                .contains("more disk");
+        assertThat(Judge.objections(forecast, Budget.UNLIMITED, MUCH_DISK)).isEmpty();
+    }
+
+    @Test
+    void aHotKeyThatNoEpochCouldHoldIsRefused() {
+        String join =
+                "SELECT a.id, b.id AS other, count(*) FROM orders a FULL JOIN orders b ON a.%1$s = b.%1$s GROUP BY a.id, b.id";
+        Forecast hot = rig.forecast(rig.plan(with(join.formatted("customer"))));
+        Forecast even = rig.forecast(rig.plan(with(join.formatted("region"))));
+
+        assertThat(Judge.explain(Judge.objections(hot, Budget.UNLIMITED, MUCH_DISK)))
+                .contains("One key of a join for v");
+        assertThat(Judge.objections(even, Budget.UNLIMITED, MUCH_DISK)).isEmpty();
+    }
+
+    @Test
+    void aGraphThatCannotBeKeptFreshIsRefusedWithoutAnyLimit() {
+        Plan plan = rig.plan(
+                with(
+                        "SELECT o.amount, c.id, count(*) FROM orders o JOIN customers c ON o.region % 2 = c.region % 2 GROUP BY o.amount, c.id"));
+        StoreId orders = rig.live().catalog().tables().get("orders").store().id();
+        Forecast busy = rig.forecast(plan, new Observations.Traffic(0.1, Map.of(orders, 5_000.0)), Budget.UNLIMITED);
+        Forecast calm = rig.forecast(plan, new Observations.Traffic(0.1, Map.of(orders, 5.0)), Budget.UNLIMITED);
+
+        assertThat(Judge.explain(Judge.objections(busy, Budget.UNLIMITED, MUCH_DISK)))
+                .contains("could not keep the new graph fresh", "while 5,000 rows/s arrive");
+        assertThat(Judge.objections(calm, Budget.UNLIMITED, MUCH_DISK)).isEmpty();
+    }
+
+    private void assertFits(Plan plan) {
+        Estimate estimate = rig.forecast(plan).estimate();
+        EpochOutcome outcome = rig.migrate(plan);
+        long read = sum(outcome.rowsScannedByFill());
+        long written = sum(outcome.rowsWrittenByStore());
+        assertThat(estimate.rowsRead()).as("rows read").isBetween(read / 2, read * 2);
+        assertThat(estimate.rowsWritten()).as("rows written").isBetween(written / 2, written * 2);
+    }
+
+    private static long sum(Map<Integer, Long> rows) {
+        return rows.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    private static String with(String query) {
+        return TABLES + "CREATE MATERIALIZED VIEW v AS " + query + ";";
+    }
+}
