@@ -23,9 +23,18 @@ final class PlanFlags {
     @Option(names = "--full-refresh", description = "Recompute every edited view and all below it, keeping nothing.")
     private boolean fullRefresh;
 
+    @Option(
+            names = "--retain",
+            paramLabel = "DURATION",
+            description =
+                    "Keep the replaced version fresh for this long, so that revert takes no work. Default: ${DEFAULT-VALUE}; 0 for not at all.")
+    private String retain = "5m";
+
     /** A flag overrides the same limit of {@code standing}. */
     Protocol.PlanRequest request(List<SourceFile> sources, Budget standing) {
         Optional<Budget> budget = Optional.of(limits.budget().orElse(standing));
-        return new Protocol.PlanRequest(sources, new PlanOptions(fullRefresh, allowRebuild, allowDataLoss, budget));
+        long retainMillis = retain.equals("0") ? 0 : Units.millis(retain);
+        return new Protocol.PlanRequest(
+                sources, new PlanOptions(fullRefresh, allowRebuild, allowDataLoss, budget, retainMillis));
     }
 }

@@ -7,7 +7,10 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-@Command(name = "revert", description = "Go back to the version before the live one, as an ordinary change.")
+@Command(
+        name = "revert",
+        description =
+                "Go back to the version before the live one: at once while it is retained, and otherwise as an ordinary change.")
 final class RevertCommand implements Callable<Integer> {
     @Mixin
     private Applier applier;

@@ -39,6 +39,7 @@ final class Coordinator {
     private final ReadPoints reads;
     private final Layouts layouts;
     private final Migrations migrations;
+    private final Retention retention;
     private final Administration administration;
 
     Coordinator(long number, Surroundings surroundings) {
@@ -58,6 +59,7 @@ final class Coordinator {
                         new Surveyor(term, roster, pace.meter()),
                         surroundings.planner(),
                         surroundings.background()));
+        retention = new Retention(term);
         seats = new SeatKeeper(term, roster);
         membership = new Membership(term, roster, replicas, generations);
         administration =
@@ -106,6 +108,7 @@ final class Coordinator {
         seats.review();
         membership.review();
         migrations.review();
+        retention.review();
         generations.review(reads.isWaitingForWrites());
         writes.review();
         reads.review();

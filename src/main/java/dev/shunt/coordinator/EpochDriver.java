@@ -52,10 +52,11 @@ final class EpochDriver {
     private boolean caughtUp;
 
     /** Which dataflow is in force: that of a version, or the transition of a migration from it. */
-    private record Stage(long version, Optional<Long> migration) {
+    private record Stage(long version, boolean retainsPrior, Optional<Long> migration) {
         static Stage of(Journal journal) {
             return new Stage(
                     journal.live().number(),
+                    journal.live().retainsPrior(),
                     journal.filling().map(running -> running.migration().id()));
         }
     }

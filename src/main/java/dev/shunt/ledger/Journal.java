@@ -132,6 +132,13 @@ public record Journal(
                 .orElse(this);
     }
 
+    /** It uses up a number, so that a plan which was made before, and may count on the freed state, cannot begin. */
+    Optional<Journal> release(long version) {
+        return running.isEmpty() && live.number() == version && live.retainsPrior()
+                ? Optional.of(new Journal(live.released(), prior, running, history, lastMigration, firstFreeNumber + 1))
+                : Optional.empty();
+    }
+
     /** A coordinator may wake long after its migration has ended, so refusals count toward the newest one. */
     Journal refused(int count) {
         if (running.isPresent()) {

@@ -92,6 +92,7 @@ public final class Ledger implements LogApplier {
             case Step.BeginMigration step -> moveTo(journal.begin(step).map(state::journalled));
             case Step.Swap(long migration) -> moveTo(journal.swap(migration).map(state::journalled));
             case Step.RollBack step -> moveTo(journal.rollBack(step).map(state::journalled));
+            case Step.Release(long version) -> moveTo(journal.release(version).map(state::journalled));
             case Step.CountRefusals(int count) -> moveTo(Optional.of(state.journalled(journal.refused(count))));
         };
     }

@@ -35,6 +35,9 @@ public sealed interface Step {
     /** The compensation for all before the swap: with the live dataflow back in force, shards free the hidden state. */
     record RollBack(long migration, String reason, long atMillis) implements Step {}
 
+    /** Frees the state that this version, if it is still live, retains of the one before. */
+    record Release(long version) implements Step {}
+
     /** Notes orders of a deposed coordinator that workers refused. */
     record CountRefusals(int count) implements Step {}
 }

@@ -50,6 +50,16 @@ final class BaseTables {
         return changes;
     }
 
+    /** Whether every one of these tables' columns stays as it is. */
+    boolean keepsAllOf(Map<String, Writable> live) {
+        return live.entrySet().stream()
+                .allMatch(table -> tables.containsKey(table.getKey())
+                        && tables.get(table.getKey())
+                                .definition()
+                                .columns()
+                                .containsAll(table.getValue().definition().columns()));
+    }
+
     private Writable create(TableDefinition table, StoreId id) {
         note(table.name(), Action.CREATE, "it starts empty");
         List<Expression.Constant> missing =

@@ -5,17 +5,34 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.planner.explain.ViewDigest;
 import dev.shunt.planner.reuse.Label;
+import dev.shunt.planner.reuse.LiveState;
 import java.util.List;
 import java.util.Map;
 
-/** One version of the graph: its text, its names and its state. Any process can plan from it. */
+/**
+ * One version of the graph: its text, its names and its state. Any process can plan from it.
+ *
+ * @param retainMillis if not 0, the dataflow also has the state of the version before, and should for this long. The
+ *     catalog reads none of it, and is as valid without it
+ */
 public record GraphVersion(
         long number,
         List<SourceFile> sources,
         Catalog catalog,
         Dataflow dataflow,
         List<Label> labels,
-        Map<String, ViewDigest> views) {
+        Map<String, ViewDigest> views,
+        long retainMillis) {
     public static final GraphVersion EMPTY =
-            new GraphVersion(0, List.of(), Catalog.EMPTY, Dataflow.EMPTY, List.of(), Map.of());
+            new GraphVersion(0, List.of(), Catalog.EMPTY, Dataflow.EMPTY, List.of(), Map.of(), 0);
+
+    public boolean retainsPrior() {
+        return retainMillis > 0;
+    }
+
+    /** The same version, with only the state that it needs itself. */
+    public GraphVersion released() {
+        var state = new LiveState(catalog, dataflow, labels);
+        return new GraphVersion(number, sources, catalog, state.dataflowInUse(), state.labelsInUse(), views, 0);
+    }
 }

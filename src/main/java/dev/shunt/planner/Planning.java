@@ -33,6 +33,7 @@ final class Planning {
     private final BaseTables base;
     private final List<NormalView> views;
     private final Set<String> refreshed;
+    private final long retainMillis;
     private int nextNumber;
 
     Planning(GraphVersion live, Graph graph, PlanOptions options, int firstFreeNumber) {
@@ -41,6 +42,9 @@ final class Planning {
         this.base = new BaseTables(live.catalog().tables(), graph.tables(), options.allowDataLoss(), this::takeNumber);
         this.views = GraphNormalizer.normalize(base.tables(), graph.views());
         this.refreshed = options.fullRefresh() ? editedAndBelow() : Set.of();
+        // A rebuild stops the old stores, and a table that lost something cannot be gone back to.
+        this.retainMillis =
+                options.allowRebuild() || !base.keepsAllOf(live.catalog().tables()) ? 0 : options.retainMillis();
     }
 
     Plan plan(List<SourceFile> sources) {
@@ -62,7 +66,8 @@ final class Planning {
                 readings.values().stream()
                         .flatMap(reading -> reading.checks.stream())
                         .distinct()
-                        .toList());
+                        .toList(),
+                retainMillis > 0);
 
         GraphVersion next = version(sources, readings, transition);
         var report = new Report(live, next, transition, refreshed);
@@ -126,6 +131,7 @@ final class Planning {
                 new Catalog(base.tables(), relations),
                 transition.after(),
                 transition.labels(),
-                digests);
+                digests,
+                transition.retainsAny() ? retainMillis : 0);
     }
 }

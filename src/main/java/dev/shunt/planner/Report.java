@@ -7,7 +7,6 @@ import dev.shunt.dataflow.Feed;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.explain.Classifier;
-import dev.shunt.planner.reuse.Label;
 import dev.shunt.planner.reuse.Step;
 import dev.shunt.planner.reuse.Transition;
 import dev.shunt.planner.wiring.Lifting;
@@ -45,11 +44,7 @@ final class Report {
     }
 
     List<TableChange> viewChanges() {
-        Set<StoreId> kept = next.labels().stream().map(Label::store).collect(Collectors.toSet());
-        Set<String> losing = live.labels().stream()
-                .filter(label -> !kept.contains(label.store()))
-                .map(Label::view)
-                .collect(Collectors.toSet());
+        Set<String> losing = transition.viewsLosingState();
         var changes = new ArrayList<TableChange>();
         for (String name : next.views().keySet()) {
             List<Step> own = steps.getOrDefault(name, List.of());

@@ -34,6 +34,7 @@ final class LocalGraph implements AutoCloseable {
     private GraphVersion live = GraphVersion.EMPTY;
     private Dataflow running = Dataflow.EMPTY;
     private int freeNumber = 1;
+    private long retainMillis;
 
     LocalGraph(Dice dice, Oracle oracle, Schema first) throws SQLException {
         this.oracle = oracle;
@@ -63,7 +64,7 @@ final class LocalGraph implements AutoCloseable {
     }
 
     int stores() {
-        return live.dataflow().stores().size();
+        return live.released().dataflow().stores().size();
     }
 
     int storesIfBuiltAnew() {
@@ -79,6 +80,16 @@ final class LocalGraph implements AutoCloseable {
         running = live.dataflow();
         schema = desired;
         oracle.define(desired);
+    }
+
+    /** Whether later plans keep the state of the version that they replace. */
+    void retain(boolean retain) {
+        retainMillis = retain ? 1 : 0;
+    }
+
+    void release() {
+        live = live.released();
+        running = live.dataflow();
     }
 
     void cancel() {
@@ -129,7 +140,8 @@ final class LocalGraph implements AutoCloseable {
         for (int i = 0; i < names.size(); i++) {
             sources.add(new SourceFile(names.get(i) + ".sql", statements.get(i)));
         }
-        return with.plan(from, sources, new PlanOptions(fullRefresh, false, true, Optional.empty()), freeNumber);
+        return with.plan(
+                from, sources, new PlanOptions(fullRefresh, false, true, Optional.empty(), retainMillis), freeNumber);
     }
 
     private static Object[] parse(List<String> row, TableDefinition table) {

@@ -44,6 +44,10 @@ class RandomEditsTest {
                 String history = "Change %d of the chain: %s".formatted(link, change);
                 try {
                     boolean fullRefresh = dice.percent(3);
+                    graph.retain(link % 4 != 0);
+                    if (link % 3 == 0) {
+                        graph.release();
+                    }
                     Plan plan = graph.begin(change.after(), fullRefresh);
                     history += plan.tables();
                     if (migrate(dice, graph, change, plan)) {

@@ -121,6 +121,23 @@ class LedgerTest {
     }
 
     @Test
+    void retainedStateIsNeverFreedUnderAPlanThatCountsOnIt() {
+        startGeneration();
+        migrate(ORDERS + TOTALS, 1);
+        migrate(ORDERS, 2);
+        Step.BeginMigration back = plan(ORDERS + TOTALS);
+        assertThat(apply(TERM, new Step.Release(1)).applied()).isFalse();
+        assertThat(apply(TERM, new Step.Release(2)).applied()).isTrue();
+        assertThat(ledger.state().journal().dataflow().stores()).hasSize(1);
+        assertThat(apply(TERM, back).applied()).isFalse();
+
+        migrate(ORDERS + TOTALS, 3);
+        migrate(ORDERS, 4);
+        begin(ORDERS + TOTALS);
+        assertThat(apply(TERM, new Step.Release(4)).applied()).isFalse();
+    }
+
+    @Test
     void aCheckpointOfAnEarlierGenerationIsVoid() {
         startGeneration();
         CheckpointId overtaken = ledger.state().nextCheckpoint();
@@ -161,25 +178,26 @@ class LedgerTest {
     }
 
     private void begin(String sql) {
+        apply(TERM, plan(sql));
+    }
+
+    private Step.BeginMigration plan(String sql) {
         Journal journal = ledger.state().journal();
+        var options = new PlanOptions(false, false, false, Optional.empty(), 1);
         Plan plan = new Planner()
-                .plan(
-                        journal.live(),
-                        List.of(new SourceFile("graph.sql", sql)),
-                        new PlanOptions(false, false, false, Optional.empty()),
-                        journal.firstFreeNumber());
+                .plan(journal.live(), List.of(new SourceFile("graph.sql", sql)), options, journal.firstFreeNumber());
+        return new Step.BeginMigration(
+                new Migration(journal.lastMigration() + 1, "token", "ann", plan, Estimate.OF_METADATA, Pacing.FREE, 0),
+                journal.firstFreeNumber());
+    }
+
+    private void migrate(String sql, int version) {
+        begin(sql);
+        checkpoint(ledger.state().nextCheckpoint(), true);
+        apply(TERM, new Step.Swap(version));
         apply(
                 TERM,
-                new Step.BeginMigration(
-                        new Migration(
-                                journal.lastMigration() + 1,
-                                "token",
-                                "ann",
-                                plan,
-                                Estimate.OF_METADATA,
-                                Pacing.FREE,
-                                0),
-                        journal.firstFreeNumber()));
+                new Step.Publish(new Publication(new EpochId(1, version), CommitPoint.START, version, List.of()), 0));
     }
 
     private static Optional<WritePart.Conditions> read(String key, long point) {

@@ -61,6 +61,28 @@ class LarkspurChangesTest {
     }
 
     @Test
+    void retainingAVersionMakesGoingBackFreeAndNoChangeDearer() throws IOException {
+        Workload workload = Workload.read(FOLDER, 0, 1);
+        var planner = new Planner();
+        Plan plain = planner.plan(GraphVersion.EMPTY, workload.graph(), PlannerRig.USUAL, 1);
+        Plan retaining = plain;
+        for (Workload.Change change : workload.changes()) {
+            List<SourceFile> before = plain.next().sources();
+            plain = planner.plan(plain.next(), change.graph(), PlannerRig.USUAL, plain.nextFreeNumber());
+            retaining =
+                    planner.plan(retaining.next(), change.graph(), PlannerRig.RETAINING, retaining.nextFreeNumber());
+
+            assertThat(retaining.tables()).as(change.name()).isEqualTo(plain.tables());
+            assertThat(retaining.next().released().dataflow().stores())
+                    .hasSameSizeAs(plain.next().dataflow().stores());
+            assertThat(planner.plan(retaining.next(), before, PlannerRig.USUAL, retaining.nextFreeNumber())
+                            .work())
+                    .as("going back from " + change.name())
+                    .isEmpty();
+        }
+    }
+
+    @Test
     void theCountersShowWhatEachChangeSaved() throws SQLException, IOException {
         Workload workload = Workload.read(FOLDER, 30_000, 1);
         try (Connection postgres = Postgres.shared().freshDatabase()) {

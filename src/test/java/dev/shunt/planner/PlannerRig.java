@@ -31,6 +31,7 @@ import java.util.Optional;
 /** The planner and the engine, with a PostgreSQL database that is given the same rows. */
 final class PlannerRig implements AutoCloseable {
     static final PlanOptions USUAL = new PlanOptions(false, false, true, Optional.empty());
+    static final PlanOptions RETAINING = new PlanOptions(false, false, true, Optional.empty(), 60_000);
     static final PlanOptions FULL_REFRESH = new PlanOptions(true, false, true, Optional.empty());
 
     /** A statement that changes one table. */
@@ -74,6 +75,11 @@ final class PlannerRig implements AutoCloseable {
 
     void swap(Plan plan) {
         live = plan.next();
+        running = live.dataflow();
+    }
+
+    void release() {
+        live = live.released();
         running = live.dataflow();
     }
 

@@ -63,6 +63,17 @@ class PlannerTest {
     }
 
     @Test
+    void nothingIsRetainedOnceATableHasLostAColumn() throws IOException {
+        String drop = "DROP most;";
+        assertThat(then(VIEWS, drop, PlannerRig.RETAINING).next().retainsPrior())
+                .isTrue();
+        assertThat(then(VIEWS, drop + "CREATE TABLE shops (id BIGINT PRIMARY KEY)", PlannerRig.RETAINING)
+                        .next()
+                        .retainsPrior())
+                .isFalse();
+    }
+
+    @Test
     void aForkIsNeverSwappedInBeforeACheckpointHoldsIt() throws IOException {
         String counts = " AS SELECT shop, COUNT(*) AS n FROM orders WHERE ";
         Plan plan = then(

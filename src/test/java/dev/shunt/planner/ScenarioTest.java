@@ -60,8 +60,7 @@ class ScenarioTest {
     @ParameterizedTest(name = "{0}")
     @MethodSource("dev.shunt.planner.Scenario#all")
     void everyReadEqualsPostgres(Scenario scenario) throws SQLException, IOException {
-        Postgres.execute(
-                postgres, "DROP SCHEMA public CASCADE; CREATE SCHEMA public; " + Files.readString(Scenario.TABLES));
+        createTables();
         var writes = new RandomWrites(40);
         try (var rig = new PlannerRig(postgres, scenario.live())) {
             for (Scenario.Edit edit : scenario.edits()) {
@@ -82,6 +81,33 @@ class ScenarioTest {
                 rig.verify("after deletes");
             }
         }
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("dev.shunt.planner.Scenario#all")
+    void aRetainedVersionIsGoneBackToWithoutWork(Scenario scenario) throws SQLException, IOException {
+        createTables();
+        var writes = new RandomWrites(40);
+        try (var rig = new PlannerRig(postgres, scenario.live())) {
+            rig.epoch(writes.next(rig.live().catalog(), 60), 0);
+            Plan there = rig.begin(scenario.edits().getFirst().graph(), PlannerRig.RETAINING);
+            rig.fill();
+            rig.swap(there);
+            rig.epoch(writes.next(rig.live().catalog(), 15), 0);
+
+            Plan back = rig.begin(scenario.live(), PlannerRig.RETAINING);
+            assertThat(back.tables()).extracting(TableChange::changeClass).containsOnly(ChangeClass.METADATA);
+            rig.swap(back);
+            assertNoRowIsTouched(rig.epoch(List.of(), 100));
+            rig.release();
+            rig.epoch(writes.deletes(rig.live().catalog()), 0);
+            rig.verify("after going back, and deletes");
+        }
+    }
+
+    private static void createTables() throws SQLException, IOException {
+        Postgres.execute(
+                postgres, "DROP SCHEMA public CASCADE; CREATE SCHEMA public; " + Files.readString(Scenario.TABLES));
     }
 
     private static void fillUnderWrites(PlannerRig rig, RandomWrites writes) throws SQLException {

@@ -1,10 +1,13 @@
 package dev.shunt.planner.reuse;
 
+import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.form.Identity;
+import dev.shunt.planner.wiring.Part;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 
 /**
  * What a store holds, by which a later plan knows it.
@@ -25,5 +28,14 @@ public record Label(StoreId store, Identity id, String view, Optional<Identity> 
 
     Label withColumns(List<Column> others) {
         return new Label(store, id, view, grouped, List.copyOf(others));
+    }
+
+    /** What is left of it if only these parts are. */
+    Optional<Label> within(Set<Part> parts, Store labelled) {
+        return parts.contains(Part.first(labelled))
+                ? Optional.of(withColumns(columns.stream()
+                        .filter(column -> parts.contains(Part.holding(labelled, column.number)))
+                        .toList()))
+                : Optional.empty();
     }
 }

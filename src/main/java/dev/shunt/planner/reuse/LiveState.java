@@ -11,21 +11,28 @@ import dev.shunt.planner.layout.Blueprint;
 import dev.shunt.planner.layout.GroupKey;
 import dev.shunt.planner.wiring.Circuit;
 import dev.shunt.planner.wiring.Lifting;
+import dev.shunt.planner.wiring.Lowering;
 import dev.shunt.planner.wiring.Part;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The live stores, to be searched. */
 public final class LiveState implements Blueprint.Precedent {
     private final Catalog catalog;
     private final Circuit circuit;
+    /** The others are retained from the version before. */
+    private final Set<Part> inUse;
+
     private final Map<StoreId, Label> labels = new LinkedHashMap<>();
     private final Map<Identity, List<Label>> byIdentity = new HashMap<>();
     private final Map<Identity, List<Label>> byGroupedRows = new HashMap<>();
@@ -35,6 +42,7 @@ public final class LiveState implements Blueprint.Precedent {
     public LiveState(Catalog catalog, Dataflow dataflow, List<Label> all) {
         this.catalog = catalog;
         this.circuit = Lifting.lift(dataflow);
+        this.inUse = partsBehind(catalog.relations().values());
         for (Label label : all) {
             labels.put(label.store(), label);
             byIdentity.computeIfAbsent(label.id(), _ -> new ArrayList<>()).add(label);
@@ -60,6 +68,23 @@ public final class LiveState implements Blueprint.Precedent {
                     group.keys().stream().sorted(asStored).toList(),
                     store(label).partitionWidth());
         });
+    }
+
+    public Dataflow dataflowInUse() {
+        return new Lowering(circuit, inUse, () -> {
+                    throw new IllegalStateException("A live version has no fill");
+                })
+                .dataflow();
+    }
+
+    public List<Label> labelsInUse() {
+        return labels.values().stream()
+                .flatMap(label -> label.within(inUse, store(label)).stream())
+                .toList();
+    }
+
+    Set<Part> inUse() {
+        return inUse;
     }
 
     Circuit circuit() {
@@ -95,14 +120,17 @@ public final class LiveState implements Blueprint.Precedent {
     }
 
     private Set<StoreId> storesBehind(String view) {
-        Catalog.Readable readable = catalog.relations().get(view);
-        if (readable == null) {
-            return Set.of();
+        return partsBehind(Stream.ofNullable(catalog.relations().get(view)).toList()).stream()
+                .map(Part::store)
+                .collect(Collectors.toSet());
+    }
+
+    private Set<Part> partsBehind(Collection<Catalog.Readable> readables) {
+        var roots = new HashSet<Part>();
+        for (Catalog.Readable readable : readables) {
+            roots.addAll(circuit.readBy(Lifting.lift(readable.flows(), circuit)));
+            readable.checks().forEach(check -> roots.add(Part.whole(check)));
         }
-        var read = new ArrayList<>(readable.checks());
-        readable.flows().forEach(flow -> read.addAll(Lifting.storesOf(flow)));
-        List<Part> roots =
-                read.stream().flatMap(id -> Part.of(circuit.store(id)).stream()).toList();
-        return circuit.upstreamOf(roots).stream().map(Part::store).collect(Collectors.toSet());
+        return circuit.upstreamOf(roots);
     }
 }

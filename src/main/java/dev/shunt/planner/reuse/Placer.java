@@ -56,9 +56,9 @@ public final class Placer {
                 .toList();
     }
 
-    /** The dataflows that serve these bound readers and checks. */
-    public Transition transition(List<Wire> readers, Collection<StoreId> checks) {
-        return new Transition(bench, readers, checks);
+    /** The dataflows that serve these bound readers and checks, and if asked, keep the live state fresh too. */
+    public Transition transition(List<Wire> readers, Collection<StoreId> checks, boolean retain) {
+        return new Transition(bench, readers, checks, retain);
     }
 
     private Port bind(StoreId store, Port port) {

@@ -1,5 +1,6 @@
 package dev.shunt.planner.reuse;
 
+import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Store;
@@ -15,10 +16,12 @@ import dev.shunt.planner.wiring.Stores;
 import dev.shunt.planner.wiring.Wire;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The dataflows during and after a change.
@@ -29,20 +32,27 @@ import java.util.Set;
  */
 public final class Transition {
     private final Workbench bench;
+    /** What the new version needs. */
+    private final Set<Part> used;
+    /** That, and what is retained of the old. */
     private final Set<Part> kept;
+
     private final List<Step> steps;
     private final Lowering after;
     private final Circuit lifted;
     private final Dataflow during;
 
-    Transition(Workbench bench, List<Wire> readers, Collection<StoreId> checks) {
+    Transition(Workbench bench, List<Wire> readers, Collection<StoreId> checks, boolean retain) {
         this.bench = bench;
         Set<Part> roots = bench.circuit().readBy(readers);
         checks.forEach(check -> roots.add(Part.whole(check)));
         var limits = new RankLimits();
 
         Circuit next = rewired(bench.circuit().upstreamOf(roots));
+        used = next.upstreamOf(roots);
+        roots.addAll(retain ? bench.live().inUse() : Set.of());
         kept = next.upstreamOf(roots);
+        putUsedFirst(next);
         limits.admit(readers);
         kept.forEach(part -> limits.admit(next.wiresInto(part)));
         limits.applyTo(next);
@@ -81,6 +91,18 @@ public final class Transition {
             }
         }
         return next;
+    }
+
+    /** Retained accumulators come last, so that freeing them moves no column that the catalog reads. */
+    private void putUsedFirst(Circuit next) {
+        for (Store store : List.copyOf(next.stores())) {
+            if (store instanceof Store.Groups groups) {
+                Comparator<Accumulator> order =
+                        Comparator.comparing(each -> !used.contains(new Part(store.id(), each.id())));
+                next.put(Stores.withAccumulators(
+                        groups, groups.accumulators().stream().sorted(order).toList()));
+            }
+        }
     }
 
     /**
@@ -152,18 +174,23 @@ public final class Transition {
                 .map(Label::view);
     }
 
+    public boolean retainsAny() {
+        return kept.size() > used.size();
+    }
+
+    /** The views for which the live version keeps a store that the new one does not need. */
+    public Set<String> viewsLosingState() {
+        return bench.live().labelsInUse().stream()
+                .filter(label -> !used.contains(Part.first(bench.live().store(label))))
+                .map(Label::view)
+                .collect(Collectors.toSet());
+    }
+
     /** The labels of the stores that remain after the swap. */
     public List<Label> labels() {
         return after().stores().stream()
                 .filter(Store.Derived.class::isInstance)
-                .map(this::label)
+                .flatMap(store -> bench.labels().get(store.id()).within(kept, store).stream())
                 .toList();
-    }
-
-    private Label label(Store store) {
-        Label label = bench.labels().get(store.id());
-        return label.withColumns(label.columns().stream()
-                .filter(column -> kept.contains(Part.holding(store, column.number())))
-                .toList());
     }
 }
