@@ -3,6 +3,7 @@ package dev.shunt.cli;
 import dev.shunt.admin.Budget;
 import dev.shunt.admin.PlanOptions;
 import dev.shunt.admin.Protocol;
+import dev.shunt.admin.Units;
 import dev.shunt.algebra.SourceFile;
 import java.util.List;
 import java.util.Optional;
