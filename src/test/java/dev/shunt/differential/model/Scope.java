@@ -24,6 +24,8 @@ final class Scope {
      */
     private static final Pattern HOLE = Pattern.compile("\\{([#@]?)([A-Z]+|\\*)}");
 
+    static final List<String> PERIODS = List.of("hour", "day", "week", "month", "quarter", "year");
+
     private static final List<String> OF_ANY_DOMAIN = List.of(
             "COALESCE({*}, {*})",
             "CASE WHEN {BOOLEAN} THEN {*} ELSE {*} END",
@@ -119,7 +121,7 @@ final class Scope {
         String template = switch (domainOfKey(key)) {
             case INTEGER -> dice.oneOf("(%s %% 2)", "COALESCE(%s, 0)");
             case TEXT -> "LEFT(%s, 1)";
-            case TIMESTAMP -> "date_trunc('" + dice.oneOf("day", "week", "month", "year") + "', %s)";
+            case TIMESTAMP -> "date_trunc('" + dice.pick(PERIODS) + "', %s)";
             case DATE -> "CAST(date_trunc('month', %s::TIMESTAMP) AS DATE)";
             default -> "%s";
         };
@@ -132,7 +134,7 @@ final class Scope {
 
     String groupingKey() {
         String column = dice.pick(terms).sql();
-        return dice.percent(25) ? coarser(column, dice) : column;
+        return dice.percent(Domain.of(column) == TIMESTAMP ? 75 : 25) ? coarser(column, dice) : column;
     }
 
     /** Mostly a domain of which there is a column. */

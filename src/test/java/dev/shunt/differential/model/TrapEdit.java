@@ -24,6 +24,8 @@ public enum TrapEdit implements Edit {
     ROLL_UP_FINER_VIEW,
     GROUP_BY_CONSTANT,
     EXCHANGE_COLUMN_MEANINGS,
+    /** A day decides its month, but a week does not. */
+    CHANGE_PERIOD,
     CHANGE_RANKING;
 
     @Override
@@ -67,6 +69,7 @@ public enum TrapEdit implements Edit {
                     return site.with(it.withGrouping(Lists.plus(old.keys(), "LENGTH('')"), old.having()));
                 });
             case EXCHANGE_COLUMN_MEANINGS -> site.plain().flatMap(it -> exchangeMeanings(it, site));
+            case CHANGE_PERIOD -> site.rewriting("(?<=date_trunc\\(')\\w+", dice.pick(Scope.PERIODS));
             case CHANGE_RANKING ->
                 dice.percent(50)
                         ? site.rewriting("(ROW_NUMBER|DENSE_RANK)\\(", "RANK(")
