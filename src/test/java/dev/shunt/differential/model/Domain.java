@@ -42,7 +42,9 @@ public enum Domain {
             "2024-01-31 00:00:00",
             "2024-01-31 10:30:00",
             "2024-02-01 23:59:59.5",
-            "2024-02-29 10:45:00", "2024-12-31 08:00:00", "2025-01-01 00:00:00"),
+            "2024-02-29 10:45:00",
+            "2024-12-31 08:00:00",
+            "2025-01-01 00:00:00"),
     /** None of these equals another, or a difference of timestamps that is written otherwise. */
     INTERVAL("span", List.of("INTERVAL"), "1 day", "02:30:00", "1 mon 00:00:07", "-3 days");
 
