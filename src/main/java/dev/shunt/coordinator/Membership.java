@@ -148,9 +148,11 @@ final class Membership {
         if (placement.uses(node)) {
             return Optional.of("its replicas to be placed elsewhere");
         }
+        int fewest = Math.min(
+                ClusterShape.REPLICAS, term.shape().nodes(Standing.MEMBER).size());
         long behind = term.shape().shards().stream()
                 .filter(shard -> roster.holders(shard, placement.of(shard)).size()
-                        < placement.of(shard).size())
+                        < Math.max(fewest, placement.of(shard).size()))
                 .count();
         if (behind > 0) {
             return Optional.of("replicas of " + behind + " of the shards to catch up");

@@ -18,6 +18,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -93,6 +94,41 @@ class MembershipIT {
             traffic.close();
             verify(cluster, traffic, survivor);
             assertNoNodeHalted(cluster);
+        }
+    }
+
+    @Test
+    void aNodeThatNeverStartsHoldsNothingUpAndOneThatIsStartedAsToldJoins() throws Exception {
+        try (LocalCluster cluster = start(1);
+                var traffic = new Traffic(cluster)) {
+            String endpoint = "127.0.0.1:" + cluster.port(1);
+            assertThat(cluster.shunt("add-node", endpoint, "--host", "mistyped").exit())
+                    .isZero();
+            traffic.awaitProgress();
+            drain(cluster, 1);
+
+            String told = cluster.shunt("add-node", endpoint, "--host", "other").out();
+            String command = told.lines()
+                    .map(String::strip)
+                    .filter(line -> line.startsWith("shunt node"))
+                    .findAny()
+                    .orElseThrow();
+            var arguments =
+                    new ArrayList<>(List.of(command.substring("shunt ".length()).split(" ")));
+            arguments.set(arguments.indexOf("DIR"), cluster.folderOf(2).toString());
+            arguments.addAll(List.of("--memory", "1g"));
+            Process node = cluster.startByHand(2, arguments);
+            try {
+                eventually(() -> assertThat(status(cluster)).matches(Status::healthy));
+                assertThat(status(cluster).nodes())
+                        .extracting(NodeStatus::replicas)
+                        .containsExactly(SHARDS, 0, SHARDS);
+                traffic.awaitProgress();
+                traffic.close();
+                verify(cluster, traffic, 0);
+            } finally {
+                node.destroyForcibly().waitFor();
+            }
         }
     }
 

@@ -147,11 +147,11 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Starts a node as an operator would, and does not wait for it. */
-    public void startByHand(int node, List<String> arguments) throws IOException {
+    public Process startByHand(int node, List<String> arguments) throws IOException {
         var command = new ArrayList<>(List.of(LAUNCHER.toString()));
         command.addAll(arguments);
         Files.createDirectories(folderOf(node));
-        new ProcessBuilder(command)
+        return new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(
                         folderOf(node).resolve("node.log").toFile()))

@@ -32,6 +32,7 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.LifeCycle;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -209,6 +210,10 @@ public final class Seat implements AutoCloseable {
     @Override
     public void close() throws IOException {
         server.close();
+        // That returns at once if Ratis is closing the server by itself, and so still has the files.
+        while (division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING) {
+            LockSupport.parkNanos(1_000_000);
+        }
         appends.close();
         machine.close();
         machine.announceLeadership();
