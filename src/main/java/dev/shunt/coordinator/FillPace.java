@@ -24,9 +24,13 @@ final class FillPace {
     private static final double FLOOR_SECONDS = 0.15;
     private static final double CEILING_SECONDS = 3;
 
+    /** An epoch that a ceiling kept this much below the target is mostly overhead, so the ceiling is raised. */
+    private static final double WASTEFUL_FACTOR = 8;
+
     private final Optional<Double> allowedRowsPerSecond;
     private final Duration target;
-    private final double ceiling;
+    private final long mostRows;
+    private double ceiling;
     private final double lowestFloor;
     private double floor;
     private double rows;
@@ -36,7 +40,8 @@ final class FillPace {
     FillPace(Pacing pacing, long mostRows, Duration plainEpoch, Duration now) {
         allowedRowsPerSecond = pacing.allowedRowsPerSecond();
         target = Duration.ofMillis(
-                Math.clamp(2 * plainEpoch.toMillis(), LEAST_TARGET.toMillis(), MOST_TARGET.toMillis()));
+                Math.clamp(3 * plainEpoch.toMillis(), LEAST_TARGET.toMillis(), MOST_TARGET.toMillis()));
+        this.mostRows = mostRows;
         double rate = pacing.rowsPerSecond();
         ceiling = Math.clamp(CEILING_SECONDS * rate, 1, mostRows);
         floor = Math.clamp(Math.min(FLOOR_SECONDS * rate, MOST_FLOOR_ROWS), 1, ceiling);
@@ -66,6 +71,9 @@ final class FillPace {
         double factor = Math.min((double) target.toNanos() / Math.max(1, took.toNanos()), lagging ? 0.5 : 3);
         if (took.compareTo(TOO_LONG) > 0) {
             floor = Math.max(lowestFloor, floor * factor);
+        }
+        if (rows >= ceiling && took.toNanos() * WASTEFUL_FACTOR < target.toNanos()) {
+            ceiling = Math.min(2 * ceiling, mostRows);
         }
         rows = Math.clamp(rows * factor, floor, ceiling);
     }

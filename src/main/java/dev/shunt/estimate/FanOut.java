@@ -46,10 +46,11 @@ final class FanOut {
 
     private void add(WorkCount.Edge edge) {
         double steps = edge.steps() + edge.writes() * stepsBelow.getOrDefault(edge.target(), 0.0);
-        edge.feed()
-                .fill()
-                .ifPresent(fill -> scans.merge(fill, new Scan(edge.supply(), edge.target(), 1, steps), Scan::plus));
-        // Fills count too: a shard may finish one while other shards still write to its source.
+        if (edge.feed().fill().isPresent()) {
+            scans.merge(edge.feed().fill().getAsInt(), new Scan(edge.supply(), edge.target(), 1, steps), Scan::plus);
+            // Upstream fills go first, so this one has not started while its source is being written.
+            return;
+        }
         for (StoreId store : Scope.storesOf(edge.source())) {
             stepsBelow.merge(store, steps * edge.sourceRows() / Math.max(1, count.rowsOf(store)), Double::sum);
         }

@@ -35,7 +35,7 @@ class FillPaceTest {
     void aCheapFillDoesNotSizeThePiecesOfACostlyOneThatFollows() {
         FillPace pace = rate(200);
         assertThat(pace.take(Duration.ZERO)).isEqualTo(100);
-        assertThat(settled(pace, ofMillis(10), 1e7)).isEqualTo(600);
+        assertThat(settled(pace, ofMillis(200), 1e7)).isEqualTo(600);
     }
 
     @Test
