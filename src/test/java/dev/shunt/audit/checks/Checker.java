@@ -56,9 +56,9 @@ public final class Checker {
                 + count(history.all(Event.Migration.class).stream()
                         .flatMap(migration -> migration.commands().stream()
                                 .map(command -> migration.kind() + " " + command.exit()))));
-        lines.add("Tables migrated: " + count(inOutput(CLASS)));
+        lines.add("Tables migrated: " + count(inJournal(CLASS)));
         lines.add("Steps refused: "
-                + inOutput(REFUSED_STEPS).mapToInt(Integer::parseInt).sum());
+                + inJournal(REFUSED_STEPS).mapToInt(Integer::parseInt).sum());
         lines.add(longest("to write", service.waitsToWrite()));
         lines.add(longest("to see a write", service.waitsToSee()));
         lines.add("Violations: "
@@ -88,10 +88,9 @@ public final class Checker {
                                 .orElse("none"));
     }
 
-    private Stream<String> inOutput(Pattern pattern) {
-        return history.all(Event.Migration.class).stream()
-                .flatMap(migration -> migration.commands().stream())
-                .flatMap(command -> pattern.matcher(command.output()).results())
+    private Stream<String> inJournal(Pattern pattern) {
+        return history.all(Event.Journal.class).stream()
+                .flatMap(journal -> pattern.matcher(journal.output()).results())
                 .map(match -> match.group(1));
     }
 

@@ -59,6 +59,10 @@ final class Versions {
             } else if (migration.kind() == Migration.Kind.FAILING_ROW
                     && !command.output().contains("(" + Graph.AWKWARD_ORDER.id())) {
                 findings.add(COMMANDS, "the failing row is not named: " + command);
+            } else if (migration.kind() == Migration.Kind.RACE
+                    && command.exit() == 3
+                    && !command.output().contains(" is running")) {
+                findings.add(COMMANDS, "the second apply was not told whose is running: " + command);
             }
         }
         if (migration.kind() == Migration.Kind.RACE

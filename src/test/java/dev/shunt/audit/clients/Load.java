@@ -51,9 +51,9 @@ public final class Load {
                         LAST_READ_PATIENCE_SECONDS,
                         () -> reader.readEverything().call().done());
             }
-            Launcher.Running history = launcher.start("history");
+            Launcher.Running history = launcher.start("history", "--json");
             history.exit();
-            Files.writeString(scratch.resolve("history.txt"), history.output());
+            recorder.add(new Event.Journal(history.output()));
         } finally {
             running = false;
             links.forEach(Link::close);

@@ -13,6 +13,8 @@ public enum Fault {
     MUTE,
     DEAFEN,
     CUT_BETWEEN_FOLLOWERS,
+    FLICKER,
+    STORM,
     WIPED_DISK,
     OLD_DISK,
     DAMAGED_LOG,
@@ -31,6 +33,7 @@ public enum Fault {
     void inflict(Stage stage) {
         var processes = new ProcessFaults(stage, name());
         var network = new NetworkFaults(stage, name());
+        var brief = new BriefFaults(stage, name());
         var disks = new DiskFaults(stage, name());
         switch (this) {
             case KILL_COORDINATOR -> processes.kill(stage.coordinator());
@@ -44,6 +47,8 @@ public enum Fault {
             case MUTE -> network.mute();
             case DEAFEN -> network.deafen();
             case CUT_BETWEEN_FOLLOWERS -> network.cutBetweenFollowers();
+            case FLICKER -> brief.flicker();
+            case STORM -> brief.storm();
             case WIPED_DISK -> disks.wipe();
             case OLD_DISK -> disks.returnFromOldCopy();
             case DAMAGED_LOG -> disks.damageLog();

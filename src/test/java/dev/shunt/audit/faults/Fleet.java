@@ -107,11 +107,17 @@ public final class Fleet implements AutoCloseable {
     }
 
     void freeze(int node) {
-        Shell.run("sh", "-c", "kill -STOP " + processes[node].pid());
+        signal("STOP", node);
     }
 
     void wake(int node) {
-        Shell.run("sh", "-c", "kill -CONT " + processes[node].pid());
+        signal("CONT", node);
+    }
+
+    private void signal(String signal, int node) {
+        if (isRunning(node)) {
+            Shell.run("sh", "-c", "kill -" + signal + " " + processes[node].pid());
+        }
     }
 
     void cut(Set<Integer> from, Set<Integer> to) {

@@ -75,6 +75,9 @@ public sealed interface Event {
     /** The cluster did not repair itself as it should. */
     record Complaint(long time, String text) implements Event {}
 
+    /** What {@code shunt history --json} printed in the end. */
+    record Journal(String output) implements Event {}
+
     /** The time under load. After it, each node owes a flushed read of everything. */
     record Run(long seed, int nodes, long start, long end) implements Event {}
 }
