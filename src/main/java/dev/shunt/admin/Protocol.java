@@ -20,7 +20,7 @@ public interface Protocol {
     String HISTORY = "history";
     /** Takes a {@link Watch}, rolls that migration back unless it has ended, and gives its {@link MigrationReport}. */
     String CANCEL = "cancel";
-    /** Takes {@code {}} and gives the {@link Sources} of the version before the live one, for revert to apply. */
+    /** Takes {@code {}} and gives the {@link Sources} that revert is to apply. */
     String PRIOR = "prior";
 
     /** Takes a {@link NewNode} and gives an {@link AddReply}. */
@@ -43,19 +43,43 @@ public interface Protocol {
     /**
      * @param token chosen by the caller, so that a repeated request finds the migration that it started
      * @param expectedVersion the live version that the user saw a plan for, if any
+     * @param after the migration that this one is to follow, as an earlier reply named it. Without it, a copy of the
+     *     request that was held up on the way could undo whatever has been applied since.
      */
-    record ApplyRequest(PlanRequest plan, String token, String author, Optional<Long> expectedVersion) {}
+    record ApplyRequest(
+            PlanRequest plan,
+            String token,
+            String author,
+            Optional<Long> expectedVersion,
+            boolean revert,
+            Optional<Long> after) {
+        public static ApplyRequest of(PlanRequest plan, String token, String author) {
+            return new ApplyRequest(plan, token, author, Optional.empty(), false, Optional.empty());
+        }
 
-    /** Holds a problem, or the migration that was started or attached to, or neither if there is nothing to do. */
-    record ApplyReply(Optional<Problem> problem, Optional<MigrationReport> migration) {
-        public static final ApplyReply NOTHING_TO_DO = new ApplyReply(Optional.empty(), Optional.empty());
+        public ApplyRequest following(long migration) {
+            return new ApplyRequest(plan, token, author, expectedVersion, revert, Optional.of(migration));
+        }
+    }
+
+    /**
+     * Holds a problem, or the migration that was started or attached to, or the one that the request must be sent again
+     * to follow, or none of them if there is nothing to do.
+     */
+    record ApplyReply(Optional<Problem> problem, Optional<MigrationReport> migration, Optional<Long> mustFollow) {
+        public static final ApplyReply NOTHING_TO_DO =
+                new ApplyReply(Optional.empty(), Optional.empty(), Optional.empty());
 
         public static ApplyReply of(MigrationReport migration) {
-            return new ApplyReply(Optional.empty(), Optional.of(migration));
+            return new ApplyReply(Optional.empty(), Optional.of(migration), Optional.empty());
+        }
+
+        public static ApplyReply askAgainAfter(long migration) {
+            return new ApplyReply(Optional.empty(), Optional.empty(), Optional.of(migration));
         }
 
         public static ApplyReply refused(Problem problem) {
-            return new ApplyReply(Optional.of(problem), Optional.empty());
+            return new ApplyReply(Optional.of(problem), Optional.empty(), Optional.empty());
         }
     }
 

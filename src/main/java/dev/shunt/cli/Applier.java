@@ -26,7 +26,14 @@ final class Applier {
     private long lastLineAtMillis;
 
     int apply(List<SourceFile> sources, Budget standing, AdminClient client, ClusterOptions cluster) {
-        Protocol.PlanRequest request = flags.request(sources, standing);
+        return migrate(flags.request(sources, standing), false, client, cluster);
+    }
+
+    int revertTo(List<SourceFile> sources, AdminClient client, ClusterOptions cluster) {
+        return migrate(flags.request(sources, Budget.UNLIMITED), true, client, cluster);
+    }
+
+    private int migrate(Protocol.PlanRequest request, boolean revert, AdminClient client, ClusterOptions cluster) {
         Optional<Long> plannedVersion = Optional.empty();
         if (!yes) {
             Protocol.PlanReply plan = client.plan(request);
@@ -40,7 +47,12 @@ final class Applier {
             plannedVersion = Optional.of(plan.liveVersion());
         }
         Protocol.ApplyReply reply = client.apply(new Protocol.ApplyRequest(
-                request, UUID.randomUUID().toString(), System.getProperty("user.name"), plannedVersion));
+                request,
+                UUID.randomUUID().toString(),
+                System.getProperty("user.name"),
+                plannedVersion,
+                revert,
+                Optional.empty()));
         if (reply.problem().isPresent()) {
             return cluster.fail(reply.problem().get());
         }

@@ -1,6 +1,5 @@
 package dev.shunt.cli;
 
-import dev.shunt.admin.Budget;
 import dev.shunt.admin.Protocol;
 import dev.shunt.client.AdminClient;
 import java.util.concurrent.Callable;
@@ -10,7 +9,7 @@ import picocli.CommandLine.Mixin;
 @Command(
         name = "revert",
         description =
-                "Go back to the version before the live one: at once while it is retained, and otherwise as an ordinary change.")
+                "Go back to the version before the live one: at once while it is retained, and otherwise as an ordinary change. Run again, it changes nothing more.")
 final class RevertCommand implements Callable<Integer> {
     @Mixin
     private Applier applier;
@@ -23,7 +22,7 @@ final class RevertCommand implements Callable<Integer> {
         try (AdminClient client = cluster.connect()) {
             return client.priorSources()
                     .files()
-                    .map(sources -> applier.apply(sources, Budget.UNLIMITED, client, cluster))
+                    .map(sources -> applier.revertTo(sources, client, cluster))
                     .orElseGet(() -> cluster.fail(new Protocol.Problem(
                             Protocol.Problem.Kind.REFUSED, "There is no earlier version. Nothing was changed.")));
         }

@@ -51,7 +51,8 @@ public final class AdminClient implements AutoCloseable {
     }
 
     public ApplyReply apply(Protocol.ApplyRequest request) {
-        return call(Protocol.APPLY, request, ApplyReply.class, PLANNING);
+        ApplyReply reply = call(Protocol.APPLY, request, ApplyReply.class, PLANNING);
+        return reply.mustFollow().map(last -> apply(request.following(last))).orElse(reply);
     }
 
     /** Returns once the migration is live or rolled back. */

@@ -44,8 +44,8 @@ final class Administration {
             case Protocol.STATUS -> CompletableFuture.completedFuture(status.report());
             case Protocol.HISTORY -> CompletableFuture.completedFuture(new Protocol.History(migrations.history()));
             case Protocol.PRIOR ->
-                CompletableFuture.completedFuture(
-                        new Protocol.Sources(term.state().journal().prior().map(GraphVersion::sources)));
+                CompletableFuture.completedFuture(new Protocol.Sources(
+                        term.state().journal().revertTarget().map(GraphVersion::sources)));
             default -> throw new SqlException(SqlState.UNDEFINED_FUNCTION, "there is no procedure shunt." + name);
         };
     }

@@ -64,6 +64,7 @@ final class Migrations {
                                 journal.lastMigration() + 1,
                                 request.token(),
                                 request.author(),
+                                request.revert(),
                                 plan,
                                 estimate,
                                 pacing,
@@ -147,6 +148,9 @@ final class Migrations {
                             : refusal(
                                     "Migration %d by %s is running. Nothing was changed. Wait for it, or stop it with shunt cancel.",
                                     running.id(), running.author()));
+        }
+        if (!request.after().equals(Optional.of(journal.lastMigration()))) {
+            return Optional.of(ApplyReply.askAgainAfter(journal.lastMigration()));
         }
         return request.expectedVersion()
                 .filter(expected -> expected != journal.live().number())

@@ -78,8 +78,8 @@ public final class Demo {
     }
 
     private static MigrationReport apply(AdminClient admin, List<SourceFile> graph) {
-        Protocol.ApplyReply reply = admin.apply(new Protocol.ApplyRequest(
-                new Protocol.PlanRequest(graph, OPTIONS), UUID.randomUUID().toString(), "demo", Optional.empty()));
+        Protocol.ApplyReply reply = admin.apply(Protocol.ApplyRequest.of(
+                new Protocol.PlanRequest(graph, OPTIONS), UUID.randomUUID().toString(), "demo"));
         MigrationReport started = reply.migration()
                 .orElseThrow(() -> new IllegalStateException(
                         reply.problem().map(Protocol.Problem::message).orElse("there was nothing to change")));

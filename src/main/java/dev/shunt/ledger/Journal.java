@@ -20,11 +20,13 @@ import java.util.Optional;
 public record Journal(
         GraphVersion live,
         Optional<GraphVersion> prior,
+        boolean reverted,
         Optional<Running> running,
         List<Ended> history,
         long lastMigration,
         int firstFreeNumber) {
-    static final Journal EMPTY = new Journal(GraphVersion.EMPTY, Optional.empty(), Optional.empty(), List.of(), 0, 1);
+    static final Journal EMPTY =
+            new Journal(GraphVersion.EMPTY, Optional.empty(), false, Optional.empty(), List.of(), 0, 1);
 
     private static final int HISTORY_KEPT = 200;
 
@@ -75,6 +77,11 @@ public record Journal(
                 current -> !current.swapped() && current.migration().needsFilling());
     }
 
+    /** A revert whose outcome was unknown is run again, so a second one must stay where the first has led. */
+    public Optional<GraphVersion> revertTarget() {
+        return reverted ? Optional.of(live) : prior;
+    }
+
     /** What the shards must keep now. */
     public Dataflow dataflow() {
         return filling().map(current -> current.migration().plan().transition()).orElse(live.dataflow());
@@ -96,6 +103,7 @@ public record Journal(
         return Optional.of(new Journal(
                 live,
                 prior,
+                reverted,
                 Optional.of(started),
                 history,
                 migration.id(),
@@ -115,6 +123,7 @@ public record Journal(
                 .map(current -> new Journal(
                         current.migration.plan().next(),
                         Optional.of(live),
+                        current.migration.revert(),
                         Optional.of(new Running(current.migration, true, current.progress, current.refusedSteps)),
                         history,
                         lastMigration,
@@ -135,7 +144,8 @@ public record Journal(
     /** It uses up a number, so that a plan which was made before, and may count on the freed state, cannot begin. */
     Optional<Journal> release(long version) {
         return running.isEmpty() && live.number() == version && live.retainsPrior()
-                ? Optional.of(new Journal(live.released(), prior, running, history, lastMigration, firstFreeNumber + 1))
+                ? Optional.of(new Journal(
+                        live.released(), prior, reverted, running, history, lastMigration, firstFreeNumber + 1))
                 : Optional.empty();
     }
 
@@ -152,7 +162,7 @@ public record Journal(
         var amended = new ArrayList<>(history);
         Ended last = amended.removeLast();
         amended.add(new Ended(last.token, last.report.withRefusedSteps(last.report.refusedSteps() + count)));
-        return new Journal(live, prior, running, amended, lastMigration, firstFreeNumber);
+        return new Journal(live, prior, reverted, running, amended, lastMigration, firstFreeNumber);
     }
 
     private Optional<Running> beforeSwap(long migration) {
@@ -160,12 +170,12 @@ public record Journal(
     }
 
     private Journal with(Running next) {
-        return new Journal(live, prior, Optional.of(next), history, lastMigration, firstFreeNumber);
+        return new Journal(live, prior, reverted, Optional.of(next), history, lastMigration, firstFreeNumber);
     }
 
     private Journal end(Running current, Phase phase, String detail, long atMillis) {
         var longer = new ArrayList<>(history.subList(Math.max(0, history.size() + 1 - HISTORY_KEPT), history.size()));
         longer.add(new Ended(current.migration.token(), current.report(phase, detail, atMillis)));
-        return new Journal(live, prior, Optional.empty(), longer, lastMigration, firstFreeNumber);
+        return new Journal(live, prior, reverted, Optional.empty(), longer, lastMigration, firstFreeNumber);
     }
 }

@@ -10,7 +10,14 @@ import java.util.Optional;
 
 /** A plan that was admitted. {@code token} comes from the request that started it. */
 public record Migration(
-        long id, String token, String author, Plan plan, Estimate estimate, Pacing pacing, long startedAtMillis) {
+        long id,
+        String token,
+        String author,
+        boolean revert,
+        Plan plan,
+        Estimate estimate,
+        Pacing pacing,
+        long startedAtMillis) {
     public boolean needsFilling() {
         return needsFilling(plan);
     }

@@ -187,7 +187,8 @@ class LedgerTest {
         Plan plan = new Planner()
                 .plan(journal.live(), List.of(new SourceFile("graph.sql", sql)), options, journal.firstFreeNumber());
         return new Step.BeginMigration(
-                new Migration(journal.lastMigration() + 1, "token", "ann", plan, Estimate.OF_METADATA, Pacing.FREE, 0),
+                new Migration(
+                        journal.lastMigration() + 1, "token", "ann", false, plan, Estimate.OF_METADATA, Pacing.FREE, 0),
                 journal.firstFreeNumber());
     }
 

@@ -142,7 +142,7 @@ final class Traffic implements AutoCloseable {
             var plan = new Protocol.PlanRequest(List.of(new SourceFile("graph.sql", graph(divisor))), OPTIONS);
             try (var client = new AdminClient(ClusterUrl.parse(cluster.url()))) {
                 Protocol.ApplyReply reply = client.apply(
-                        new Protocol.ApplyRequest(plan, UUID.randomUUID().toString(), "test", Optional.empty()));
+                        Protocol.ApplyRequest.of(plan, UUID.randomUUID().toString(), "test"));
                 assertThat(reply.problem()).isEmpty();
                 assertThat(client.follow(reply.migration().orElseThrow(), _ -> {})
                                 .phase())

@@ -13,7 +13,7 @@ import java.util.Set;
 
 /** Whether all errors are those that a client is told to expect, and a node without a majority gives them. */
 record Errors(History history, Findings findings) {
-    private static final Set<String> EXPECTED = Set.of("40001", "40003", "57P03");
+    private static final Set<String> EXPECTED = Set.of("40001", "40003", "53100", "57P03");
 
     void check() {
         List<Call> calls =

@@ -9,12 +9,12 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Runs {@code ./shunt} against a cluster, and keeps graphs and output in a folder. */
-record Launcher(Target target, Path folder) {
+public record Launcher(Target target, Path folder) {
     private static final int PATIENCE_MINUTES = 4;
 
-    record Running(Process process, Path outputFile) {
+    public record Running(Process process, Path outputFile) {
         /** A command that hangs is killed, and so gives an exit code that no check accepts. */
-        int exit() {
+        public int exit() {
             process.onExit()
                     .completeOnTimeout(process, PATIENCE_MINUTES, TimeUnit.MINUTES)
                     .join();
@@ -29,7 +29,7 @@ record Launcher(Target target, Path folder) {
             process.destroyForcibly().onExit().join();
         }
 
-        String output() {
+        public String output() {
             try {
                 return Files.readString(outputFile);
             } catch (IOException e) {
@@ -38,7 +38,7 @@ record Launcher(Target target, Path folder) {
         }
     }
 
-    Running start(String... arguments) {
+    public Running start(String... arguments) {
         var command = new ArrayList<>(List.of(Path.of("shunt").toAbsolutePath().toString()));
         command.addAll(List.of(arguments));
         command.addAll(List.of("--url", target.url()));
@@ -55,7 +55,7 @@ record Launcher(Target target, Path folder) {
         }
     }
 
-    Running apply(String sql) {
+    public Running apply(String sql) {
         try {
             Path graph = Files.createTempDirectory(folder, "graph");
             Files.writeString(graph.resolve("graph.sql"), sql);

@@ -82,7 +82,7 @@ final class Migrator {
         } else {
             int node = anyNode();
             Pause.until(10, () -> applying.isDone() || launcher.target().isMigrating(node));
-            launcher.target().call(node, "cancel");
+            launcher.target().cancel(node);
         }
         settle(Kind.CANCEL, applying.join());
     }

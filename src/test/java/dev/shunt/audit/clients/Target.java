@@ -43,18 +43,24 @@ public record Target(String user, List<String> addresses) {
 
     /** What {@code shunt status --json} prints, but quickly enough to aim a fault at a short migration. */
     public Optional<JsonNode> status(int node) {
-        return call(node, "status").filter(status -> status.has("coordinator"));
+        return call(node, "status", "{}").filter(status -> status.has("coordinator"));
     }
 
     public boolean isMigrating(int node) {
         return status(node).filter(status -> status.hasNonNull("migration")).isPresent();
     }
 
-    /** Sends what the command of that name sends. */
-    Optional<JsonNode> call(int node, String command) {
+    /** Sends what {@code shunt cancel} sends. */
+    void cancel(int node) {
+        status(node)
+                .filter(status -> status.hasNonNull("migration"))
+                .ifPresent(status -> call(node, "cancel", "{\"migration\": " + status.at("/migration/id") + "}"));
+    }
+
+    private Optional<JsonNode> call(int node, String command, String request) {
         try (Connection connection = connect(node, CALL_TIMEOUT_SECONDS);
                 Statement statement = connection.createStatement();
-                ResultSet reply = statement.executeQuery("CALL shunt." + command + "('{}')")) {
+                ResultSet reply = statement.executeQuery("CALL shunt." + command + "('" + request + "')")) {
             reply.next();
             return Optional.of(JSON.readTree(reply.getString(1)));
         } catch (SQLException | IOException _) {

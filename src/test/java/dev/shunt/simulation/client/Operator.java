@@ -65,14 +65,15 @@ public final class Operator {
 
     public CompletableFuture<Optional<MigrationReport>> begin(Definition definition, boolean fullRefresh) {
         var plan = new PlanRequest(definition.sources(), new PlanOptions(fullRefresh, false, true, Optional.empty()));
-        var request = new ApplyRequest(plan, audit.requesting(definition), "operator", Optional.empty());
-        return run(Protocol.APPLY, request, ApplyReply.class).thenApply(reply -> {
-            reply.problem().ifPresent(problem -> {
-                world.count("apply: told that another is running");
-                world.check(problem.message().contains("is running"), "%s was refused: %s", definition, problem);
-            });
-            return reply.migration();
-        });
+        return apply(ApplyRequest.of(plan, audit.requesting(definition), "operator"))
+                .thenApply(reply -> {
+                    reply.problem().ifPresent(problem -> {
+                        world.count("apply: told that another is running");
+                        world.check(
+                                problem.message().contains("is running"), "%s was refused: %s", definition, problem);
+                    });
+                    return reply.migration();
+                });
     }
 
     public CompletableFuture<MigrationReport> follow(MigrationReport report) {
@@ -116,6 +117,13 @@ public final class Operator {
                 .thenCompose(outcome -> outcome instanceof Outcome.Committed
                         ? CompletableFuture.completedFuture(outcome)
                         : write(puts));
+    }
+
+    private CompletableFuture<ApplyReply> apply(ApplyRequest request) {
+        return run(Protocol.APPLY, request, ApplyReply.class)
+                .thenCompose(reply -> reply.mustFollow()
+                        .map(last -> apply(request.following(last)))
+                        .orElseGet(() -> CompletableFuture.completedFuture(reply)));
     }
 
     private <R> CompletableFuture<R> run(String command, Object request, Class<R> reply) {
