@@ -47,10 +47,14 @@ enum MigrationStep {
         };
     }
 
+    /** A checkpoint that was cut before the first piece was scanned records no progress. */
     private static boolean records(Object action, boolean finished) {
         return action instanceof Step.RecordCheckpoint step
                 && step.progress()
                         .filter(progress -> progress.finished() == finished)
+                        .filter(progress -> finished
+                                || progress.rowsScannedByFill().values().stream()
+                                        .anyMatch(rows -> rows > 0))
                         .isPresent();
     }
 
