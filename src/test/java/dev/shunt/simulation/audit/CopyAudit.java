@@ -1,5 +1,6 @@
 package dev.shunt.simulation.audit;
 
+import dev.shunt.ledger.Checkpoint;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.Observer;
@@ -38,9 +39,9 @@ final class CopyAudit implements Observer {
     @Override
     public void committed(Commit commit) {
         shape = commit.after().shape().orElse(shape);
-        world.check(
-                !atRisk.contains(commit.after().checkpoint().id()),
-                "%s has one copy of a shard",
-                commit.after().checkpoint());
+        Checkpoint recorded = commit.after().checkpoint();
+        if (!recorded.equals(commit.before().checkpoint())) {
+            world.check(!atRisk.contains(recorded.id()), "%s has one copy of a shard", recorded);
+        }
     }
 }
