@@ -64,6 +64,10 @@ public final class Fleet implements AutoCloseable {
         return processes[node] != null && processes[node].isAlive();
     }
 
+    int exitCode(int node) {
+        return processes[node].exitValue();
+    }
+
     void start(int node) {
         var command = new ArrayList<>(List.of(
                 Path.of("shunt").toAbsolutePath().toString(),

@@ -117,7 +117,7 @@ public record Stage(Fleet fleet, Recorder recorder, Random random) {
         boolean repaired = Pause.until(REPAIR_SECONDS, () -> {
             for (int node : fleet.nodes()) {
                 if (!fleet.isRunning(node)) {
-                    recorder.complain("node " + node + " stopped by itself after " + name);
+                    recorder.complain("node " + node + " exited with " + fleet.exitCode(node) + " after " + name);
                     fleet.start(node);
                     Pause.seconds(10);
                 }
