@@ -43,3 +43,8 @@ For `id` 4 the subquery is empty, as no count is 4, so the answer is true. Postg
 `OFFSET 0`, which removes no row, is added to the innermost query. Its plan has turned `p = t.id` into the window's "run
 condition". We suspect that it then reuses the first outer row's groups, but did not confirm that. The generator now adds
 `OFFSET 0` to its window queries. The seeds, and the plans that Shunt makes for them, are the same as before.
+
+That change was checked separately. With `enable_hashagg` off, or `WHERE id = 4` added, PostgreSQL gives the right answer to
+the same text, so it contradicts itself. Of the first 5,000 seeds, 1,656 gained an `OFFSET 0`. For all of them Shunt binds
+the old and the new text to equal relations, and PostgreSQL can plan both, so no case was lost. Its two answers differ at
+seeds 1735 and 1976, and Shunt's answer to the old text is PostgreSQL's to the new.
