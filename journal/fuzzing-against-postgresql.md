@@ -24,8 +24,8 @@ fills of 0 to 2 rows an epoch, cancels, and returns to a checkpoint. A graph on 
 
 ## What it found
 
-All were in the planner. The first 1,500 graphs without edits passed, which misled us: two of the five need no edit at
-all, only more graphs, and turned up because edits breed shapes that the generator rarely draws.
+All were in the planner. The first 1,500 graphs without edits passed, which misled us: three of the five need no edit at
+all. They are just rare, and the edit fuzzer meets far more views.
 
 | Fault | Effect | Seeds |
 |---|---|--:|
