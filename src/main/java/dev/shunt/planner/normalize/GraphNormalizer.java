@@ -51,12 +51,16 @@ public final class GraphNormalizer {
     }
 
     private static boolean isLarge(Block block) {
-        return block.rows().instances().size() > MOST_INSTANCES
-                || block.rows().conditions().size() > MOST_CONDITIONS
-                || (block.rows().soleAtom().orElse(null) instanceof Atom.Union union
-                        && union.branches().size() > MOST_BRANCHES)
-                || block.rows().conditions().stream().anyMatch(GraphNormalizer::isLarge)
-                || block.columns().stream().anyMatch(GraphNormalizer::isLarge);
+        return isLarge(block.rows()) || block.columns().stream().anyMatch(GraphNormalizer::isLarge);
+    }
+
+    private static boolean isLarge(Rows rows) {
+        return rows.instances().size() > MOST_INSTANCES
+                || rows.conditions().size() > MOST_CONDITIONS
+                || rows.conditions().stream().anyMatch(GraphNormalizer::isLarge)
+                || (rows.soleAtom().orElse(null) instanceof Atom.Union union
+                        && (union.branches().size() > MOST_BRANCHES
+                                || union.branches().stream().anyMatch(branch -> isLarge(branch.rows()))));
     }
 
     private static boolean isLarge(Term term) {
