@@ -1,18 +1,16 @@
 package dev.shunt.worker;
 
-import dev.shunt.dataflow.Flow;
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.OpenScan;
 import dev.shunt.protocol.ToWorker.Page;
 import dev.shunt.protocol.ToWorker.ScanId;
-import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Transport;
 import dev.shunt.value.ByteWriter;
+import dev.shunt.value.ChainedCursor;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.RowCursor;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -33,14 +31,19 @@ final class ScanService {
     void serve(Transport transport) {
         transport.serve(
                 ToWorker.OPEN_SCAN,
-                (_, request) -> CompletableFuture.supplyAsync(
-                        () -> page(request.epoch(), new ShardByShard(epochs.get(request.epoch()), request)), threads));
+                (_, request) -> CompletableFuture.supplyAsync(() -> page(request.epoch(), open(request)), threads));
         transport.serve(
                 ToWorker.NEXT_PAGE,
                 (_, scan) -> CompletableFuture.supplyAsync(() -> page(scan.epoch(), resume(scan)), threads));
         transport.serve(
                 ToWorker.CLOSE_SCAN,
                 (_, scan) -> CompletableFuture.runAsync(() -> resume(scan).close(), threads));
+    }
+
+    private RowCursor open(OpenScan request) {
+        EpochState state = epochs.get(request.epoch());
+        List<Object> keyPrefix = Arrays.asList(RowCodec.decode(request.keyPrefix()));
+        return new ChainedCursor<>(request.shards(), shard -> state.open(shard, request.flow(), keyPrefix));
     }
 
     private RowCursor resume(ScanId scan) {
@@ -65,44 +68,6 @@ final class ScanService {
         } catch (RuntimeException failure) {
             scan.close();
             throw failure;
-        }
-    }
-
-    private static final class ShardByShard implements RowCursor {
-        private final EpochState state;
-        private final Flow flow;
-        private final List<Object> keyPrefix;
-        private final Iterator<ShardId> shards;
-        private RowCursor current;
-
-        ShardByShard(EpochState state, OpenScan request) {
-            this.state = state;
-            flow = request.flow();
-            keyPrefix = Arrays.asList(RowCodec.decode(request.keyPrefix()));
-            shards = request.shards().iterator();
-        }
-
-        @Override
-        public Object[] next() {
-            while (current != null || shards.hasNext()) {
-                if (current == null) {
-                    current = state.open(shards.next(), flow, keyPrefix);
-                }
-                Object[] row = current.next();
-                if (row != null) {
-                    return row;
-                }
-                close();
-            }
-            return null;
-        }
-
-        @Override
-        public void close() {
-            if (current != null) {
-                current.close();
-                current = null;
-            }
         }
     }
 }

@@ -7,15 +7,14 @@ import dev.shunt.dataflow.RowFailure;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.query.operator.Cancellation;
+import dev.shunt.value.ChainedCursor;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.function.UnaryOperator;
 
 /** The rows of some flows. Until the first is pulled, filters and projections that cannot fail can be folded in. */
@@ -24,8 +23,7 @@ public final class ShardRead implements RowCursor {
 
     private final Snapshot snapshot;
     private final List<Flow> flows;
-    private Queue<Request> requests;
-    private RowCursor current;
+    private RowCursor rows;
 
     private ShardRead(Snapshot snapshot, List<Flow> flows) {
         this.snapshot = snapshot;
@@ -69,31 +67,20 @@ public final class ShardRead implements RowCursor {
     @Override
     public Object[] next() {
         Cancellation.check();
-        if (requests == null) {
-            requests = new ArrayDeque<>();
-            for (Flow flow : flows) {
-                KeyPrefixes.of(flow, snapshot::store).forEach(prefix -> requests.add(new Request(flow, prefix)));
-            }
+        if (rows == null) {
+            List<Request> requests = flows.stream()
+                    .flatMap(flow ->
+                            KeyPrefixes.of(flow, snapshot::store).stream().map(prefix -> new Request(flow, prefix)))
+                    .toList();
+            rows = new ChainedCursor<>(requests, request -> snapshot.scan(request.flow(), request.keyPrefix()));
         }
-        while (current != null || !requests.isEmpty()) {
-            if (current == null) {
-                Request request = requests.remove();
-                current = snapshot.scan(request.flow(), request.keyPrefix());
-            }
-            Object[] row = current.next();
-            if (row != null) {
-                return row;
-            }
-            close();
-        }
-        return null;
+        return rows.next();
     }
 
     @Override
     public void close() {
-        if (current != null) {
-            current.close();
-            current = null;
+        if (rows != null) {
+            rows.close();
         }
     }
 
