@@ -91,6 +91,9 @@ final class Calm {
                 leaks.addAll(
                         Leaks.on(node, cluster.disk(node), cluster.member(node).replicas(), cluster.state()));
             }
+            if (cluster.state().journal().live().retainsPrior()) {
+                leaks.add("the state of the version before");
+            }
             oldCalls.keySet().removeIf(CompletableFuture::isDone);
             oldCalls.values().forEach(endpoint -> leaks.add("an unanswered call of " + endpoint));
             return leaks;

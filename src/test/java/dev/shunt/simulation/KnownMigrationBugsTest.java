@@ -201,7 +201,7 @@ class KnownMigrationBugsTest {
     void aCancelAfterARestartFreesNothingOfTheLiveView(Change change) {
         CompletableFuture<Void> restarted =
                 rehearsal.ambush(MigrationStep.RECORD_PROGRESS, Ambush.Moment.AFTER, _ -> restartAll());
-        var _ = rehearsal.cluster.operator.begin(change.target(), false);
+        var _ = rehearsal.cluster.operator.begin(change.target());
         rehearsal.await(restarted);
 
         assertThat(rehearsal

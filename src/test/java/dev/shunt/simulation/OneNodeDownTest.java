@@ -36,9 +36,8 @@ class OneNodeDownTest {
     void writesAndAMigrationGoOn(Outage outage, int nodes, boolean coordinator) {
         var rehearsal = new Rehearsal(outage.ordinal(), Setup.steady().withNodes(nodes), Definition.PLAIN);
         SimulatedCluster cluster = rehearsal.cluster;
-        MigrationReport begun = rehearsal
-                .await(cluster.operator.begin(Change.FORK.target(), false))
-                .orElseThrow();
+        MigrationReport begun =
+                rehearsal.await(cluster.operator.begin(Change.FORK.target())).orElseThrow();
         NodeId leader = cluster.log.leader().orElseThrow();
         NodeId victim = coordinator ? leader : rehearsal.shardLeaderOtherThan(leader);
 

@@ -2,6 +2,7 @@ package dev.shunt.simulation;
 
 import static java.time.Duration.ofSeconds;
 
+import dev.shunt.admin.PlanOptions;
 import dev.shunt.admin.Protocol.MigrationReport;
 import dev.shunt.loop.Futures;
 import dev.shunt.simulation.model.Definition;
@@ -9,6 +10,7 @@ import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.world.World;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -65,12 +67,20 @@ final class RandomRun {
             return CompletableFuture.completedFuture(null);
         }
         return CompletableFuture.supplyAsync(this::nextDefinition, within(ofSeconds(4)))
-                .thenCompose(next -> cluster.operator.begin(next, world.chance(0.1)))
+                .thenCompose(next -> cluster.operator.begin(next, options()))
                 .thenCompose(begun -> begun.map(this::finish).orElse(CompletableFuture.completedFuture(null)))
                 .thenCompose(_ -> keepMigrating());
     }
 
+    private PlanOptions options() {
+        return new PlanOptions(world.chance(0.1), false, true, Optional.empty(), world.pick(List.of(0, 2_000, 8_000)));
+    }
+
+    /** Going back may find the old state retained, and swap it in with no scan and no checkpoint. */
     private Definition nextDefinition() {
+        if (world.chance(0.25)) {
+            return cluster.audits.migrations().prior();
+        }
         Definition next = cluster.audits.migrations().live();
         do {
             next = next.toggle(world.pick(List.of(Feature.values())));

@@ -38,7 +38,7 @@ class RareRacesTest {
         var rehearsal = new Rehearsal(1);
         SimulatedCluster cluster = rehearsal.cluster;
         long migration = rehearsal
-                .await(cluster.operator.begin(Change.GREEN.target(), false))
+                .await(cluster.operator.begin(Change.GREEN.target()))
                 .orElseThrow()
                 .id();
         NodeId leader = cluster.log.leader().orElseThrow();

@@ -54,6 +54,10 @@ public final class MigrationAudit implements Observer {
         return versions.getLast().definition();
     }
 
+    public Definition prior() {
+        return versions.get(versions.size() - 2).definition();
+    }
+
     Expected expected(long version) {
         return versions.get((int) version);
     }

@@ -57,14 +57,18 @@ public final class Operator {
 
     /** Gives the last report, or nothing if the request was refused or there was nothing to do. */
     public CompletableFuture<Optional<MigrationReport>> migrate(Definition definition) {
-        return begin(definition, false)
+        return begin(definition)
                 .thenCompose(begun -> begun.isEmpty()
                         ? CompletableFuture.completedFuture(begun)
                         : follow(begun.get()).thenApply(Optional::of));
     }
 
-    public CompletableFuture<Optional<MigrationReport>> begin(Definition definition, boolean fullRefresh) {
-        var plan = new PlanRequest(definition.sources(), new PlanOptions(fullRefresh, false, true, Optional.empty()));
+    public CompletableFuture<Optional<MigrationReport>> begin(Definition definition) {
+        return begin(definition, new PlanOptions(false, false, true, Optional.empty()));
+    }
+
+    public CompletableFuture<Optional<MigrationReport>> begin(Definition definition, PlanOptions options) {
+        var plan = new PlanRequest(definition.sources(), options);
         return apply(ApplyRequest.of(plan, audit.requesting(definition), "operator"))
                 .thenApply(reply -> {
                     reply.problem().ifPresent(problem -> {
