@@ -1,0 +1,5 @@
+CREATE MATERIALIZED VIEW unpaid_orders AS
+SELECT o.id AS order_id, o.buyer_id, o.channel, o.placed_at
+FROM live_orders o
+LEFT JOIN captured_payments p ON p.order_id = o.id
+WHERE p.id IS NULL;

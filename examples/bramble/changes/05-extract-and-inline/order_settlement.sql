@@ -1,0 +1,4 @@
+CREATE MATERIALIZED VIEW order_settlement AS
+SELECT COALESCE(t.order_id, p.order_id) AS order_id, t.net AS owed, p.paid
+FROM order_totals t
+FULL JOIN order_payments p ON p.order_id = t.order_id;

@@ -1,0 +1,4 @@
+CREATE MATERIALIZED VIEW active_buyers AS
+SELECT DISTINCT buyer_id
+FROM (SELECT buyer_id FROM reviews UNION ALL SELECT buyer_id FROM orders WHERE status = 'delivered'
+      UNION ALL SELECT buyer_id FROM visits WHERE source = 'email') seen;

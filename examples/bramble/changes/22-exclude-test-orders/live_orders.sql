@@ -1,0 +1,2 @@
+CREATE MATERIALIZED VIEW live_orders AS
+SELECT * FROM orders WHERE NOT (status IN ('cancelled')) AND channel <> 'test';

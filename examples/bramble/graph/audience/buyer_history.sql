@@ -1,0 +1,5 @@
+CREATE MATERIALIZED VIEW buyer_history AS
+SELECT b.id AS buyer_id, b.country,
+       (SELECT COUNT(*) FROM live_orders o WHERE o.buyer_id = b.id) AS purchases,
+       (SELECT MAX(r.written_at) FROM reviews r WHERE r.buyer_id = b.id) AS last_review
+FROM buyers b;

@@ -1,0 +1,5 @@
+CREATE MATERIALIZED VIEW listing_interest AS
+SELECT listing_id, COUNT(*) AS hits, SUM(seconds) AS seconds, COUNT(*) FILTER (WHERE seconds < 5) AS bounces
+FROM visits
+WHERE seconds < 600
+GROUP BY listing_id;

@@ -1,0 +1,2 @@
+CREATE MATERIALIZED VIEW live_orders AS
+SELECT * FROM orders WHERE status <> 'cancelled';

@@ -1,0 +1,4 @@
+CREATE MATERIALIZED VIEW seller_returns AS
+SELECT seller_id, COUNT(*) AS lines, COUNT(refund_id) AS returned, SUM(refunded) AS refunded
+FROM line_returns
+GROUP BY seller_id;
