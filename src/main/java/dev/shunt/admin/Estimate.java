@@ -42,8 +42,9 @@ public record Estimate(
      *
      * @param stepsPerShard the work, in units of reading one row; 0 if nothing is to be learnt
      * @param share the part of the time that was thought to be free for it
+     * @param waitSeconds for epochs of writes
      */
-    public record Basis(double stepsPerShard, double share) {
-        public static final Basis NONE = new Basis(0, 1);
+    public record Basis(double stepsPerShard, double share, double waitSeconds) {
+        public static final Basis NONE = new Basis(0, 1, 0);
     }
 }

@@ -85,6 +85,7 @@ final class Admissions {
     /** A budget is judged only on samples of all shards, so it waits out a failover. */
     private CompletableFuture<Ruling> rule(Candidate candidate, Duration delay) {
         List<StoreId> stores = candidate.scope.sampled();
+        Duration start = term.loop().now().plus(delay);
         var due = new CompletableFuture<Void>();
         term.loop().schedule(delay, () -> due.complete(null));
         return due.thenComposeAsync(
@@ -99,7 +100,11 @@ final class Admissions {
                         survey -> survey.complete() || candidate.budget.equals(Budget.UNLIMITED)
                                 ? CompletableFuture.completedFuture(rule(candidate, survey.observations()))
                                 : rule(candidate, RETRY_DELAY),
-                        background);
+                        background)
+                .whenComplete((_, _) -> LOG.debug(
+                        "estimated from {} stores in {} ms",
+                        stores.size(),
+                        term.loop().since(start).toMillis()));
     }
 
     private static Ruling rule(Candidate candidate, Observations observed) {

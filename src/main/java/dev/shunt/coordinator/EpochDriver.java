@@ -1,6 +1,7 @@
 package dev.shunt.coordinator;
 
 import dev.shunt.database.CommitPoint;
+import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
@@ -122,12 +123,12 @@ final class EpochDriver {
         startedAt = term.loop().now();
         epoch = epoch.next();
         Optional<byte[]> dataflow = enter(work.journal());
-        long fillRows = wantsToFill() ? fills.orElseThrow().take(startedAt) : 0;
+        FillBudget piece = wantsToFill() ? fills.orElseThrow().take(startedAt) : FillBudget.of(0);
         Map<NodeId, ChangeBlock> changes = route(work.writes());
         crew.order(
                 ToWorker.RUN,
-                (node, fence) -> new ToWorker.RunEpoch(fence, epoch, dataflow, changes.get(node), fillRows),
-                reports -> finish(work, fillRows, reports));
+                (node, fence) -> new ToWorker.RunEpoch(fence, epoch, dataflow, changes.get(node), piece),
+                reports -> finish(work, piece.rows(), reports));
     }
 
     /** The journal's dataflow, if the workers do not have it yet. */

@@ -1,7 +1,9 @@
 package dev.shunt.coordinator;
 
+import dev.shunt.dataflow.FillBudget;
 import dev.shunt.estimate.Pacing;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -22,15 +24,12 @@ final class FillPace {
     private static final long MOST_FLOOR_ROWS = 20_000;
     private static final double FIRST_SECONDS = 0.5;
     private static final double FLOOR_SECONDS = 0.15;
-    private static final double CEILING_SECONDS = 3;
-
-    /** An epoch that a ceiling kept this much below the target is mostly overhead, so the ceiling is raised. */
-    private static final double WASTEFUL_FACTOR = 8;
+    private static final double CEILING_SECONDS = 4;
 
     private final Optional<Double> allowedRowsPerSecond;
+    private final Map<Integer, Integer> surcharges;
     private final Duration target;
-    private final long mostRows;
-    private double ceiling;
+    private final double ceiling;
     private final double lowestFloor;
     private double floor;
     private double rows;
@@ -41,7 +40,7 @@ final class FillPace {
         allowedRowsPerSecond = pacing.allowedRowsPerSecond();
         target = Duration.ofMillis(
                 Math.clamp(3 * plainEpoch.toMillis(), LEAST_TARGET.toMillis(), MOST_TARGET.toMillis()));
-        this.mostRows = mostRows;
+        surcharges = pacing.surcharges();
         double rate = pacing.rowsPerSecond();
         ceiling = Math.clamp(CEILING_SECONDS * rate, 1, mostRows);
         floor = Math.clamp(Math.min(FLOOR_SECONDS * rate, MOST_FLOOR_ROWS), 1, ceiling);
@@ -56,14 +55,14 @@ final class FillPace {
     }
 
     /**
-     * The rows for each shard in an epoch that starts now. Never none, as a scan keeps ahead of new keys only if it
+     * The piece for an epoch that starts now. It is never empty, as a scan keeps ahead of new keys only if it
      * runs in every epoch that adds some.
      */
-    long take(Duration now) {
+    FillBudget take(Duration now) {
         double seconds = now.minus(lastPieceAt).toNanos() / 1e9;
         lastPieceAt = now;
         double earned = allowedRowsPerSecond.map(allowed -> allowed * seconds).orElse(rows);
-        return Math.max(1, Math.round(Math.min(rows, earned)));
+        return new FillBudget(Math.max(1, Math.round(Math.min(rows, earned))), surcharges);
     }
 
     /** {@code lagging} if more writes are waiting than the next epoch can take. */
@@ -72,9 +71,7 @@ final class FillPace {
         if (took.compareTo(TOO_LONG) > 0) {
             floor = Math.max(lowestFloor, floor * factor);
         }
-        if (rows >= ceiling && took.toNanos() * WASTEFUL_FACTOR < target.toNanos()) {
-            ceiling = Math.min(2 * ceiling, mostRows);
-        }
+
         rows = Math.clamp(rows * factor, floor, ceiling);
     }
 }

@@ -63,6 +63,7 @@ final class TrafficMeter {
             epoch.rowsWritten.forEach(
                     node -> node.forEach((store, rows) -> rates.merge(store, rows / seconds, Double::sum)));
         }
-        return new Observations.Traffic(Math.min(1, busySeconds / seconds), rates);
+        return new Observations.Traffic(
+                Math.min(1, busySeconds / seconds), busySeconds / Math.max(1, epochs.size()), rates);
     }
 }

@@ -1,6 +1,7 @@
 package dev.shunt.engine;
 
 import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.engine.program.Program;
 import dev.shunt.engine.shard.Shard;
@@ -53,11 +54,9 @@ public final class Engine {
      *
      * @param dataflow compiled anew only if it is another object than last time
      * @param changes the last change of a key wins, and those of unknown tables are ignored
-     * @param fillRowsPerShard how many entries each shard may scan for fills, the upstream ones first; an entry counts
-     *     once for each feed that takes it
      */
     public CompletableFuture<EpochOutcome> run(
-            long epoch, Dataflow dataflow, Map<ShardId, List<RowChange>> changes, long fillRowsPerShard) {
+            long epoch, Dataflow dataflow, Map<ShardId, List<RowChange>> changes, FillBudget fills) {
         CompletableFuture<EpochOutcome> outcome = new CompletableFuture<>();
         synchronized (this) {
             if (!latest.isDone()) {
@@ -70,7 +69,7 @@ public final class Engine {
         }
         var _ = tasks.submit(() -> compile(dataflow))
                 .thenCompose(current -> new EpochRun(epoch, current, states.navigableKeySet(), tasks, exchange)
-                        .start(id -> shard(id).begin(current, fillRowsPerShard), changes))
+                        .start(id -> shard(id).begin(current, fills), changes))
                 .whenComplete((result, failure) -> {
                     exchange.endEpoch(epoch);
                     if (failure == null) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 
 /** Turns the count of a plan's work into seconds and bytes. */
@@ -23,6 +24,9 @@ public final class CostModel {
 
     /** Epochs that are longer for a fill merge more writes, so only this part of the present load stays. */
     private static final double LOAD_THAT_STAYS = 0.5;
+
+    /** The epoch that is running, that which starts the fills, and that which shows the new version. */
+    private static final int EPOCHS_OF_WAITING = 3;
 
     /** Allows for a sample's error, and for files that a compaction holds twice. */
     private static final double DISK_DOUBT = 2.5;
@@ -69,9 +73,10 @@ public final class CostModel {
         double share = cpuShare < 1 ? Math.min(spare, allowed) : spare;
         double stepsPerShard = (count.steps() + count.total(CostModel::waitForHotShard)) / shards;
         double workSeconds = stepsPerShard / speed.stepsPerSecond();
-        double seconds = speed.overheadSeconds() + workSeconds / share;
-        double rowsWritten = count.total(work -> work.rowsWritten);
-        double bytes = count.total(this::bytesOnFullestNode);
+        double waitSeconds = EPOCHS_OF_WAITING * observed.traffic().epochSeconds();
+        double seconds = speed.overheadSeconds() + waitSeconds + workSeconds / share;
+        double rowsWritten = count.total(work -> work.rowsWrittenIn(seconds));
+        double bytes = count.total(work -> bytesOnFullestNode(work, seconds));
         var estimate = new Estimate(
                 seconds,
                 upperSeconds(seconds, speed),
@@ -80,17 +85,17 @@ public final class CostModel {
                         .sum(),
                 (long) rowsWritten,
                 (long) (DISK_DOUBT * bytes),
-                (long) (memoryBytes(rowsWritten) * Math.min(1, UNSAVED_SECONDS / Math.max(1, workSeconds))),
+                (long) (memoryBytes(seconds) * Math.min(1, UNSAVED_SECONDS / Math.max(1, workSeconds))),
                 upkeep(upkeep),
-                new Estimate.Basis(share < spare ? 0 : stepsPerShard, share),
-                tables(share));
+                new Estimate.Basis(share < spare ? 0 : stepsPerShard, share, waitSeconds),
+                tables(share, seconds));
         Collection<FanOut.Scan> scans = new FanOut(count).scans();
         return new Forecast(
                 estimate,
                 pacing(scans, share < spare ? Optional.of(workSeconds / share) : Optional.empty()),
                 upkeep,
                 upkeepSteps / shards / speed.bestStepsPerSecond(),
-                (long) (bytes / DISK_DOUBT),
+                (long) (count.total(work -> bytesOnFullestNode(work, 0)) / DISK_DOUBT),
                 hottestKey(scans));
     }
 
@@ -103,14 +108,16 @@ public final class CostModel {
         return (work.skew - 1) * work.rowsWritten * Steps.WRITE;
     }
 
-    private double bytesOnFullestNode(WorkCount.StoreWork work) {
+    private double bytesOnFullestNode(WorkCount.StoreWork work, double seconds) {
         double even = (double) observed.shape().replicaCount()
                 / observed.shape().staying().size();
-        return work.bytesWritten * Math.min(1, even + (work.skew - 1) / shards);
+        return work.rowsWrittenIn(seconds) * work.entryBytes * Math.min(1, even + (work.skew - 1) / shards);
     }
 
-    private double memoryBytes(double rowsWritten) {
-        return (rowsWritten * HEAP_PER_WRITTEN_ROW + 2 * count.total(work -> work.bytesWritten))
+    private double memoryBytes(double seconds) {
+        double rowsWritten = count.total(work -> work.rowsWrittenIn(seconds));
+        double bytes = count.total(work -> work.rowsWrittenIn(seconds) * work.entryBytes);
+        return (rowsWritten * HEAP_PER_WRITTEN_ROW + 2 * bytes)
                 / observed.shape().staying().size();
     }
 
@@ -132,7 +139,7 @@ public final class CostModel {
                 load * (1 - freedRows / Math.max(1, allRows)) + share);
     }
 
-    private List<Estimate.Table> tables(double share) {
+    private List<Estimate.Table> tables(double share, double seconds) {
         var tables = new ArrayList<Estimate.Table>();
         plan.work().forEach((view, work) -> {
             List<Contents.Supply> scans = present(work.fills(), count.fills());
@@ -140,11 +147,11 @@ public final class CostModel {
             tables.add(new Estimate.Table(
                     view,
                     (long) sum(scans, Contents.Supply::entriesRead),
-                    (long) sum(stores, store -> store.rowsWritten),
+                    (long) sum(stores, store -> store.rowsWrittenIn(seconds)),
                     secondsFor(sum(scans, Contents.Supply::steps)
                                     + sum(stores, store -> store.steps + waitForHotShard(store)))
                             / share,
-                    (long) (DISK_DOUBT * sum(stores, this::bytesOnFullestNode))));
+                    (long) (DISK_DOUBT * sum(stores, store -> bytesOnFullestNode(store, seconds)))));
         });
         return tables;
     }
@@ -159,8 +166,14 @@ public final class CostModel {
                     .mapToDouble(scan -> speed.stepsPerSecond() * scan.charge() / scan.steps())
                     .reduce(rowsPerShard / secondsFor(count.steps()), Math::min);
         }
+        var surcharges = new TreeMap<Integer, Integer>();
+        scans.stream()
+                .filter(scan -> scan.surcharge() > 1)
+                .forEach(scan -> surcharges.put(scan.fill(), scan.surcharge()));
         return new Pacing(
-                rowsPerSecond, spreadOver.filter(_ -> rowsPerShard > 0).map(seconds -> rowsPerShard / seconds));
+                rowsPerSecond,
+                surcharges,
+                spreadOver.filter(_ -> rowsPerShard > 0).map(seconds -> rowsPerShard / seconds));
     }
 
     private Optional<Forecast.HotKey> hottestKey(Collection<FanOut.Scan> scans) {

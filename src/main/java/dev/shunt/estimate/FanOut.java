@@ -16,14 +16,20 @@ final class FanOut {
     private final Map<Integer, Scan> scans = new LinkedHashMap<>();
 
     /** A fill: its feeds, and the steps that they take in all for each row of its source. */
-    record Scan(Contents.Supply supply, StoreId target, int feeds, double stepsPerRow) {
+    record Scan(int fill, Contents.Supply supply, StoreId target, int feeds, double stepsPerRow) {
         double steps() {
             return supply.steps() + stepsPerRow * supply.rows().size();
         }
 
+        /** How many times an entry must count, to cost no more than one that is fed and written once. */
+        int surcharge() {
+            double plain = Steps.READ + Steps.FILTER + Steps.FEED + Steps.WRITE;
+            return (int) Math.clamp(Math.round(steps() / Math.max(1, supply.entriesRead() * feeds) / plain), 1, 1e6);
+        }
+
         /** What the engine takes from its budget for the whole scan. */
         double charge() {
-            return supply.entriesRead() * feeds;
+            return supply.entriesRead() * feeds * surcharge();
         }
 
         double indivisibleSteps() {
@@ -31,7 +37,7 @@ final class FanOut {
         }
 
         private Scan plus(Scan other) {
-            return new Scan(supply, target, feeds + other.feeds, stepsPerRow + other.stepsPerRow);
+            return new Scan(fill, supply, target, feeds + other.feeds, stepsPerRow + other.stepsPerRow);
         }
     }
 
@@ -47,12 +53,16 @@ final class FanOut {
     private void add(WorkCount.Edge edge) {
         double steps = edge.steps() + edge.writes() * stepsBelow.getOrDefault(edge.target(), 0.0);
         if (edge.feed().fill().isPresent()) {
-            scans.merge(edge.feed().fill().getAsInt(), new Scan(edge.supply(), edge.target(), 1, steps), Scan::plus);
+            scans.merge(
+                    edge.feed().fill().getAsInt(),
+                    new Scan(edge.feed().fill().getAsInt(), edge.supply(), edge.target(), 1, steps),
+                    Scan::plus);
             // Upstream fills go first, so this one has not started while its source is being written.
             return;
         }
         for (StoreId store : Scope.storesOf(edge.source())) {
-            stepsBelow.merge(store, steps * edge.sourceRows() / Math.max(1, count.rowsOf(store)), Double::sum);
+            double rows = WorkCount.ROWS_OF_A_CHANGE * edge.sourceRows() / Math.max(1, count.rowsOf(store));
+            stepsBelow.merge(store, steps * rows, Double::sum);
         }
     }
 }

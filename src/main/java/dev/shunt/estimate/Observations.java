@@ -16,10 +16,11 @@ public record Observations(
         Map<StoreId, List<EntryRun>> samples, Traffic traffic, ClusterShape shape, long freeDiskBytes) {
     /**
      * @param load the part of the time that is spent on epochs
+     * @param epochSeconds how long one takes
      * @param rowsPerSecond how many entries are written to each store
      */
-    public record Traffic(double load, Map<StoreId, Double> rowsPerSecond) {
-        public static final Traffic NONE = new Traffic(0, Map.of());
+    public record Traffic(double load, double epochSeconds, Map<StoreId, Double> rowsPerSecond) {
+        public static final Traffic NONE = new Traffic(0, 0, Map.of());
 
         double of(StoreId store) {
             return rowsPerSecond.getOrDefault(store, 0.0);

@@ -33,7 +33,8 @@ public record Speed(double stepsPerSecond, double overheadSeconds, double doubt)
         for (MigrationReport report : history) {
             Estimate.Basis basis = report.estimate().basis();
             if (report.phase() == Protocol.Phase.DONE && basis.stepsPerShard() > 0) {
-                double seconds = report.elapsedMillis() / 1000.0;
+                double seconds = Math.max(
+                        report.elapsedMillis() / 1000.0 - basis.waitSeconds(), report.elapsedMillis() / 3000.0);
                 double steps = basis.stepsPerShard() / basis.share();
                 double expectedWork = steps / rate.value();
                 if (expectedWork < overhead.value() / 2) {

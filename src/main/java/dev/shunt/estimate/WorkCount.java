@@ -24,8 +24,11 @@ final class WorkCount {
     /** About how many values of a MINIMUM or MAXIMUM lie in the group's own entry. Each other takes one more. */
     private static final int VALUES_IN_A_GROUP = 12;
 
+    /** A change takes one row back and gives another. */
+    static final int ROWS_OF_A_CHANGE = 2;
+
     /** One added feed, and what it does for each row of its source. */
-    record Edge(Feed feed, StoreId target, Contents.Supply supply, double feedSteps, double writes, double entryBytes) {
+    record Edge(Feed feed, StoreId target, Contents.Supply supply, double feedSteps, double writes) {
         Source source() {
             return feed.flow().source();
         }
@@ -43,12 +46,17 @@ final class WorkCount {
     static final class StoreWork {
         double steps;
         double rowsWritten;
-        double bytesWritten;
+        double entryBytes;
         double upkeepSteps;
         double changesPerSecond;
 
         /** How many times its even share the fullest shard gets. */
         double skew = 1;
+
+        /** Writers change the store too while the migration runs. */
+        double rowsWrittenIn(double seconds) {
+            return rowsWritten + changesPerSecond * seconds;
+        }
     }
 
     private final Scope scope;
@@ -115,8 +123,8 @@ final class WorkCount {
                     store.id(),
                     supply,
                     Steps.FILTER + Steps.FEED * fed.size() / rows,
-                    writes(store, feed, fed, rows) / rows / sharers(store, feed, feeds),
-                    Contents.entryBytes(store, fed));
+                    writes(store, feed, fed, rows) / rows / sharers(store, feed, feeds));
+            work.entryBytes = Math.max(work.entryBytes, Contents.entryBytes(store, fed));
             edges.add(edge);
             charge(edge, work);
         }
@@ -124,6 +132,8 @@ final class WorkCount {
             contents.define(store, feeds, given);
             work.skew = skew(store);
         }
+        scope.holderOf(store.id())
+                .ifPresent(holder -> work.changesPerSecond = observed.traffic().of(holder));
         stores.put(store.id(), work);
     }
 
@@ -134,7 +144,7 @@ final class WorkCount {
         double probes = edge.source() instanceof Source.Joined ? Steps.PROBE : 0;
         work.steps += migrated * (edge.steps() + (edge.feed.fill().isPresent() ? 0 : probes));
         work.rowsWritten += migrated * edge.writes;
-        work.bytesWritten += migrated * edge.writes * edge.entryBytes;
+
         double changes = changes(edge, this::changesPerSecond);
         work.upkeepSteps += changes * (edge.steps() + probes);
         work.changesPerSecond += changes * edge.writes;
@@ -149,13 +159,13 @@ final class WorkCount {
     }
 
     private double migrated(StoreId store) {
-        return stores.containsKey(store) ? stores.get(store).rowsWritten : 0;
+        return stores.containsKey(store) ? stores.get(store).rowsWritten * ROWS_OF_A_CHANGE : 0;
     }
 
     private double changesPerSecond(StoreId store) {
-        return scope.holderOf(store)
-                .map(observed.traffic()::of)
-                .orElseGet(() -> stores.containsKey(store) ? stores.get(store).changesPerSecond : 0);
+        return stores.containsKey(store)
+                ? stores.get(store).changesPerSecond
+                : observed.traffic().of(store);
     }
 
     /** Feeds of one source into the same groups mostly add to the same tallies. */

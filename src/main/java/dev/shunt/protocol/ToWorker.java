@@ -1,5 +1,6 @@
 package dev.shunt.protocol;
 
+import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
@@ -77,8 +78,7 @@ public interface ToWorker {
     record StartGeneration(Fence fence, long generation, List<NodeId> leaders, CheckpointId checkpoint) {}
 
     /** {@code dataflow} is compressed, and present only when it differs from the last epoch's. */
-    record RunEpoch(
-            Fence fence, EpochId epoch, Optional<byte[]> dataflow, ChangeBlock changes, long fillRowsPerShard) {}
+    record RunEpoch(Fence fence, EpochId epoch, Optional<byte[]> dataflow, ChangeBlock changes, FillBudget fills) {}
 
     /** {@code rowsWritten} has the entries that the epoch wrote to each store, where it wrote any. */
     record EpochReport(EpochOutcome outcome, double unsavedPressure, Map<StoreId, Long> rowsWritten) {}

@@ -185,7 +185,7 @@ final class Shift {
             dataflow = next;
             stores = next.storesById();
         });
-        return engine.run(order.epoch().number(), dataflow, input.changes, order.fillRowsPerShard());
+        return engine.run(order.epoch().number(), dataflow, input.changes, order.fills());
     }
 
     private CompletableFuture<EpochReport> seal(EpochId epoch, EpochOutcome outcome) {

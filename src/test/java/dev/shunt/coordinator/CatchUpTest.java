@@ -7,6 +7,7 @@ import dev.shunt.admin.Estimate;
 import dev.shunt.admin.Units;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
@@ -98,7 +99,7 @@ class CatchUpTest {
             plan = rig.plan(TABLE + reader + VIEW);
             for (int epoch = 0; epoch < 10; epoch++) {
                 long before = rig.engine().usage(table).written();
-                Duration took = timeOf(epoch(rig.live().dataflow(), INGEST, 0));
+                Duration took = timeOf(epoch(rig.live().dataflow(), INGEST, FillBudget.of(0)));
                 meter.committed(now, new CommitPoint(writes));
                 meter.countEpoch(
                         now,
@@ -137,14 +138,14 @@ class CatchUpTest {
         }
 
         /** Takes the writes that came during the epoch before. */
-        private EpochOutcome epoch(Dataflow dataflow, int ingest, long fillRows) {
+        private EpochOutcome epoch(Dataflow dataflow, int ingest, FillBudget fills) {
             var changes = new ArrayList<RowChange>();
             for (long left = ingest * span.toMillis() / 1000; left > 0; left--) {
                 long key = keyOfWrite.applyAsLong(writes++);
                 keys.add(key);
                 changes.add(rig.upsert("events", key, writes % 47, writes));
             }
-            EpochOutcome outcome = rig.engine().epoch(dataflow, changes, fillRows);
+            EpochOutcome outcome = rig.engine().epoch(dataflow, changes, fills);
             span = Collections.max(List.of(INTERVAL, timeOf(outcome)));
             now = now.plus(span);
             return outcome;

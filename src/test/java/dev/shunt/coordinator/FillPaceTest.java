@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.estimate.Pacing;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -26,16 +27,16 @@ class FillPaceTest {
     @Test
     void fillsBackOffWhileWritesAreWaiting() {
         FillPace pace = rate(100_000);
-        long before = pace.take(Duration.ZERO);
+        long before = pace.take(Duration.ZERO).rows();
         pace.observe(ofMillis(100), true);
-        assertThat(pace.take(Duration.ZERO)).isEqualTo(before / 2);
+        assertThat(pace.take(Duration.ZERO).rows()).isEqualTo(before / 2);
     }
 
     @Test
     void aCheapFillDoesNotSizeThePiecesOfACostlyOneThatFollows() {
         FillPace pace = rate(200);
-        assertThat(pace.take(Duration.ZERO)).isEqualTo(100);
-        assertThat(settled(pace, ofMillis(200), 1e7)).isEqualTo(600);
+        assertThat(pace.take(Duration.ZERO).rows()).isEqualTo(100);
+        assertThat(settled(pace, ofMillis(200), 1e7)).isEqualTo(800);
     }
 
     @Test
@@ -45,23 +46,28 @@ class FillPaceTest {
 
     @Test
     void aShareSpreadsThePiecesOut() {
-        var pace = new FillPace(new Pacing(100_000, Optional.of(400.0)), MOST_ROWS, Duration.ZERO, Duration.ZERO);
+        var pace = new FillPace(
+                new Pacing(100_000, Map.of(), Optional.of(400.0)), MOST_ROWS, Duration.ZERO, Duration.ZERO);
         long rows = 0;
         for (Duration now = Duration.ZERO; now.compareTo(ofSeconds(20)) < 0; now = now.plusMillis(50)) {
-            rows += pace.isDue(now) ? pace.take(now) : 0;
+            rows += pace.isDue(now) ? pace.take(now).rows() : 0;
         }
         assertThat(rows).isEqualTo(20 * 400);
     }
 
     private static FillPace rate(double estimatedRowsPerSecond) {
         return new FillPace(
-                new Pacing(estimatedRowsPerSecond, Optional.empty()), MOST_ROWS, Duration.ZERO, Duration.ZERO);
+                new Pacing(estimatedRowsPerSecond, Map.of(), Optional.empty()),
+                MOST_ROWS,
+                Duration.ZERO,
+                Duration.ZERO);
     }
 
     private static long settled(FillPace pace, Duration writes, double trueRowsPerSecond) {
         for (int epoch = 0; epoch < 50; epoch++) {
-            pace.observe(writes.plusMillis((long) (1000 * pace.take(Duration.ZERO) / trueRowsPerSecond)), false);
+            pace.observe(
+                    writes.plusMillis((long) (1000 * pace.take(Duration.ZERO).rows() / trueRowsPerSecond)), false);
         }
-        return pace.take(Duration.ZERO);
+        return pace.take(Duration.ZERO).rows();
     }
 }

@@ -18,6 +18,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.Store;
@@ -75,11 +76,11 @@ class EngineTest {
     void anIdleEpochTakesOneRoundWhichMayArriveBeforeItStarts() {
         Engine early = node(0, new MemoryState());
         Engine late = node(1, new MemoryState());
-        CompletableFuture<EpochOutcome> earlyOutcome = early.run(1, CHAIN, Map.of(), 0);
+        CompletableFuture<EpochOutcome> earlyOutcome = early.run(1, CHAIN, Map.of(), FillBudget.of(0));
         runTasks();
         late.receive(new NodeId(0), sent.getFirst());
 
-        CompletableFuture<EpochOutcome> lateOutcome = late.run(1, CHAIN, Map.of(), 0);
+        CompletableFuture<EpochOutcome> lateOutcome = late.run(1, CHAIN, Map.of(), FillBudget.of(0));
         runTasks();
         assertThat(lateOutcome).isCompleted();
         assertThat(earlyOutcome).isNotDone();
@@ -94,7 +95,7 @@ class EngineTest {
     void onceClosedItLeavesTheStateAlone() {
         MemoryState state = new MemoryState();
         Engine engine = node(0, state);
-        CompletableFuture<EpochOutcome> outcome = engine.run(1, CHAIN, Map.of(), 0);
+        CompletableFuture<EpochOutcome> outcome = engine.run(1, CHAIN, Map.of(), FillBudget.of(0));
         tasks.remove().run();
 
         assertThat(engine.close()).isCompleted();

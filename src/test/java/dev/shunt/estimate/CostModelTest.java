@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.Budget;
 import dev.shunt.admin.Estimate;
+import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.planner.Plan;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
@@ -96,12 +98,29 @@ class CostModelTest {
                 with(
                         "SELECT o.amount, c.id, count(*) FROM orders o JOIN customers c ON o.region % 2 = c.region % 2 GROUP BY o.amount, c.id"));
         StoreId orders = rig.live().catalog().tables().get("orders").store().id();
-        Forecast busy = rig.forecast(plan, new Observations.Traffic(0.1, Map.of(orders, 5_000.0)), Budget.UNLIMITED);
-        Forecast calm = rig.forecast(plan, new Observations.Traffic(0.1, Map.of(orders, 5.0)), Budget.UNLIMITED);
+        Forecast busy =
+                rig.forecast(plan, new Observations.Traffic(0.1, 0.05, Map.of(orders, 5_000.0)), Budget.UNLIMITED);
+        Forecast calm = rig.forecast(plan, new Observations.Traffic(0.1, 0.05, Map.of(orders, 5.0)), Budget.UNLIMITED);
 
         assertThat(Judge.explain(Judge.objections(busy, Budget.UNLIMITED, MUCH_DISK)))
                 .contains("could not keep the new graph fresh", "while 5,000 rows/s arrive");
         assertThat(Judge.objections(calm, Budget.UNLIMITED, MUCH_DISK)).isEmpty();
+    }
+
+    @Test
+    void aFillWhoseRowsFanOutTakesSmallerPieces() {
+        String view = """
+                WITH r AS (SELECT region, sum(tier) AS tiers FROM customers WHERE tier < BOUND GROUP BY region)
+                SELECT o.amount, r.tiers, count(*) FROM orders o JOIN r ON o.region = r.region GROUP BY o.amount, r.tiers""";
+        rig.migrate(rig.plan(with(view.replace("BOUND", "2"))));
+        Plan plan = rig.plan(with(view.replace("BOUND", "3")));
+        int piece = 800;
+        Map<Integer, Integer> surcharges = rig.forecast(plan).pacing().surcharges();
+
+        EpochOutcome charged = rig.engine().epoch(plan.transition(), List.of(), new FillBudget(piece, surcharges));
+        EpochOutcome plain = rig.engine().epoch(plan.transition(), List.of(), FillBudget.of(piece));
+
+        assertThat(sum(charged.rowsWrittenByStore())).isLessThan(sum(plain.rowsWrittenByStore()) / 2);
     }
 
     private void assertFits(Plan plan) {

@@ -31,7 +31,8 @@ enum MigrationStep {
                 && journal.history().getLast().report().phase() == Phase.ROLLED_BACK;
         return switch (this) {
             case BEGIN -> action instanceof Step.BeginMigration;
-            case SCAN -> action instanceof ToWorker.RunEpoch order && order.fillRowsPerShard() > 0;
+            case SCAN ->
+                action instanceof ToWorker.RunEpoch order && order.fills().rows() > 0;
             case CUT ->
                 action instanceof ToWorker.CutCheckpoint && journal.filling().isPresent();
             case RECORD_PROGRESS -> records(action, false);

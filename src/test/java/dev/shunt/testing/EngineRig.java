@@ -4,6 +4,7 @@ import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Partitioner;
 import dev.shunt.dataflow.RowChange;
@@ -106,7 +107,11 @@ public final class EngineRig implements AutoCloseable {
 
     /** Runs and seals one epoch on every node, and sums their outcomes. */
     public EpochOutcome epoch(Dataflow next, List<RowChange> changes, long fillRowsPerShard) {
-        List<CompletableFuture<EpochOutcome>> outcomes = begin(next, changes, fillRowsPerShard);
+        return epoch(next, changes, FillBudget.of(fillRowsPerShard));
+    }
+
+    public EpochOutcome epoch(Dataflow next, List<RowChange> changes, FillBudget fills) {
+        List<CompletableFuture<EpochOutcome>> outcomes = begin(next, changes, fills);
         CompletableFuture<Void> done = CompletableFuture.allOf(outcomes.toArray(CompletableFuture[]::new));
         for (CompletableFuture<EpochOutcome> outcome : outcomes) {
             // The others would wait for a failed node for ever.
@@ -146,19 +151,19 @@ public final class EngineRig implements AutoCloseable {
 
     /** Runs only so many tasks of an epoch of a seeded rig, as if it crashed there. A {@link #restart} must follow. */
     public void interrupt(Dataflow next, List<RowChange> changes, long fillRowsPerShard, int tasks) {
-        begin(next, changes, fillRowsPerShard);
+        begin(next, changes, FillBudget.of(fillRowsPerShard));
         for (int task = 0; task < tasks; task++) {
             ((RigScheduler.Seeded) scheduler).step();
         }
     }
 
-    private List<CompletableFuture<EpochOutcome>> begin(Dataflow next, List<RowChange> changes, long fillRows) {
+    private List<CompletableFuture<EpochOutcome>> begin(Dataflow next, List<RowChange> changes, FillBudget fills) {
         Map<ShardId, List<RowChange>> byShard = changes.stream()
                 .collect(Collectors.groupingBy(
                         change -> new ShardId(Partitioner.shardOf(change.key(), change.key().length, states.size()))));
         epoch++;
         return engines.stream()
-                .map(engine -> engine.run(epoch, next, byShard, fillRows))
+                .map(engine -> engine.run(epoch, next, byShard, fills))
                 .toList();
     }
 

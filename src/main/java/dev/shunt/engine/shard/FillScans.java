@@ -1,5 +1,6 @@
 package dev.shunt.engine.shard;
 
+import dev.shunt.dataflow.FillBudget;
 import dev.shunt.engine.program.SourceNode;
 import dev.shunt.engine.program.SourceNode.FillNode;
 import dev.shunt.engine.program.SourceNode.Input;
@@ -23,15 +24,17 @@ final class FillScans {
     private final Cursors cursors;
     private final Outgoing outgoing;
     private final Map<Integer, Long> scanned = new TreeMap<>();
+    private final FillBudget allowed;
     private long budget;
 
-    FillScans(ShardId shard, StateReader state, Spaces spaces, Cursors cursors, Outgoing outgoing, long budget) {
+    FillScans(ShardId shard, StateReader state, Spaces spaces, Cursors cursors, Outgoing outgoing, FillBudget allowed) {
         this.shard = shard;
         this.state = state;
         this.spaces = spaces;
         this.cursors = cursors;
         this.outgoing = outgoing;
-        this.budget = budget;
+        this.allowed = allowed;
+        this.budget = allowed.rows();
     }
 
     boolean hasBudget() {
@@ -80,15 +83,17 @@ final class FillScans {
 
     /** An entry is charged once for each feed, as feeding a row costs several times more than reading it. */
     private Cursor scan(Layout layout, List<FillNode> fills, Cursor from, long extra) {
-        int feeds = fills.stream().mapToInt(fill -> fill.feeds().size()).sum();
-        long limit = Math.ceilDiv(budget, feeds) + extra;
+        long price = fills.stream()
+                .mapToLong(fill -> fill.feeds().size() * allowed.surchargeOf(fill.id()))
+                .sum();
+        long limit = Math.ceilDiv(budget, price) + extra;
         try (RowScan rows = layout.scan(state, new RowScan.Range(Keys.EMPTY, from.next(), limit))) {
             Batcher batcher = new Batcher(batch -> feed(fills, batch));
             while (rows.next()) {
                 batcher.accept(Change.at(rows.position(), null, rows.row(), rows.count()));
             }
             batcher.flush();
-            budget -= Math.max(0, rows.entriesRead() - extra) * feeds;
+            budget -= Math.max(0, rows.entriesRead() - extra) * price;
             fills.forEach(fill -> scanned.merge(fill.id(), rows.entriesRead(), Long::sum));
             return Cursor.at(rows.stoppedAt());
         }

@@ -1,5 +1,6 @@
 package dev.shunt.engine.shard;
 
+import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.Store;
 import dev.shunt.engine.program.Program;
 import dev.shunt.engine.program.StoreNode;
@@ -36,11 +37,11 @@ public final class Shard {
     }
 
     @SuppressWarnings("ReferenceEquality") // A dataflow is compiled once, so another program is another object.
-    public ShardEpoch begin(Program next, long fillRows) {
+    public ShardEpoch begin(Program next, FillBudget fills) {
         if (next != program) {
             adopt(next);
         }
-        return new ShardEpoch(this, next, fillRows);
+        return new ShardEpoch(this, next, fills);
     }
 
     private void adopt(Program next) {

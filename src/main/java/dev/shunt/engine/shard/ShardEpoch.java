@@ -1,5 +1,6 @@
 package dev.shunt.engine.shard;
 
+import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -39,11 +40,11 @@ public final class ShardEpoch {
     private final BitSet unfilledLevels;
     private long rowsChanged;
 
-    ShardEpoch(Shard shard, Program program, long fillRows) {
+    ShardEpoch(Shard shard, Program program, FillBudget budget) {
         this.shard = shard;
         this.program = program;
         this.outgoing = new Outgoing(program, shard.shardCount);
-        this.fills = new FillScans(shard.id, shard.state, shard.spaces, shard.cursors, outgoing, fillRows);
+        this.fills = new FillScans(shard.id, shard.state, shard.spaces, shard.cursors, outgoing, budget);
         this.writtenBefore = shard.migrationWrites();
         this.unfilledLevels = shard.unfilledLevels();
     }
