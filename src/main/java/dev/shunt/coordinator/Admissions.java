@@ -9,9 +9,9 @@ import dev.shunt.estimate.CostModel;
 import dev.shunt.estimate.Forecast;
 import dev.shunt.estimate.Judge;
 import dev.shunt.estimate.Observations;
-import dev.shunt.estimate.Pacing;
 import dev.shunt.estimate.Scope;
 import dev.shunt.estimate.Speed;
+import dev.shunt.estimate.sample.Depth;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
 import dev.shunt.planner.Plan;
@@ -20,12 +20,16 @@ import dev.shunt.planner.Refusal;
 import dev.shunt.value.SqlException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Plans a change, estimates it and judges it. A change that touches no row skips all but the first. */
+/**
+ * Plans a change, estimates it and judges it. A change that touches no row is only planned. One without a budget gets a
+ * glance, or the estimate of its preview. A refusal always rests on a close look at the cluster as it is then.
+ */
 final class Admissions {
     private static final Logger LOG = LoggerFactory.getLogger(Admissions.class);
     private static final Duration RETRY_DELAY = Duration.ofMillis(250);
@@ -33,10 +37,27 @@ final class Admissions {
     /** Long enough for the {@link TrafficMeter} to have forgotten a burst. */
     private static final Duration SECOND_LOOK = Duration.ofSeconds(3);
 
+    private static final Duration PREVIEW_HOLDS_FOR = Duration.ofSeconds(30);
+
     private final Term term;
     private final Surveyor surveyor;
     private final Planner planner;
     private final Executor background;
+    private volatile Optional<Preview> lastPreview = Optional.empty();
+
+    /** All that a plan depends on. Whatever alters the live version also alters one of the numbers. */
+    private record Question(long version, long lastMigration, int firstFreeNumber, PlanRequest request) {
+        static Question of(Journal journal, PlanRequest request) {
+            return new Question(journal.live().number(), journal.lastMigration(), journal.firstFreeNumber(), request);
+        }
+    }
+
+    private record Preview(Question question, Duration at, Admission.Admitted answer) {}
+
+    private enum Look {
+        GLANCE,
+        CLOSE
+    }
 
     private record Candidate(Plan plan, Scope scope, Budget budget, Speed speed) {}
 
@@ -49,12 +70,38 @@ final class Admissions {
         this.background = background;
     }
 
-    CompletableFuture<Admission> judge(Journal journal, PlanRequest request) {
-        return CompletableFuture.supplyAsync(() -> plan(journal, request), background)
+    CompletableFuture<Admission> preview(Journal journal, PlanRequest request) {
+        return judge(journal, request, Look.CLOSE).thenApply(admission -> {
+            if (admission instanceof Admission.Admitted admitted
+                    && journal.running().isEmpty()) {
+                lastPreview = Optional.of(
+                        new Preview(Question.of(journal, request), term.loop().now(), admitted));
+            }
+            return admission;
+        });
+    }
+
+    CompletableFuture<Admission> admit(Journal journal, PlanRequest request) {
+        Optional<Preview> previewed = lastPreview;
+        lastPreview = Optional.empty();
+        if (!budgetOf(request).equals(Budget.UNLIMITED)) {
+            return judge(journal, request, Look.CLOSE);
+        }
+        return previewed
+                .filter(preview -> term.loop().since(preview.at).compareTo(PREVIEW_HOLDS_FOR) < 0
+                        && preview.question.equals(Question.of(journal, request))
+                        && Judge.objections(preview.answer.forecast(), Budget.UNLIMITED, surveyor.freeDiskBytes())
+                                .isEmpty())
+                .map(preview -> CompletableFuture.<Admission>completedFuture(preview.answer))
+                .orElseGet(() -> judge(journal, request, Look.GLANCE));
+    }
+
+    private CompletableFuture<Admission> judge(Journal journal, PlanRequest request, Look look) {
+        return CompletableFuture.supplyAsync(() -> plan(journal, request, look), background)
                 .thenCompose(admission -> admission);
     }
 
-    private CompletableFuture<Admission> plan(Journal journal, PlanRequest request) {
+    private CompletableFuture<Admission> plan(Journal journal, PlanRequest request, Look look) {
         Plan plan;
         try {
             plan = planner.plan(journal.live(), request.sources(), request.options(), journal.firstFreeNumber());
@@ -65,25 +112,34 @@ final class Admissions {
         }
         if (!Migration.needsFilling(plan)) {
             Estimate estimate = plan.tables().isEmpty() ? Estimate.OF_NOTHING : Estimate.OF_METADATA;
-            return CompletableFuture.completedFuture(new Admission.Admitted(plan, estimate, Pacing.FREE));
+            return CompletableFuture.completedFuture(new Admission.Admitted(plan, Forecast.of(estimate)));
         }
         var candidate = new Candidate(
                 plan,
                 new Scope(journal.live().dataflow(), plan.transition()),
-                request.options().budget().orElse(Budget.UNLIMITED),
+                budgetOf(request),
                 Speed.learntFrom(
                         journal.history().stream().map(Journal.Ended::report).toList()));
-        return rule(candidate, Duration.ZERO)
-                .thenCompose(first -> first.objections.stream().anyMatch(Judge.Objection::dueToTraffic)
-                        ? rule(candidate, SECOND_LOOK)
-                        : CompletableFuture.completedFuture(first))
+        return rule(candidate, look, Duration.ZERO)
+                .thenCompose(first -> confirm(candidate, look, first))
                 .thenApply(ruling -> ruling.objections.isEmpty()
-                        ? new Admission.Admitted(plan, ruling.forecast.estimate(), ruling.forecast.pacing())
+                        ? new Admission.Admitted(plan, ruling.forecast)
                         : refused(Problem.Kind.REFUSED, Judge.explain(ruling.objections)));
     }
 
+    private CompletableFuture<Ruling> confirm(Candidate candidate, Look look, Ruling first) {
+        if (first.objections.stream().anyMatch(Judge.Objection::dueToTraffic)) {
+            return rule(candidate, Look.CLOSE, SECOND_LOOK);
+        }
+        return first.objections.isEmpty() || look == Look.CLOSE
+                ? CompletableFuture.completedFuture(first)
+                : rule(candidate, Look.CLOSE, Duration.ZERO);
+    }
+
     /** A budget is judged only on samples of all shards, so it waits out a failover. */
-    private CompletableFuture<Ruling> rule(Candidate candidate, Duration delay) {
+    private CompletableFuture<Ruling> rule(Candidate candidate, Look look, Duration delay) {
+        int shards = term.shape().shardCount();
+        Depth depth = look == Look.CLOSE ? candidate.scope.closeLook(shards) : candidate.scope.glance(shards);
         List<StoreId> stores = candidate.scope.sampled();
         Duration start = term.loop().now().plus(delay);
         var due = new CompletableFuture<Void>();
@@ -93,17 +149,18 @@ final class Admissions {
                             if (term.hasEnded()) {
                                 throw Term.notCoordinator();
                             }
-                            return surveyor.survey(stores, candidate.scope.rowsToSample());
+                            return surveyor.survey(stores, depth);
                         },
                         term.loop())
                 .thenComposeAsync(
                         survey -> survey.complete() || candidate.budget.equals(Budget.UNLIMITED)
                                 ? CompletableFuture.completedFuture(rule(candidate, survey.observations()))
-                                : rule(candidate, RETRY_DELAY),
+                                : rule(candidate, look, RETRY_DELAY),
                         background)
                 .whenComplete((_, _) -> LOG.debug(
-                        "estimated from {} stores in {} ms",
+                        "estimated from {} stores at {} in {} ms",
                         stores.size(),
+                        depth,
                         term.loop().since(start).toMillis()));
     }
 
@@ -120,6 +177,10 @@ final class Admissions {
             forecast = Forecast.blind(candidate.speed);
         }
         return new Ruling(forecast, Judge.objections(forecast, candidate.budget, observed.freeDiskBytes()));
+    }
+
+    private static Budget budgetOf(PlanRequest request) {
+        return request.options().budget().orElse(Budget.UNLIMITED);
     }
 
     private static Admission refused(Problem.Kind kind, String message) {

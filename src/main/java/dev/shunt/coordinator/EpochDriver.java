@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -194,7 +195,10 @@ final class EpochDriver {
             pace.observe(took, rowsWritten, scanned);
         }
         if (scanned) {
-            fills.orElseThrow().observe(took, term.ledger().unpublishedRows() - rowsWritten > pace.epochRows());
+            Set<Integer> scans = reports.stream()
+                    .flatMap(report -> report.outcome().rowsScannedByFill().keySet().stream())
+                    .collect(Collectors.toSet());
+            fills.orElseThrow().observe(took, scans, term.ledger().unpublishedRows() - rowsWritten > pace.epochRows());
         }
         if (caughtUp && fills.isEmpty()) {
             pace.meter()

@@ -3,13 +3,16 @@ package dev.shunt.coordinator;
 import dev.shunt.dataflow.FillBudget;
 import dev.shunt.estimate.Pacing;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Sizes one migration's pieces. A piece grows until its epoch takes a set time, so fills get whatever the writes leave
- * of that. The estimate bounds it from above, because the next fill's rows may cost far more than the last one's, and
- * from below, so that fills cannot starve.
+ * of that. The estimate sets the first piece, a ceiling because the next fill may cost more than the last, and a floor so
+ * that fills cannot starve. It may be wrong, so the times of epochs overrule all three.
  */
 final class FillPace {
     private static final Duration LEAST_TARGET = Duration.ofMillis(800);
@@ -20,6 +23,9 @@ final class FillPace {
 
     private static final Duration GAP_WITHIN_SHARE = Duration.ofMillis(250);
 
+    /** An epoch that is shorter than the target by this factor is mostly overhead. */
+    private static final int TOO_SHORT = 4;
+
     private static final long MOST_FIRST_ROWS = 100_000;
     private static final long MOST_FLOOR_ROWS = 20_000;
     private static final double FIRST_SECONDS = 0.5;
@@ -29,7 +35,8 @@ final class FillPace {
     private final Optional<Double> allowedRowsPerSecond;
     private final Map<Integer, Integer> surcharges;
     private final Duration target;
-    private final double ceiling;
+    private final long mostRows;
+    private double ceiling;
     private final double lowestFloor;
     private double floor;
     private double rows;
@@ -40,7 +47,8 @@ final class FillPace {
         allowedRowsPerSecond = pacing.allowedRowsPerSecond();
         target = Duration.ofMillis(
                 Math.clamp(3 * plainEpoch.toMillis(), LEAST_TARGET.toMillis(), MOST_TARGET.toMillis()));
-        surcharges = pacing.surcharges();
+        this.mostRows = mostRows;
+        surcharges = new TreeMap<>(pacing.surcharges());
         double rate = pacing.rowsPerSecond();
         ceiling = Math.clamp(CEILING_SECONDS * rate, 1, mostRows);
         floor = Math.clamp(Math.min(FLOOR_SECONDS * rate, MOST_FLOOR_ROWS), 1, ceiling);
@@ -62,16 +70,26 @@ final class FillPace {
         double seconds = now.minus(lastPieceAt).toNanos() / 1e9;
         lastPieceAt = now;
         double earned = allowedRowsPerSecond.map(allowed -> allowed * seconds).orElse(rows);
-        return new FillBudget(Math.max(1, Math.round(Math.min(rows, earned))), surcharges);
+        return new FillBudget(Math.max(1, Math.round(Math.min(rows, earned))), new TreeMap<>(surcharges));
     }
 
     /** {@code lagging} if more writes are waiting than the next epoch can take. */
-    void observe(Duration took, boolean lagging) {
+    void observe(Duration took, Set<Integer> fillsScanned, boolean lagging) {
         double factor = Math.min((double) target.toNanos() / Math.max(1, took.toNanos()), lagging ? 0.5 : 3);
         if (took.compareTo(TOO_LONG) > 0) {
             floor = Math.max(lowestFloor, floor * factor);
         }
 
+        if (rows >= ceiling && took.multipliedBy(TOO_SHORT).compareTo(target) < 0) {
+            loosen(fillsScanned);
+        }
         rows = Math.clamp(rows * factor, floor, ceiling);
+    }
+
+    private void loosen(Set<Integer> fillsScanned) {
+        if (Collections.disjoint(fillsScanned, surcharges.keySet())) {
+            ceiling = Math.min(2 * ceiling, mostRows);
+        }
+        fillsScanned.forEach(fill -> surcharges.computeIfPresent(fill, (_, times) -> times > 3 ? times / 2 : null));
     }
 }

@@ -1,13 +1,12 @@
 package dev.shunt.coordinator;
 
-import dev.shunt.admin.Estimate;
 import dev.shunt.admin.Protocol.ApplyReply;
 import dev.shunt.admin.Protocol.ApplyRequest;
 import dev.shunt.admin.Protocol.MigrationReport;
 import dev.shunt.admin.Protocol.PlanReply;
 import dev.shunt.admin.Protocol.PlanRequest;
 import dev.shunt.admin.Protocol.Problem;
-import dev.shunt.estimate.Pacing;
+import dev.shunt.estimate.Forecast;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
@@ -42,7 +41,7 @@ final class Migrations {
 
     CompletableFuture<PlanReply> plan(PlanRequest request) {
         Journal journal = term.state().journal();
-        return admissions.judge(journal, request).thenApply(admission -> admission.reply(journal.live()));
+        return admissions.preview(journal, request).thenApply(admission -> admission.reply(journal.live()));
     }
 
     CompletableFuture<ApplyReply> apply(ApplyRequest request) {
@@ -52,11 +51,11 @@ final class Migrations {
             return CompletableFuture.completedFuture(answer.get());
         }
 
-        return admissions.judge(journal, request.plan()).thenCompose(admission -> switch (admission) {
+        return admissions.admit(journal, request.plan()).thenCompose(admission -> switch (admission) {
             case Admission.Refused(Problem problem) -> CompletableFuture.completedFuture(ApplyReply.refused(problem));
-            case Admission.Admitted(Plan plan, var _, var _)
+            case Admission.Admitted(Plan plan, var _)
             when plan.tables().isEmpty() -> CompletableFuture.completedFuture(ApplyReply.NOTHING_TO_DO);
-            case Admission.Admitted(Plan plan, Estimate estimate, Pacing pacing) ->
+            case Admission.Admitted(Plan plan, Forecast forecast) ->
                 begin(
                         request,
                         journal,
@@ -66,8 +65,8 @@ final class Migrations {
                                 request.author(),
                                 request.revert(),
                                 plan,
-                                estimate,
-                                pacing,
+                                forecast.estimate(),
+                                forecast.pacing(),
                                 term.loop().wallMillis()));
         });
     }

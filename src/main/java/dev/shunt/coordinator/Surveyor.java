@@ -2,6 +2,7 @@ package dev.shunt.coordinator;
 
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.Observations;
+import dev.shunt.estimate.sample.Depth;
 import dev.shunt.estimate.sample.EntryRun;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ToWorker;
@@ -30,9 +31,8 @@ final class Surveyor {
     }
 
     /** Call it on the loop. It does not fail. */
-    CompletableFuture<Survey> survey(List<StoreId> stores, int rows) {
-        var request =
-                new ToWorker.TakeSamples(stores, Math.ceilDiv(rows, term.shape().shardCount()));
+    CompletableFuture<Survey> survey(List<StoreId> stores, Depth depth) {
+        var request = new ToWorker.TakeSamples(stores, depth);
         var calls = new ArrayList<CompletableFuture<ToWorker.Samples>>();
         for (NodeId node : term.state().generation().members()) {
             if (!stores.isEmpty() && roster.reports().containsKey(node)) {
@@ -42,6 +42,14 @@ final class Surveyor {
             }
         }
         return Futures.all(calls).thenApplyAsync(replies -> combine(stores, replies), term.loop());
+    }
+
+    /** On the node that has least. */
+    long freeDiskBytes() {
+        return roster.reports().values().stream()
+                .mapToLong(report -> report.pressure().freeDiskBytes())
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     private Survey combine(List<StoreId> stores, List<ToWorker.Samples> replies) {
@@ -54,15 +62,12 @@ final class Surveyor {
                     store,
                     shards.values().stream()
                             .flatMap(shard -> shard.get(store).stream())
-                            .map(run -> new EntryRun(run.keys(), run.values(), scale * run.weight()))
+                            .map(run -> run.scaled(scale))
                             .toList());
         }
-        long freeDisk = roster.reports().values().stream()
-                .mapToLong(report -> report.pressure().freeDiskBytes())
-                .min()
-                .orElse(Long.MAX_VALUE);
+
         return new Survey(
-                new Observations(samples, meter.traffic(term.loop().now()), term.shape(), freeDisk),
+                new Observations(samples, meter.traffic(term.loop().now()), term.shape(), freeDiskBytes()),
                 stores.isEmpty() || shards.size() == term.shape().shardCount());
     }
 }

@@ -19,10 +19,15 @@ public record Forecast(
         double leastUpkeepShare,
         long keptBytes,
         Optional<HotKey> hottestKey) {
+    /** For a change that touches no row. */
+    public static Forecast of(Estimate estimate) {
+        return new Forecast(estimate, Pacing.FREE, 0, 0, 0, Optional.empty());
+    }
+
     /** Where the model has failed. Nothing speaks against the migration, and nothing is learnt from it. */
     public static Forecast blind(Speed speed) {
         double seconds = speed.overheadSeconds();
-        var estimate = new Estimate(
+        return of(new Estimate(
                 seconds,
                 CostModel.upperSeconds(seconds, speed),
                 0,
@@ -31,8 +36,7 @@ public record Forecast(
                 0,
                 Estimate.Upkeep.NONE,
                 Estimate.Basis.NONE,
-                List.of());
-        return new Forecast(estimate, Pacing.FREE, 0, 0, 0, Optional.empty());
+                List.of()));
     }
 
     /** {@code leastSeconds} is how long it holds up all writes, on the cluster's best day. */

@@ -5,6 +5,7 @@ import dev.shunt.dataflow.Feed;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.estimate.sample.Depth;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,9 @@ import java.util.Optional;
 /** The part of a transition that is work: the feeds that it adds to the live dataflow. */
 public final class Scope {
     /** Rows that all feeds together evaluate for one estimate, which bounds the time that it takes. */
-    private static final int ROWS_TO_FOLLOW = 40_000;
+    private static final int ROWS_OF_A_GLANCE = 10_000;
+
+    private static final int ROWS_OF_A_CLOSE_LOOK = 100_000;
 
     private final Map<StoreId, Store> live;
     private final Map<StoreId, Store> stores;
@@ -45,9 +48,17 @@ public final class Scope {
                 .toList();
     }
 
-    public int rowsToSample() {
-        int feeds = added.values().stream().mapToInt(List::size).sum();
-        return Math.clamp(ROWS_TO_FOLLOW / Math.max(1, feeds), 200, 2_000);
+    /** For an {@code apply} that is waiting, and that only a gross excess would stop. */
+    public Depth glance(int shards) {
+        return Depth.onFewShards(Math.clamp(ROWS_OF_A_GLANCE / feeds(), 64, 400), shards);
+    }
+
+    public Depth closeLook(int shards) {
+        return Depth.onAllShards(Math.clamp(ROWS_OF_A_CLOSE_LOOK / feeds(), 400, 2_000), shards);
+    }
+
+    private int feeds() {
+        return Math.max(1, added.values().stream().mapToInt(List::size).sum());
     }
 
     /** In the order of the dataflow. */

@@ -4,6 +4,7 @@ import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
+import dev.shunt.estimate.sample.Depth;
 import dev.shunt.estimate.sample.EntryRun;
 import dev.shunt.replica.ShardReplicas;
 import dev.shunt.storage.CheckpointId;
@@ -84,7 +85,7 @@ public interface ToWorker {
     record EpochReport(EpochOutcome outcome, double unsavedPressure, Map<StoreId, Long> rowsWritten) {}
 
     /** Asks about the shards that the node led in its newest epoch. It changes nothing, so it needs no fence. */
-    record TakeSamples(List<StoreId> stores, int entriesPerShard) {}
+    record TakeSamples(List<StoreId> stores, Depth depth) {}
 
     record Samples(Map<ShardId, Map<StoreId, List<EntryRun>>> shards) {}
 

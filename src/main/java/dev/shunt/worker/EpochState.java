@@ -4,8 +4,8 @@ import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.FlowReader;
+import dev.shunt.estimate.sample.Depth;
 import dev.shunt.estimate.sample.EntryRun;
-import dev.shunt.estimate.sample.Sampler;
 import dev.shunt.storage.StateSnapshot;
 import dev.shunt.topology.ShardId;
 import dev.shunt.value.RowCursor;
@@ -37,15 +37,8 @@ final class EpochState {
         return snapshots.keySet();
     }
 
-    /** The seed is fixed, so that the same state gives the same estimate. */
-    List<EntryRun> sample(ShardId shard, StoreId store, int entries) {
-        return stores.containsKey(store)
-                ? Sampler.sample(
-                        snapshots.get(shard),
-                        store.number(),
-                        entries,
-                        ((long) shard.number() << Integer.SIZE) + store.number())
-                : List.of();
+    List<EntryRun> sample(ShardId shard, StoreId store, Depth depth) {
+        return stores.containsKey(store) ? depth.sample(snapshots.get(shard), shard, store) : List.of();
     }
 
     /** Keeps a scan between pages, under a new number, so that a doubled request cannot skip rows. */

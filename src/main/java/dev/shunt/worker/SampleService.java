@@ -1,6 +1,7 @@
 package dev.shunt.worker;
 
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.estimate.sample.Depth;
 import dev.shunt.estimate.sample.EntryRun;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ToWorker;
@@ -45,22 +46,22 @@ final class SampleService {
 
     private Map<StoreId, List<EntryRun>> sample(ShardId shard, ToWorker.TakeSamples request) {
         var samples = new LinkedHashMap<StoreId, List<EntryRun>>();
-        request.stores().forEach(store -> samples.put(store, sample(shard, store, request.entriesPerShard())));
+        request.stores().forEach(store -> samples.put(store, sample(shard, store, request.depth())));
         return samples;
     }
 
-    private List<EntryRun> sample(ShardId shard, StoreId store, int entries) {
+    private List<EntryRun> sample(ShardId shard, StoreId store, Depth depth) {
         EpochState state = epochs.newest();
         if (!state.shards().contains(shard)) {
             throw EpochState.lost();
         }
         try {
-            return state.sample(shard, store, entries);
+            return state.sample(shard, store, depth);
         } catch (StorageException released) {
             if (epochs.newest() == state) {
                 throw released;
             }
-            return sample(shard, store, entries);
+            return sample(shard, store, depth);
         }
     }
 }

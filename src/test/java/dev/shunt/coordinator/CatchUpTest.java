@@ -124,7 +124,7 @@ class CatchUpTest {
             while (!filled) {
                 assertThat(now.minus(start)).isLessThan(PATIENCE);
                 EpochOutcome outcome = epoch(plan.transition(), ingest, pace.take(now));
-                pace.observe(timeOf(outcome), false);
+                pace.observe(timeOf(outcome), outcome.rowsScannedByFill().keySet(), false);
                 filled = outcome.filled();
             }
             long counted = rig

@@ -8,9 +8,11 @@ import dev.shunt.estimate.Pacing;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class FillPaceTest {
+    private static final int FILL = 1;
     private static final long MOST_ROWS = 1_000_000;
 
     @Test
@@ -28,15 +30,22 @@ class FillPaceTest {
     void fillsBackOffWhileWritesAreWaiting() {
         FillPace pace = rate(100_000);
         long before = pace.take(Duration.ZERO).rows();
-        pace.observe(ofMillis(100), true);
+        pace.observe(ofMillis(100), Set.of(FILL), true);
         assertThat(pace.take(Duration.ZERO).rows()).isEqualTo(before / 2);
     }
 
     @Test
-    void aCheapFillDoesNotSizeThePiecesOfACostlyOneThatFollows() {
-        FillPace pace = rate(200);
-        assertThat(pace.take(Duration.ZERO).rows()).isEqualTo(100);
-        assertThat(settled(pace, ofMillis(200), 1e7)).isEqualTo(800);
+    void shortEpochsOverruleAnEstimateThatWasFarTooGloomy() {
+        var pace = new FillPace(
+                new Pacing(50, Map.of(FILL, 1_000, 2, 1_000), Optional.empty()),
+                MOST_ROWS,
+                Duration.ZERO,
+                Duration.ZERO);
+        assertThat(pace.take(Duration.ZERO).rows()).isEqualTo(25);
+        assertThat(settled(pace, ofMillis(10), 100_000)).isGreaterThan(20_000);
+        assertThat(pace.take(Duration.ZERO).surcharges())
+                .as("that of a fill which has not run stays")
+                .isEqualTo(Map.of(2, 1_000));
     }
 
     @Test
@@ -66,7 +75,9 @@ class FillPaceTest {
     private static long settled(FillPace pace, Duration writes, double trueRowsPerSecond) {
         for (int epoch = 0; epoch < 50; epoch++) {
             pace.observe(
-                    writes.plusMillis((long) (1000 * pace.take(Duration.ZERO).rows() / trueRowsPerSecond)), false);
+                    writes.plusMillis((long) (1000 * pace.take(Duration.ZERO).rows() / trueRowsPerSecond)),
+                    Set.of(FILL),
+                    false);
         }
         return pace.take(Duration.ZERO).rows();
     }

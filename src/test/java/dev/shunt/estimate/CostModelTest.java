@@ -62,6 +62,15 @@ class CostModelTest {
     }
 
     @Test
+    void aGlanceIsRoughlyRightToo() {
+        rig.glanceOnly();
+        assertFits(
+                rig.plan(
+                        with(
+                                "SELECT c.tier, o.region, count(*) FROM orders o JOIN customers c ON o.customer = c.id GROUP BY 1, 2")));
+    }
+
+    @Test
     void anEditOfLiveGroupsIsEstimatedFromThem() {
         rig.migrate(rig.plan(with("SELECT region, amount, count(*) FROM orders GROUP BY region, amount")));
         assertFits(rig.plan(with("SELECT region, count(*) FROM orders GROUP BY region")));

@@ -6,8 +6,8 @@ import dev.shunt.algebra.SourceFile;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
+import dev.shunt.estimate.sample.Depth;
 import dev.shunt.estimate.sample.EntryRun;
-import dev.shunt.estimate.sample.Sampler;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
@@ -15,6 +15,7 @@ import dev.shunt.storage.StateSnapshot;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.testing.Shapes;
 import dev.shunt.topology.ClusterShape;
+import dev.shunt.topology.ShardId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,10 +31,15 @@ public final class EstimateRig implements AutoCloseable {
     private final Planner planner = new Planner();
     private final EngineRig engine = EngineRig.inMemory(1, SHARDS, 1);
     private GraphVersion live = GraphVersion.EMPTY;
+    private boolean glancing;
     private int freeNumber = 1;
 
     public EstimateRig(String definitions) {
         migrate(plan(definitions));
+    }
+
+    public void glanceOnly() {
+        glancing = true;
     }
 
     public EngineRig engine() {
@@ -62,12 +68,13 @@ public final class EstimateRig implements AutoCloseable {
 
     public Forecast forecast(Plan plan, Observations.Traffic traffic, Budget budget) {
         var scope = new Scope(live.dataflow(), plan.transition());
+        Depth depth = glancing ? scope.glance(SHARDS) : scope.closeLook(SHARDS);
         var samples = new HashMap<StoreId, List<EntryRun>>();
         for (int shard = 0; shard < SHARDS; shard++) {
             try (StateSnapshot state = engine.states().get(shard).seal()) {
                 for (StoreId store : scope.sampled()) {
                     samples.computeIfAbsent(store, _ -> new ArrayList<>())
-                            .addAll(Sampler.sample(state, store.number(), scope.rowsToSample() / SHARDS, shard));
+                            .addAll(depth.sample(state, new ShardId(shard), store));
                 }
             }
         }

@@ -11,8 +11,8 @@ import java.util.List;
  * @param weight how many entries of the space each stands for
  */
 public record EntryRun(List<byte[]> keys, List<byte[]> values, double weight) {
-    public double entries() {
-        return weight * keys.size();
+    public EntryRun scaled(double factor) {
+        return new EntryRun(keys, values, weight * factor);
     }
 
     /** A state in which every space holds just these entries. */

@@ -5,6 +5,7 @@ import dev.shunt.storage.StateSnapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 
 /**
@@ -14,7 +15,7 @@ import java.util.SplittableRandom;
  * it follows only some, which then stand for the others as well (Knuth's estimate of a tree's size, with several
  * paths at once). Each entry's chance of being drawn is the inverse of its weight, so weighted sums are unbiased.
  */
-public final class Sampler {
+final class Sampler {
     /** A branch with no more entries than this is counted, and not split. */
     private static final int LEAF_ENTRIES = 32;
 
@@ -44,13 +45,19 @@ public final class Sampler {
     }
 
     /** Gives about as many entries as are wanted. If the space has no more, it gives them all, with a weight of 1. */
-    public static List<EntryRun> sample(StateSnapshot state, int space, int wanted, long seed) {
+    static List<EntryRun> sample(StateSnapshot state, int space, int wanted, long seed) {
         var sampler = new Sampler(state, space, seed);
         int enough = Math.max(wanted, LEAF_ENTRIES);
         EntryRun head = sampler.read(NO_BYTES, 0, enough + 1);
         return head.keys().size() <= enough
                 ? List.of(head)
                 : sampler.descend(new Branch(head, 0, 1), Math.max(LEAST_BRANCHES, wanted / RUN_ENTRIES));
+    }
+
+    /** All the entries, unless there are more than {@code most}. */
+    static Optional<EntryRun> whole(StateSnapshot state, int space, int most) {
+        return Optional.of(new Sampler(state, space, 0).read(NO_BYTES, 0, most + 1))
+                .filter(run -> run.keys().size() <= most);
     }
 
     private List<EntryRun> descend(Branch root, int width) {

@@ -46,7 +46,7 @@ class SamplerTest {
                     .mapToObj(seed -> Sampler.sample(state, SPACE, 100, seed))
                     .flatMap(List::stream)
                     .toList();
-            assertThat(runs.stream().mapToDouble(EntryRun::entries).sum() / SHARDS)
+            assertThat(runs.stream().mapToDouble(SamplerTest::entries).sum() / SHARDS)
                     .as(shape)
                     .isCloseTo(ROWS, withinPercentage(25));
             assertThat(runs.stream().mapToInt(run -> run.keys().size()).sum() / SHARDS)
@@ -60,9 +60,13 @@ class SamplerTest {
         byte[] lastTenth = KeyCodec.encode(new Object[] {ROWS * 9L / 10});
         double late = Sampler.sample(filled(ROWS, row -> new Object[] {row}), SPACE, 1_000, 1).stream()
                 .filter(run -> Arrays.compareUnsigned(run.keys().getFirst(), lastTenth) >= 0)
-                .mapToDouble(EntryRun::entries)
+                .mapToDouble(SamplerTest::entries)
                 .sum();
         assertThat(late).isCloseTo(ROWS / 10.0, withinPercentage(25));
+    }
+
+    private static double entries(EntryRun run) {
+        return run.weight() * run.keys().size();
     }
 
     private static StateSnapshot filled(int rows, LongFunction<Object[]> key) {
