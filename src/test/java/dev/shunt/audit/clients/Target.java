@@ -19,7 +19,7 @@ public record Target(String user, List<String> addresses) {
     private static final int CALL_TIMEOUT_SECONDS = 2;
 
     public static Target parse(String url) {
-        String[] authority = URI.create(url).getRawAuthority().split("@");
+        String[] authority = URI.create(url).getRawAuthority().split("@", -1);
         return new Target(
                 authority.length > 1 ? authority[0] : "shunt", List.of(authority[authority.length - 1].split(",")));
     }

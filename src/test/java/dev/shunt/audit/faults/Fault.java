@@ -13,6 +13,7 @@ public enum Fault {
     MUTE,
     DEAFEN,
     CUT_BETWEEN_FOLLOWERS,
+    CUT_FROM_COORDINATOR,
     FLICKER,
     STORM,
     WIPED_DISK,
@@ -47,6 +48,7 @@ public enum Fault {
             case MUTE -> network.mute();
             case DEAFEN -> network.deafen();
             case CUT_BETWEEN_FOLLOWERS -> network.cutBetweenFollowers();
+            case CUT_FROM_COORDINATOR -> network.cutFromCoordinator();
             case FLICKER -> brief.flicker();
             case STORM -> brief.storm();
             case WIPED_DISK -> disks.wipe();

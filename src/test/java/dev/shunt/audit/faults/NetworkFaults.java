@@ -32,6 +32,13 @@ record NetworkFaults(Stage stage, String name) {
         hold(Set.of(one, other), () -> cutBothWays(Set.of(one), Set.of(other)));
     }
 
+    /** The follower still hears the others, and may try to be elected by them. */
+    void cutFromCoordinator() {
+        int coordinator = stage.coordinator();
+        int follower = stage.anyOf(stage.othersThan(Set.of(coordinator)));
+        hold(Set.of(coordinator, follower), () -> cutBothWays(Set.of(coordinator), Set.of(follower)));
+    }
+
     private void hold(Set<Integer> victims, Runnable cut) {
         stage.strike(name, victims, () -> {
             cut.run();
