@@ -110,12 +110,24 @@ final class Grouping {
     }
 
     Term measure(Kind kind, Term argument) {
+        if (kind == Kind.COUNT && isNullTestThatAllPass(argument)) {
+            return measure(kind, Terms.TRUE);
+        }
         if (kind != Kind.COUNT && kind != Kind.TOTAL && !uncast(argument).equals(argument)) {
             return Terms.cast(measure(kind, uncast(argument)), Type.NUMERIC);
         }
         return (kind == Kind.SUM ? simplerSum(argument) : Optional.<Term>empty())
                 .or(() -> addedUp(kind, argument))
                 .orElseGet(() -> leaf(kind, argument, group.finer().stream().toList()));
+    }
+
+    /** COUNT(x) is COUNT(*) where the filter lets no NULL through. */
+    private boolean isNullTestThatAllPass(Term filter) {
+        return filter instanceof Term.Call negation
+                && negation.function() == Function.NOT
+                && negation.argument(0) instanceof Term.Call test
+                && test.function() == Function.IS_NULL
+                && written.conjuncts().stream().anyMatch(conjunct -> Logic.implies(conjunct, filter));
     }
 
     /** DISTINCT measures finer groups, one for each value. */

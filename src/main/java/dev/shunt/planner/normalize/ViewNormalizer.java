@@ -26,6 +26,7 @@ final class ViewNormalizer {
     private final Map<String, Block> readable;
     private final List<Hazard> hazards = new ArrayList<>();
     private final Set<String> inputs = new LinkedHashSet<>();
+    private final AntiJoins antiJoins = new AntiJoins();
 
     ViewNormalizer(Map<String, Block> readable) {
         this.readable = readable;
@@ -40,6 +41,7 @@ final class ViewNormalizer {
         return switch (relation) {
             case Relation.Scan scan -> {
                 inputs.add(scan.name());
+                antiJoins.noteInput(readable.get(scan.name()).rows());
                 yield Draft.safe(readable.get(scan.name()));
             }
             case Relation.Values values -> values(values);
@@ -111,7 +113,7 @@ final class ViewNormalizer {
     }
 
     private Draft aggregate(Relation.Aggregate aggregate) {
-        Draft input = filtered(draft(aggregate.input()));
+        Draft input = inputOf(aggregate);
         List<Term> keys =
                 aggregate.keys().stream().map(key -> evaluate(key, input)).toList();
         var calls = new ArrayList<Aggregation.Call>();
@@ -123,6 +125,15 @@ final class ViewNormalizer {
             calls.add(new Aggregation.Call(call.kind(), argument, call.distinct(), call.type()));
         }
         return Draft.safe(Aggregation.of(input.block().rows(), keys, calls));
+    }
+
+    private Draft inputOf(Relation.Aggregate aggregate) {
+        Draft input = filtered(draft(aggregate.input()));
+        var used = new ArrayList<>(aggregate.keys());
+        aggregate.calls().forEach(call -> used.addAll(List.of(call.argument(), call.filter())));
+        List<Term> terms =
+                used.stream().map(part -> Terms.from(part, input.columns())).toList();
+        return new Draft(antiJoins.recognize(input.block(), terms), input.risky());
     }
 
     private Draft rank(Relation.Rank rank) {
@@ -162,7 +173,8 @@ final class ViewNormalizer {
     }
 
     private Block evaluated(Draft draft) {
-        Block block = filtered(draft).block();
+        Block written = filtered(draft).block();
+        Block block = antiJoins.recognize(written, written.columns());
         for (int i = 0; i < block.columns().size(); i++) {
             if (draft.risky().get(i)) {
                 note(block.rows(), block.columns().get(i));
