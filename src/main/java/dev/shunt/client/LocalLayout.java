@@ -20,7 +20,7 @@ public record LocalLayout(String name, int founders, int nodes, int port, int sh
 
     public static LocalLayout fresh(int nodes, int port, Optional<Integer> shards) {
         requireSize(nodes, shards.orElse(nodes));
-        int shardsPerNode = Math.clamp(machineCores() / nodes, 1, MOST_SHARDS_PER_NODE);
+        int shardsPerNode = Math.clamp(Math.round((float) machineCores() / nodes), 1, MOST_SHARDS_PER_NODE);
         return new LocalLayout(
                 "local-" + UUID.randomUUID(), nodes, nodes, port, shards.orElse(nodes * shardsPerNode), false);
     }

@@ -50,7 +50,7 @@ final class Coordinator {
         pace = new Pace(surroundings.limits(), term.loop().now());
         layouts = new Layouts(term, surroundings.background());
         generations = new Generations(term, roster, pace);
-        writes = new WriteIntake(term, roster, pace);
+        writes = new WriteIntake(term, roster, pace, generations);
         reads = new ReadPoints(term, generations);
         migrations = new Migrations(
                 term,

@@ -191,9 +191,7 @@ final class EpochDriver {
     }
 
     private void measure(Duration took, long rowsWritten, boolean scanned, List<EpochReport> reports) {
-        if (caughtUp) {
-            pace.observe(took, rowsWritten, scanned);
-        }
+        pace.observe(took, rowsWritten, scanned);
         if (scanned) {
             Set<Integer> scans = reports.stream()
                     .flatMap(report -> report.outcome().rowsScannedByFill().keySet().stream())

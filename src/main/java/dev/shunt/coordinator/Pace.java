@@ -8,8 +8,11 @@ final class Pace {
     /** A write waits for at most the running epoch and two more. */
     private static final Duration EPOCH_TARGET = Duration.ofMillis(1500);
 
-    private static final long LEAST_EPOCH_ROWS = 20_000;
+    private static final long LEAST_EPOCH_ROWS = 5_000;
     private static final long FIRST_EPOCH_ROWS = 100_000;
+
+    /** Every write that is taken during a failover lengthens the replay that earlier ones are waiting for. */
+    private static final long UNPUBLISHED_ROWS_DURING_RECOVERY = 20_000;
 
     private final Limits limits;
     private final TrafficMeter meter;
@@ -28,7 +31,7 @@ final class Pace {
 
     /** What was learnt of one dataflow says little about the next. */
     FillPace begin(Migration migration, Duration now) {
-        epochRows = Math.min(FIRST_EPOCH_ROWS, limits.epochRows());
+        epochRows = Math.min(FIRST_EPOCH_ROWS, epochRows);
         return new FillPace(migration.pacing(), limits.fillRowsPerShard(), plainEpoch, now);
     }
 
@@ -37,22 +40,23 @@ final class Pace {
     }
 
     /** Writers wait beyond this, as more could not be shown within the promised time. */
-    long unpublishedRows() {
-        return 2 * epochRows;
+    long unpublishedRows(boolean recovering) {
+        return Math.min(2 * epochRows, recovering ? UNPUBLISHED_ROWS_DURING_RECOVERY : Long.MAX_VALUE);
     }
 
     void observe(Duration took, long rowsWritten, boolean scanned) {
-        if (2 * rowsWritten >= epochRows) {
-            epochRows = adjusted(took);
+        double headroom = (double) EPOCH_TARGET.toNanos() / Math.max(1, took.toNanos());
+        if (headroom < 1 && !scanned) {
+            resize(Math.min(epochRows, rowsWritten * headroom));
+        } else if (2 * rowsWritten >= epochRows) {
+            resize(epochRows * Math.clamp(headroom, 0.5, 2));
         }
         if (!scanned) {
             plainEpoch = plainEpoch.plus(took).dividedBy(2);
         }
     }
 
-    private long adjusted(Duration took) {
-        double factor = Math.clamp((double) EPOCH_TARGET.toNanos() / Math.max(1, took.toNanos()), 0.5, 2);
-        return Math.clamp(
-                (long) (epochRows * factor), Math.min(LEAST_EPOCH_ROWS, limits.epochRows()), limits.epochRows());
+    private void resize(double rows) {
+        epochRows = Math.clamp((long) rows, Math.min(LEAST_EPOCH_ROWS, limits.epochRows()), limits.epochRows());
     }
 }

@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,6 +37,7 @@ final class Roster {
     private final Term term;
     private final Duration startedAt;
     private final SortedMap<NodeId, Report> up = new TreeMap<>();
+    private final Set<NodeId> failedProbe = new HashSet<>();
     private final Map<NodeId, Duration> lastHeard = new HashMap<>();
     private final Map<NodeId, Holdings> holdings = new HashMap<>();
 
@@ -63,6 +65,7 @@ final class Roster {
     }
 
     void lost(NodeId node, Throwable why) {
+        failedProbe.add(node);
         if (up.remove(node) != null) {
             LOG.warn("{} does not answer: {}", node, why.getMessage());
         }
@@ -99,9 +102,15 @@ final class Roster {
         }
     }
 
+    /** One node missing from a cluster that has run before is most likely the coordinator that has just died. */
     boolean isSettled() {
-        return up.size() == term.shape().nodes().size()
-                || term.loop().since(startedAt).compareTo(GRACE) > 0;
+        List<NodeId> missing = term.shape().nodes().stream()
+                .filter(node -> !up.containsKey(node))
+                .toList();
+        boolean failover = missing.size() == 1
+                && failedProbe.containsAll(missing)
+                && term.state().generation().number() > 0;
+        return missing.isEmpty() || failover || term.loop().since(startedAt).compareTo(GRACE) > 0;
     }
 
     /** Whether every node that is up has said what it holds of the recorded checkpoint. */

@@ -36,12 +36,14 @@ final class WriteIntake {
     private final Term term;
     private final Roster roster;
     private final Pace pace;
+    private final Generations generations;
     private final Deque<Waiting> queue = new ArrayDeque<>();
     private final Map<WritePart.Id, Duration> lastPieceAt = new HashMap<>();
     private int entriesInFlight;
     private long bytesInFlight;
 
-    WriteIntake(Term term, Roster roster, Pace pace) {
+    WriteIntake(Term term, Roster roster, Pace pace, Generations generations) {
+        this.generations = generations;
         this.term = term;
         this.roster = roster;
         this.pace = pace;
@@ -88,7 +90,8 @@ final class WriteIntake {
     }
 
     private List<Waiting> nextBatch() {
-        boolean open = term.ledger().unpublishedRows() < pace.unpublishedRows() && !isDiskFull();
+        boolean open =
+                term.ledger().unpublishedRows() < pace.unpublishedRows(!generations.isServing()) && !isDiskFull();
         long held = term.ledger().heldBytes() + bytesInFlight;
         var batch = new ArrayList<Waiting>();
         for (long size = 0;

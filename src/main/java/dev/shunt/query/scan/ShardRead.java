@@ -70,7 +70,7 @@ public final class ShardRead implements RowCursor {
         if (rows == null) {
             List<Request> requests = flows.stream()
                     .flatMap(flow ->
-                            KeyPrefixes.of(flow, snapshot::store).stream().map(prefix -> new Request(flow, prefix)))
+                            KeyTracer.prefixes(flow, snapshot).stream().map(prefix -> new Request(flow, prefix)))
                     .toList();
             rows = new ChainedCursor<>(requests, request -> snapshot.scan(request.flow(), request.keyPrefix()));
         }
