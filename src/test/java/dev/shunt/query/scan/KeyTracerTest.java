@@ -1,5 +1,4 @@
 package dev.shunt.query.scan;
-import java.lang.reflect.Proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +15,7 @@ import dev.shunt.sql.BoundStatement;
 import dev.shunt.sql.StatementBinder;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.testing.MemorySnapshot;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -34,7 +34,7 @@ class KeyTracerTest {
 
     private final List<Object> prefixesAsked = new ArrayList<>();
 
-@ParameterizedTest
+    @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             SELECT id, town FROM sales JOIN shops USING (shop)                                              | true
             SELECT id, town FROM sales LEFT JOIN shops USING (shop)                                         | true
@@ -59,13 +59,14 @@ class KeyTracerTest {
             for (int id : List.of(1, 7, 11, 37, SALES + 1)) {
                 prefixesAsked.clear();
                 List<List<String>> found = query(rig, catalog, "SELECT * FROM v WHERE id = " + id);
-                
 
                 assertThat(found)
                         .containsExactlyInAnyOrderElementsOf(all.stream()
                                 .filter(row -> Integer.toString(id).equals(row.getFirst()))
                                 .toList());
-                assertThat(prefixesAsked.contains(List.of())).as("whether all shards were asked, in %s", prefixesAsked).isNotEqualTo(isKey);
+                assertThat(prefixesAsked.contains(List.of()))
+                        .as("whether all shards were asked, in %s", prefixesAsked)
+                        .isNotEqualTo(isKey);
             }
         }
     }
@@ -90,9 +91,13 @@ class KeyTracerTest {
         }
     }
 
-private Snapshot watched(Snapshot snapshot) {
-return (Snapshot) Proxy.newProxyInstance(Snapshot.class.getClassLoader(), new Class<?>[] {Snapshot.class}, (_, method, arguments) -> {
- if (method.getName().equals("scan")) { prefixesAsked.add(arguments[1]); }
- return method.invoke(snapshot, arguments); });
-}
+    private Snapshot watched(Snapshot snapshot) {
+        return (Snapshot) Proxy.newProxyInstance(
+                Snapshot.class.getClassLoader(), new Class<?>[] {Snapshot.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("scan")) {
+                        prefixesAsked.add(arguments[1]);
+                    }
+                    return method.invoke(snapshot, arguments);
+                });
+    }
 }
