@@ -2,15 +2,12 @@ package dev.shunt.cli;
 
 import dev.shunt.admin.Protocol;
 import dev.shunt.client.LocalLayout;
-import dev.shunt.client.LocalNodes;
+import dev.shunt.client.ThrowawayCluster;
 import dev.shunt.demo.Demo;
 import dev.shunt.workload.Workload;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.Comparator;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -40,15 +37,14 @@ final class DemoCommand implements Callable<Integer>, Demo.Narrator {
     public Integer call() throws IOException, InterruptedException, SQLException {
         long seed = System.nanoTime();
         Workload workload = Workload.read(Main.launcher().resolveSibling("examples/larkspur"), rows, seed);
-        Path folder = Files.createTempDirectory("shunt-demo");
-        var nodes = new LocalNodes(Main.launcher(), folder);
-        LocalLayout layout = LocalLayout.fresh(NODES, port, Optional.empty());
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> remove(nodes, layout, folder)));
         say("Starting " + NODES + " nodes.");
-        nodes.up(layout, Optional.empty());
-        say("While this runs, you can query it: psql " + layout.url());
-        new Demo(layout.url(), workload, this).play(rate, seed);
-        say("\nDone. The cluster and its data are being removed.");
+        LocalLayout layout = LocalLayout.fresh(NODES, port, Optional.empty());
+        try (var _ = ThrowawayCluster.start(
+                Main.launcher(), Files.createTempDirectory("shunt-demo"), layout, Optional.empty())) {
+            say("While this runs, you can query it: psql " + layout.url());
+            new Demo(layout.url(), workload, this).play(rate, seed);
+            say("\nDone. The cluster and its data are being removed.");
+        }
         return Exit.DONE;
     }
 
@@ -65,16 +61,5 @@ final class DemoCommand implements Callable<Integer>, Demo.Narrator {
     @Override
     public void show(Protocol.MigrationReport migration) {
         say(Reports.migration(migration));
-    }
-
-    private static void remove(LocalNodes nodes, LocalLayout layout, Path folder) {
-        try {
-            nodes.down(layout);
-            try (var paths = Files.walk(folder)) {
-                paths.sorted(Comparator.reverseOrder()).map(Path::toFile).forEach(File::delete);
-            }
-        } catch (IOException | InterruptedException e) {
-            System.err.println("Could not remove " + folder + ": " + e);
-        }
     }
 }

@@ -10,6 +10,7 @@ final class Exit {
     static final int REFUSED = 3;
     static final int ROLLED_BACK = 4;
     static final int UNREACHABLE = 5;
+    static final int WRONG_ANSWER = 6;
 
     private Exit() {}
 

@@ -23,6 +23,7 @@ import picocli.CommandLine.ScopeType;
 public final class Main {
     private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
+            BenchCommand.class,
             UpCommand.class,
             DownCommand.class,
             NodeCommand.class,

@@ -6,11 +6,12 @@ import dev.shunt.admin.Protocol.MigrationReport;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
+import dev.shunt.workload.Connections;
 import dev.shunt.workload.Loader;
-import dev.shunt.workload.TableData;
-import dev.shunt.workload.Transactions;
+import dev.shunt.workload.Marks;
+import dev.shunt.workload.Routines;
+import dev.shunt.workload.Traffic;
 import dev.shunt.workload.Workload;
-import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.LongAdder;
 
 /** Loads Larkspur into a running cluster, and applies its changes under traffic, checking an answer after each. */
 public final class Demo {
@@ -33,6 +35,7 @@ public final class Demo {
 
     private static final PlanOptions OPTIONS = new PlanOptions(false, false, false, Optional.empty());
     private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(30);
+    private static final int LOADERS = 3;
     private static final String CHECK = """
             SELECT (SELECT count(*) FROM scan_events), (SELECT sum(scan_count) FROM lane_monthly)
             """;
@@ -47,39 +50,39 @@ public final class Demo {
         this.narrator = narrator;
     }
 
-    public void play(int changesPerSecond, long seed) throws SQLException, IOException {
+    public void play(int changesPerSecond, long seed) throws SQLException {
+        Connections connections = number -> url.connect(number % url.addresses().size(), LOGIN_TIMEOUT);
         try (var admin = new AdminClient(url);
-                Connection writer = url.connect(0, LOGIN_TIMEOUT);
                 Connection reader = url.connect(url.addresses().size() - 1, LOGIN_TIMEOUT)) {
             narrator.say("Loading %,d rows into %d tables."
-                    .formatted(
-                            workload.tables().stream()
-                                    .mapToLong(TableData::rows)
-                                    .sum(),
-                            workload.tables().size()));
+                    .formatted(workload.rows(), workload.tables().size()));
             apply(admin, workload.baseTables());
-            for (TableData table : workload.tables()) {
-                Loader.load(writer, table);
-            }
+            Loader.load(connections, workload.tables(), LOADERS, Loader::copy);
             narrator.say("Building %d views."
                     .formatted(workload.graph().size() - workload.tables().size()));
             narrator.show(apply(admin, workload.graph()));
             narrator.say("Writing %,d changes a second from here on.".formatted(changesPerSecond));
-            try (var traffic = new BackgroundTraffic(writer, new Transactions(workload, seed), changesPerSecond)) {
+            var acknowledged = new LongAdder();
+            try (var routines = new Routines(connections)) {
+                new Traffic(workload, seed, changesPerSecond)
+                        .start(routines, commit -> acknowledged.add(commit.changes()));
                 for (Workload.Change change : workload.changes()) {
                     narrator.say("\n== " + change.name() + ": " + change.title());
-                    narrator.show(admin.plan(new Protocol.PlanRequest(change.graph(), OPTIONS)));
+                    narrator.show(admin.plan(new Protocol.PlanRequest(Marks.addTo(change.graph(), workload), OPTIONS)));
                     narrator.show(apply(admin, change.graph()));
+                    routines.check();
                     narrator.say("%,d changes written so far; lane_monthly counts all %,d scans."
-                            .formatted(traffic.acknowledged(), checkedScans(reader)));
+                            .formatted(acknowledged.sum(), checkedScans(reader)));
                 }
             }
         }
     }
 
-    private static MigrationReport apply(AdminClient admin, List<SourceFile> graph) {
+    private MigrationReport apply(AdminClient admin, List<SourceFile> graph) {
         Protocol.ApplyReply reply = admin.apply(Protocol.ApplyRequest.of(
-                new Protocol.PlanRequest(graph, OPTIONS), UUID.randomUUID().toString(), "demo"));
+                new Protocol.PlanRequest(Marks.addTo(graph, workload), OPTIONS),
+                UUID.randomUUID().toString(),
+                "demo"));
         MigrationReport started = reply.migration()
                 .orElseThrow(() -> new IllegalStateException(
                         reply.problem().map(Protocol.Problem::message).orElse("there was nothing to change")));

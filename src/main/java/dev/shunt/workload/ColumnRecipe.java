@@ -4,16 +4,19 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
+import java.util.Set;
 import java.util.function.DoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /** Draws one column's values, as text. {@code updated} says whether an update draws it again. */
-record ColumnRecipe(boolean updated, double nullChance, DoubleFunction<String> quantile) {
+record ColumnRecipe(boolean updated, boolean quoted, double nullChance, DoubleFunction<String> quantile) {
     private static final long SECONDS_PER_DAY = 86_400;
+    private static final Set<String> QUOTED_KINDS = Set.of("text", "choice", "date", "timestamp");
 
     static ColumnRecipe of(JsonNode recipe, boolean updated, ToLongFunction<String> rowsOfTable) {
-        return new ColumnRecipe(updated, recipe.path("nulls").asDouble(), quantile(recipe, rowsOfTable));
+        boolean quoted = QUOTED_KINDS.contains(recipe.get("gen").asText());
+        return new ColumnRecipe(updated, quoted, recipe.path("nulls").asDouble(), quantile(recipe, rowsOfTable));
     }
 
     /** Null for NULL. */
@@ -21,13 +24,12 @@ record ColumnRecipe(boolean updated, double nullChance, DoubleFunction<String> q
         return random.nextDouble() < nullChance ? null : quantile.apply(random.nextDouble());
     }
 
-    /** Inverts the power law's distribution, to give a rank below {@code count}. A skew of 0 is uniform. */
-    static long skewedRank(double uniform, long count, double skew) {
-        double exponent = 1 - skew;
-        double rank = exponent == 0
-                ? Math.pow(count + 1.0, uniform)
-                : Math.pow(1 + uniform * (Math.pow(count + 1.0, exponent) - 1), 1 / exponent);
-        return Math.clamp((long) rank - 1, 0, count - 1);
+    /** The value as an SQL literal. */
+    String literal(String value) {
+        if (value == null) {
+            return "NULL";
+        }
+        return quoted ? "'" + value.replace("'", "''") + "'" : value;
     }
 
     private static DoubleFunction<String> quantile(JsonNode recipe, ToLongFunction<String> rowsOfTable) {
@@ -49,12 +51,15 @@ record ColumnRecipe(boolean updated, double nullChance, DoubleFunction<String> q
                         recipe.get("prefix").asText(),
                         0,
                         recipe.get("distinct").asLong());
-            case "bool" -> uniform -> Boolean.toString(uniform < recipe.get("p").asDouble());
+            case "bool" -> {
+                double chance = recipe.get("p").asDouble();
+                yield uniform -> Boolean.toString(uniform < chance);
+            }
             case "choice" -> choice(recipe);
             case "decimal" -> {
                 int scale = recipe.get("scale").asInt();
-                yield uniform -> BigDecimal.valueOf(
-                                Math.round((min + uniform * (max - min)) * Math.pow(10, scale)), scale)
+                double unit = Math.pow(10, scale);
+                yield uniform -> BigDecimal.valueOf(Math.round((min + uniform * (max - min)) * unit), scale)
                         .toPlainString();
             }
             case "date", "timestamp" -> {
@@ -69,8 +74,8 @@ record ColumnRecipe(boolean updated, double nullChance, DoubleFunction<String> q
     }
 
     private static DoubleFunction<String> ranked(JsonNode recipe, String prefix, long first, long count) {
-        double skew = recipe.path("zipf").asDouble();
-        return uniform -> prefix + (first + skewedRank(uniform, count, skew));
+        var ranks = new PowerLaw(count, recipe.path("zipf").asDouble());
+        return uniform -> prefix + (first + ranks.at(uniform));
     }
 
     private static DoubleFunction<String> choice(JsonNode recipe) {

@@ -1,9 +1,10 @@
 package dev.shunt.workload;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
 
 /** A base table's rows, each a function of the seed, its key and its version. The key is the first column. */
@@ -26,11 +27,15 @@ public final class TableData {
     }
 
     static TableData of(String name, JsonNode recipes, long size, long seed) {
-        return new TableData(name, seed, recipes.get(name), table -> {
-            JsonNode other = recipes.get(table);
-            return other.path("fixed").asLong(Math.max(other.path("min").asLong(1), (long)
-                    (size * other.path("share").asDouble())));
-        });
+        return new TableData(name, seed, recipes.get(name), rowsOfTable(recipes, size));
+    }
+
+    static ToLongFunction<String> rowsOfTable(JsonNode recipes, long size) {
+        return table -> {
+            JsonNode recipe = recipes.get(table);
+            return recipe.path("fixed").asLong(Math.max(recipe.path("min").asLong(1), (long)
+                    (size * recipe.path("share").asDouble())));
+        };
     }
 
     public String name() {
@@ -42,21 +47,32 @@ public final class TableData {
         return rows;
     }
 
-    String keyColumn() {
-        return recipe.get("columns").fieldNames().next();
+    List<String> columnNames() {
+        return recipe.get("columns").propertyStream().map(Map.Entry::getKey).toList();
     }
 
     double trafficWeight(String verb) {
         return recipe.path("traffic").path(verb).asDouble();
     }
 
-    /** The values as text, with null for NULL. Version 0 is the row as first written. */
-    List<String> row(long key, long version) {
+    /** Appends the row as first written, in the text format of COPY. */
+    void appendLine(StringBuilder lines, long key) {
+        draw(key, 0, lines.append(key), (_, value) -> "\t".concat(value == null ? "\\N" : value));
+        lines.append('\n');
+    }
+
+    /** Appends a row of a VALUES list. Version 0 is the row as first written. */
+    void appendTuple(StringBuilder sql, long key, long version) {
+        draw(key, version, sql.append('(').append(key), (column, value) -> "," + column.literal(value));
+        sql.append(')');
+    }
+
+    private void draw(long key, long version, StringBuilder out, BiFunction<ColumnRecipe, String, String> format) {
         var lasting = new SplittableRandom(seed + key);
         var changing = new SplittableRandom(lasting.nextLong() + version);
-        var values = new ArrayList<String>(List.of(Long.toString(key)));
-        columns.forEach(column -> values.add(column.draw(column.updated() ? changing : lasting)));
-        return values;
+        for (ColumnRecipe column : columns) {
+            out.append(format.apply(column, column.draw(column.updated() ? changing : lasting)));
+        }
     }
 
     private boolean isUpdated(String column) {

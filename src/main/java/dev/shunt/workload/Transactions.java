@@ -1,66 +1,58 @@
 package dev.shunt.workload;
 
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.stream.Collectors;
+import java.util.function.BooleanSupplier;
 
-/** An endless, repeatable series of transactions with a workload's mix of inserts, updates and deletes. */
-public final class Transactions {
-    private static final double SKEW_TOWARD_NEW_KEYS = 0.9;
+/**
+ * One writer's endless, repeatable series of transactions, with a workload's mix of inserts, updates and deletes. No two
+ * writers share a key, so the outcome does not depend on how their commits interleave.
+ */
+final class Transactions {
+    /** Numbers start at 0, with a transaction that only sets the writer's mark. */
+    record Transaction(long number, int changes, String sql) {}
 
-    private enum Verb {
-        INSERT,
-        UPDATE,
-        DELETE
-    }
+    /** A workload with few keys and no inserts could never fill a large transaction. */
+    private static final int MOST_DRAWS_PER_CHANGE = 20;
 
-    private record Kind(TableData table, Verb verb) {}
-
-    private final WeightedChoice<Kind> kinds = new WeightedChoice<>();
-    private final Map<String, Long> lastKeys = new HashMap<>();
+    private final WeightedChoice<BooleanSupplier> kinds = new WeightedChoice<>();
+    private final List<OwnedKeys> tables = new ArrayList<>();
+    private final StringBuilder sql = new StringBuilder();
     private final SplittableRandom random;
-    private long drawn;
+    private final Upsert mark;
+    private final int writer;
+    private long issued;
 
-    public Transactions(Workload workload, long seed) {
-        random = new SplittableRandom(seed);
+    Transactions(Workload workload, long seed, int writer, int writers) {
+        this.writer = writer;
+        random = new SplittableRandom(seed + writer);
+        mark = Upsert.into(Marks.TABLE, Marks.columnNames(workload));
         for (TableData table : workload.tables()) {
-            lastKeys.put(table.name(), table.rows());
-            for (Verb verb : Verb.values()) {
-                kinds.add(new Kind(table, verb), table.trafficWeight(verb.name().toLowerCase(Locale.ROOT)));
-            }
+            var keys = new OwnedKeys(table, writer, writers);
+            tables.add(keys);
+            kinds.add(keys::insert, table.trafficWeight("insert"));
+            kinds.add(() -> keys.update(random.nextDouble()), table.trafficWeight("update"));
+            kinds.add(() -> keys.delete(random.nextDouble()), table.trafficWeight("delete"));
         }
     }
 
-    /** The next transaction, as one string of SQL. */
-    public String next(int changes) {
-        var sql = new StringBuilder("BEGIN;");
-        for (int i = 0; i < changes; i++) {
-            sql.append(statement(kinds.at(random.nextDouble())));
+    long issued() {
+        return issued;
+    }
+
+    Transaction next(int wanted) {
+        long number = issued++;
+        int changes = 0;
+        for (int draws = 0; number > 0 && changes < wanted && draws < MOST_DRAWS_PER_CHANGE * wanted; draws++) {
+            changes += kinds.at(random.nextDouble()).getAsBoolean() ? 1 : 0;
         }
-        return sql.append("COMMIT").toString();
-    }
-
-    private String statement(Kind kind) {
-        TableData table = kind.table;
-        return switch (kind.verb) {
-            case INSERT -> upsert(table, table.row(lastKeys.merge(table.name(), 1L, Long::sum), 0));
-            case UPDATE -> upsert(table, table.row(recentKey(table), ++drawn));
-            case DELETE ->
-                "DELETE FROM " + table.name() + " WHERE " + table.keyColumn() + " = " + recentKey(table) + ";";
-        };
-    }
-
-    private long recentKey(TableData table) {
-        long last = lastKeys.get(table.name());
-        return last - ColumnRecipe.skewedRank(random.nextDouble(), last, SKEW_TOWARD_NEW_KEYS);
-    }
-
-    private static String upsert(TableData table, List<String> row) {
-        return row.stream()
-                .map(value -> value == null ? "NULL" : "'" + value.replace("'", "''") + "'")
-                .collect(Collectors.joining(",", "INSERT INTO " + table.name() + " VALUES (", ");"));
+        sql.setLength(0);
+        sql.append("BEGIN;");
+        tables.forEach(keys -> keys.appendStatements(sql, number));
+        sql.append(mark.before()).append('(').append(writer).append(',').append(number);
+        tables.forEach(keys -> sql.append(',').append(keys.rows()));
+        sql.append(')').append(mark.after()).append("COMMIT");
+        return new Transaction(number, changes, sql.toString());
     }
 }

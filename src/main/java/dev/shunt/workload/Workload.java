@@ -11,10 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** A graph, its tables' data at one size, and a series of changes to it. */
-public record Workload(List<SourceFile> graph, List<TableData> tables, List<Change> changes) {
-    /** {@code graph} is the whole graph after the change. */
-    public record Change(String name, String title, List<SourceFile> graph) {}
+/** A graph, its tables' data at one size, a series of changes to it, and what its users read. */
+public record Workload(List<SourceFile> graph, List<TableData> tables, List<Change> changes, Reads reads) {
+    /** {@code graph} is the whole graph after the change. {@code mayCatchUp} lets the affected views go stale meanwhile. */
+    public record Change(String name, String title, boolean mayCatchUp, List<SourceFile> graph) {}
 
     private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -33,10 +33,29 @@ public record Workload(List<SourceFile> graph, List<TableData> tables, List<Chan
                 about.path("drop").forEach(view -> files.remove(view.asText() + ".sql"));
                 overlay(files, change);
                 changes.add(new Change(
-                        change.getFileName().toString(), about.get("title").asText(), List.copyOf(files.values())));
+                        change.getFileName().toString(),
+                        about.get("title").asText(),
+                        about.path("may_catch_up").asBoolean(),
+                        List.copyOf(files.values())));
             }
         }
-        return new Workload(first, tables, changes);
+        Path readsFile = folder.resolve("reads.json");
+        JsonNode reads = Files.exists(readsFile) ? JSON.readTree(readsFile.toFile()) : JSON.createObjectNode();
+        return new Workload(first, tables, changes, Reads.of(reads, TableData.rowsOfTable(recipes, rows)));
+    }
+
+    public Workload firstChanges(int count) {
+        return new Workload(graph, tables, changes.stream().limit(count).toList(), reads);
+    }
+
+    /** How many are loaded at the start. */
+    public long rows() {
+        return tables.stream().mapToLong(TableData::rows).sum();
+    }
+
+    /** The graph after all the changes. */
+    public List<SourceFile> lastGraph() {
+        return changes.isEmpty() ? graph : changes.getLast().graph();
     }
 
     /** The graph without its views, to load rows into. */

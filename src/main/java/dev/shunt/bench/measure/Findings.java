@@ -1,0 +1,79 @@
+package dev.shunt.bench.measure;
+
+import dev.shunt.bench.report.Report.Answers;
+import dev.shunt.workload.Routines;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** Checks invariants, and collects what any reader finds wrong. */
+final class Findings {
+    private static final String CATCHING_UP = "01U01";
+    private static final Set<String> WORTH_RETRYING = Set.of("40001", "53200");
+    private static final int MOST_KEPT = 20;
+
+    private final List<String> wrong = new ArrayList<>();
+    private long invariantsChecked;
+    private long failedReads;
+
+    /** One statement sees one point, so its values must agree unless a view says that it is catching up. */
+    void check(Connection connection, String invariant) throws SQLException {
+        try (Statement statement = connection.createStatement();
+                ResultSet row = statement.executeQuery(invariant)) {
+            var values = new ArrayList<String>();
+            if (row.next()) {
+                for (int column = 1; column <= row.getMetaData().getColumnCount(); column++) {
+                    values.add(row.getString(column));
+                }
+            }
+            if (!saysCatchingUp(statement.getWarnings())) {
+                judge(invariant, values);
+            }
+        }
+    }
+
+    /** Counts the errors that a client would retry, and lets the others end the run. */
+    Routines.Task tolerating(Routines.Task read) {
+        return connection -> {
+            try {
+                read.run(connection);
+            } catch (SQLException e) {
+                if (!WORTH_RETRYING.contains(String.valueOf(e.getSQLState()))) {
+                    throw new SQLException("a read failed: " + e.getMessage(), e.getSQLState(), e);
+                }
+                countFailure();
+            }
+        };
+    }
+
+    synchronized void wrong(String what) {
+        if (wrong.size() < MOST_KEPT) {
+            wrong.add(what);
+        }
+    }
+
+    synchronized Answers answers() {
+        return new Answers(invariantsChecked, failedReads, 0, List.copyOf(wrong));
+    }
+
+    private synchronized void judge(String invariant, List<String> values) {
+        invariantsChecked++;
+        if (values.stream().distinct().count() != 1) {
+            wrong(values + " should be equal, in: " + invariant);
+        }
+    }
+
+    private synchronized void countFailure() {
+        failedReads++;
+    }
+
+    private static boolean saysCatchingUp(SQLWarning warning) {
+        return warning != null
+                && (CATCHING_UP.equals(warning.getSQLState()) || saysCatchingUp(warning.getNextWarning()));
+    }
+}

@@ -1,0 +1,95 @@
+package dev.shunt.bench.measure;
+
+import dev.shunt.bench.report.Report;
+import dev.shunt.workload.Reads;
+import dev.shunt.workload.Routines;
+import dev.shunt.workload.Traffic;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Types;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** Reads from a cluster under traffic, and keeps the times of all reads and writes. */
+public final class Observer {
+    private static final Duration PROBE_INTERVAL = Duration.ofMillis(50);
+    private static final int POINT_READERS = 4;
+    private static final Duration POINT_INTERVAL = Duration.ofMillis(40);
+    private static final Duration RANGE_INTERVAL = Duration.ofMillis(100);
+    private static final Duration INVARIANT_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration LONGEST_LAG = Duration.ofMinutes(1);
+
+    private final Findings findings = new Findings();
+    private final WriteWatch writes = new WriteWatch(findings);
+    private final Samples pointReads = new Samples();
+    private final Samples rangeReads = new Samples();
+
+    public void acknowledged(Traffic.Commit commit) {
+        writes.acknowledged(commit);
+    }
+
+    public void start(Routines routines, Reads reads, long seed) throws SQLException {
+        var random = new SplittableRandom(seed);
+        routines.every(PROBE_INTERVAL, Duration.ZERO, findings.tolerating(writes::probe));
+        for (int i = 0; i < POINT_READERS && !reads.points().isEmpty(); i++) {
+            Duration stagger = POINT_INTERVAL.multipliedBy(i).dividedBy(POINT_READERS);
+            routines.every(POINT_INTERVAL, stagger, reader(reads.points(), random.split(), pointReads));
+        }
+        if (!reads.ranges().isEmpty()) {
+            routines.every(RANGE_INTERVAL, Duration.ZERO, reader(reads.ranges(), random.split(), rangeReads));
+        }
+        for (String invariant : reads.invariants()) {
+            routines.every(
+                    INVARIANT_INTERVAL,
+                    Duration.ZERO,
+                    findings.tolerating(connection -> findings.check(connection, invariant)));
+        }
+    }
+
+    /** For when the writers have stopped. */
+    public void awaitAllWrites() throws InterruptedException {
+        long start = System.nanoTime();
+        while (writes.unseen() > 0) {
+            if (Window.since(start).seconds() > LONGEST_LAG.toSeconds()) {
+                findings.wrong(writes.unseen() + " acknowledged transactions never became readable");
+                return;
+            }
+            Thread.sleep(PROBE_INTERVAL);
+        }
+    }
+
+    public Report.Phase phase(Window window) {
+        return new Report.Phase(
+                window.seconds(),
+                writes.changesPerSecond(window),
+                writes.lags.within(window),
+                writes.acknowledgements.within(window),
+                pointReads.within(window),
+                rangeReads.within(window));
+    }
+
+    public Report.Answers answers() {
+        return findings.answers();
+    }
+
+    private Routines.Task reader(List<Reads.Query> queries, SplittableRandom random, Samples samples) {
+        return findings.tolerating(connection -> {
+            Reads.Query query = queries.get(random.nextInt(queries.size()));
+            samples.add(read(connection, query.sql(), query.drawParameters(random)));
+        });
+    }
+
+    /** The driver keeps the statement prepared on the server, and has fetched every row when it returns. */
+    private static Window read(Connection connection, String sql, List<String> parameters) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            for (int i = 0; i < parameters.size(); i++) {
+                statement.setObject(i + 1, parameters.get(i), Types.OTHER);
+            }
+            long start = System.nanoTime();
+            statement.execute();
+            return Window.since(start);
+        }
+    }
+}

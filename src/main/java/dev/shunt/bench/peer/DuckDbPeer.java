@@ -1,0 +1,79 @@
+package dev.shunt.bench.peer;
+
+import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Driver;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Properties;
+import java.util.ServiceLoader;
+
+/** DuckDB in this process's memory, from a driver that the user names. Nothing in it is durable. */
+public final class DuckDbPeer implements Peer {
+    private static final String URL = "jdbc:duckdb:memory:bench";
+    private static final int THREADS = 8;
+
+    private final Driver driver;
+    /** The database lasts as long as any connection to it. */
+    private final Connection keeper;
+
+    public DuckDbPeer(Path jar) throws IOException, SQLException {
+        var classes = new URLClassLoader(new URL[] {jar.toUri().toURL()}, ClassLoader.getPlatformClassLoader());
+        driver = ServiceLoader.load(Driver.class, classes)
+                .findFirst()
+                .orElseThrow(() -> new IOException(jar + " holds no JDBC driver"));
+        keeper = open(0);
+    }
+
+    @Override
+    public String name() {
+        return "DuckDB";
+    }
+
+    @Override
+    public int repeats() {
+        return 3;
+    }
+
+    @Override
+    public Connection open(int number) throws SQLException {
+        Connection connection = driver.connect(URL, new Properties());
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(
+                    "SET threads = " + THREADS + "; SET integer_division = true; SET preserve_insertion_order = false");
+        }
+        return connection;
+    }
+
+    @Override
+    public void copy(Connection connection, String table, byte[] lines) throws SQLException, IOException {
+        Path file = Files.createTempFile("shunt-bench", ".tsv");
+        try (Statement statement = connection.createStatement()) {
+            Files.write(file, lines);
+            statement.execute("COPY " + table + " FROM '" + file.toString().replace("'", "''")
+                    + "' (FORMAT csv, HEADER false, DELIMITER '\t', NULL '\\N', AUTO_DETECT false)");
+        } finally {
+            Files.delete(file);
+        }
+    }
+
+    /** It takes no writes, so an index would only slow its load. */
+    @Override
+    public String createTable(String statement) {
+        return statement.replaceFirst("(?i)\\bPRIMARY\\s+KEY\\b(?!\\s*\\()", "");
+    }
+
+    @Override
+    public String recompute(String view, String rest) {
+        return "CREATE OR REPLACE TABLE " + rest;
+    }
+
+    @Override
+    public void close() throws SQLException {
+        keeper.close();
+    }
+}

@@ -1,0 +1,95 @@
+package dev.shunt.bench.peer;
+
+import dev.shunt.algebra.Graph;
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.algebra.TableDefinition;
+import dev.shunt.algebra.ViewDefinition;
+import dev.shunt.bench.measure.Window;
+import dev.shunt.bench.report.Report.Times;
+import dev.shunt.sql.GraphReader;
+import dev.shunt.workload.Loader;
+import dev.shunt.workload.Marks;
+import dev.shunt.workload.Traffic;
+import dev.shunt.workload.Workload;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Has a peer compute a workload's views from its rows, one view at a time. */
+public final class Recomputer {
+    private static final Pattern UP_TO_NAME = Pattern.compile("(?is)^.*?\\bCREATE\\s+MATERIALIZED\\s+VIEW\\s+");
+    private static final int LOADERS = 8;
+
+    private final Peer peer;
+    private final Workload workload;
+    private final GraphReader reader = new GraphReader();
+
+    public Recomputer(Peer peer, Workload workload) {
+        this.peer = peer;
+        this.workload = workload;
+    }
+
+    /** Loads the first rows, builds all views, and then times each change's naive walk. */
+    public Times timeChanges() throws SQLException {
+        try (Connection connection = peer.open(0);
+                Statement statement = connection.createStatement()) {
+            for (SourceFile file : Marks.addTo(workload.baseTables(), workload)) {
+                if (!UP_TO_NAME.matcher(file.text()).find()) {
+                    statement.execute(peer.createTable(file.text()));
+                }
+            }
+            Loader.load(peer, workload.tables(), LOADERS, peer);
+            Graph live = read(workload.graph());
+            build(statement, live);
+            var seconds = new ArrayList<Double>();
+            for (Workload.Change change : workload.changes()) {
+                Graph next = read(change.graph());
+                seconds.add(medianSeconds(statement, Walk.naive(live, next)));
+                live = next;
+            }
+            return Times.of(peer.name(), seconds);
+        }
+    }
+
+    /** After {@link #timeChanges}, applies the writes that the cluster took, and computes the last graph afresh. */
+    public void catchUp(Traffic traffic) throws SQLException {
+        traffic.replay(peer);
+        try (Connection connection = peer.open(0);
+                Statement statement = connection.createStatement()) {
+            build(statement, read(workload.lastGraph()));
+        }
+    }
+
+    private Graph read(List<SourceFile> graph) {
+        return reader.read(Marks.addTo(graph, workload));
+    }
+
+    private void build(Statement statement, Graph graph) throws SQLException {
+        for (TableDefinition table : graph.tables()) {
+            statement.execute("ANALYZE " + table.name());
+        }
+        recompute(statement, graph.views());
+    }
+
+    private double medianSeconds(Statement statement, List<ViewDefinition> views) throws SQLException {
+        var seconds = new double[peer.repeats()];
+        for (int i = 0; i < seconds.length; i++) {
+            long start = System.nanoTime();
+            recompute(statement, views);
+            seconds[i] = Window.since(start).seconds();
+        }
+        Arrays.sort(seconds);
+        return seconds[seconds.length / 2];
+    }
+
+    private void recompute(Statement statement, List<ViewDefinition> views) throws SQLException {
+        for (ViewDefinition view : views) {
+            statement.execute(
+                    peer.recompute(view.name(), UP_TO_NAME.matcher(view.sql()).replaceFirst("")));
+        }
+    }
+}

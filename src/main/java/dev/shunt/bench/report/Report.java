@@ -1,0 +1,73 @@
+package dev.shunt.bench.report;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * All that a run found. It is also what {@code --json} prints.
+ *
+ * @param steady the traffic before the first change
+ * @param changing the traffic from the first change until just after the last
+ * @param usage known only for nodes that the run started
+ */
+public record Report(
+        Setup setup,
+        Load load,
+        List<String> changes,
+        List<Times> times,
+        Phase steady,
+        Phase changing,
+        Optional<Usage> usage,
+        Answers answers) {
+    public record Setup(String workload, long rows, int rate, int nodes, long seed) {}
+
+    /** {@code buildSeconds} is the time that all views then took to fill. */
+    public record Load(double seconds, double rowsPerSecond, double buildSeconds) {}
+
+    /** One system's seconds for each change. */
+    public record Times(String system, List<Double> seconds, double median, double worst, double total) {
+        public static Times of(String system, List<Double> seconds) {
+            double[] sorted =
+                    seconds.stream().mapToDouble(Double::doubleValue).sorted().toArray();
+            int count = sorted.length;
+            return count == 0
+                    ? new Times(system, seconds, 0, 0, 0)
+                    : new Times(
+                            system,
+                            seconds,
+                            (sorted[(count - 1) / 2] + sorted[count / 2]) / 2,
+                            sorted[count - 1],
+                            Arrays.stream(sorted).sum());
+        }
+    }
+
+    public record Phase(
+            double seconds,
+            double changesPerSecond,
+            Latency lag,
+            Latency acknowledgement,
+            Latency pointRead,
+            Latency rangeRead) {}
+
+    public record Latency(int samples, double p50Millis, double p99Millis, double worstMillis) {}
+
+    /** The cores are averages over the steady phase. Resident memory is that of the largest node. */
+    public record Usage(double nodeCores, double driverCores, long peakResidentBytes, long peakDiskBytes) {}
+
+    /** {@code failedReads} met an error that a client may retry, so they are not wrong. */
+    public record Answers(long invariantsChecked, long failedReads, int tablesVerified, List<String> wrong) {}
+
+    public Report withPeer(Times peer) {
+        List<Times> more = Stream.concat(times.stream(), Stream.of(peer)).toList();
+        return new Report(setup, load, changes, more, steady, changing, usage, answers);
+    }
+
+    public Report withVerified(int tables, List<String> differences) {
+        List<String> wrong =
+                Stream.concat(answers.wrong.stream(), differences.stream()).toList();
+        var verified = new Answers(answers.invariantsChecked, answers.failedReads, tables, wrong);
+        return new Report(setup, load, changes, times, steady, changing, usage, verified);
+    }
+}

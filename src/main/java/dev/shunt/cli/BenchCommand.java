@@ -1,0 +1,164 @@
+package dev.shunt.cli;
+
+import dev.shunt.admin.Json;
+import dev.shunt.bench.Benchmark;
+import dev.shunt.bench.peer.Contents;
+import dev.shunt.bench.peer.DuckDbPeer;
+import dev.shunt.bench.peer.Peer;
+import dev.shunt.bench.peer.PostgresPeer;
+import dev.shunt.bench.report.Report;
+import dev.shunt.bench.report.ReportChart;
+import dev.shunt.bench.report.ReportTable;
+import dev.shunt.client.ClusterUrl;
+import dev.shunt.client.LocalLayout;
+import dev.shunt.client.ThrowawayCluster;
+import dev.shunt.node.NodeFolder;
+import dev.shunt.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "bench",
+        showDefaultValues = true,
+        sortOptions = false,
+        description =
+                "Load a workload, hold a rate of writes, and time its changes. Exits with 6 if an answer is wrong.")
+final class BenchCommand implements Callable<Integer> {
+    private record Measured(Report report, Optional<Contents> contents) {}
+
+    @Option(names = "--workload", paramLabel = "FOLDER", description = "As in examples/FORMAT.md.")
+    private Path folder = Main.launcher().resolveSibling("examples/larkspur");
+
+    @Option(names = "--rows", description = "Base rows to load.")
+    private long rows = 1_000_000;
+
+    @Option(names = "--rate", description = "Changes a second.")
+    private int rate = 5_000;
+
+    @Option(names = "--seed", description = "Repeats an earlier run's rows and traffic. Otherwise they are new.")
+    private Long seed;
+
+    @Option(names = "--changes", paramLabel = "COUNT", description = "Apply only this many of the changes.")
+    private Integer changes;
+
+    @Option(names = "--settle", paramLabel = "SECONDS", description = "Traffic before anything is measured.")
+    private int settle = 15;
+
+    @Option(names = "--hold", paramLabel = "SECONDS", description = "Steady traffic, measured, before the changes.")
+    private int hold = 30;
+
+    @Option(names = "--url", description = "An empty cluster to use, in place of a throwaway one on this machine.")
+    private ClusterUrl url;
+
+    @Option(names = "--nodes", description = "The throwaway cluster's nodes.")
+    private int nodes = 3;
+
+    @Option(names = "--port", description = "Its first node's SQL port.")
+    private int port = 16_433;
+
+    @Option(names = "--shards", description = "Its shards, as for up.")
+    private Integer shards;
+
+    @Option(names = "--memory", description = "The memory of each of its nodes, as for up.")
+    private String memory;
+
+    @Option(names = "--dir", paramLabel = "FOLDER", description = "Where its folder is made.")
+    private Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
+
+    @Option(
+            names = "--postgres",
+            paramLabel = "JDBC_URL",
+            description = "Also time this PostgreSQL server, in a schema that is then dropped.")
+    private String postgres;
+
+    @Option(names = "--duckdb", paramLabel = "JAR", description = "Also time DuckDB, whose JDBC driver this is.")
+    private Path duckDb;
+
+    @Option(names = "--verify", description = "At the end, compare every table and view with PostgreSQL's.")
+    private boolean verify;
+
+    @Option(names = "--json", description = "Print one JSON object, and the table to standard error.")
+    private boolean json;
+
+    @Option(names = "--chart", paramLabel = "FILE", description = "Draw the times to live as SVG.")
+    private Path chart;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, SQLException {
+        checkOptions();
+        long chosenSeed = seed == null ? ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE) : seed;
+        Workload workload =
+                Workload.read(folder, rows, chosenSeed).firstChanges(changes == null ? Integer.MAX_VALUE : changes);
+        var settings = new Benchmark.Settings(
+                folder.toRealPath().getFileName().toString(),
+                chosenSeed,
+                rate,
+                Duration.ofSeconds(settle),
+                Duration.ofSeconds(hold));
+        LocalLayout layout = LocalLayout.fresh(nodes, port, Optional.ofNullable(shards));
+        var benchmark = new Benchmark(
+                workload, settings, url == null ? layout.url() : url, Main.launcher(), System.err::println);
+        // The peers are opened first, so that a mistake in naming them does not cost a whole run.
+        try (Peer postgresPeer = postgres == null ? null : new PostgresPeer(postgres);
+                Peer duckDbPeer = duckDb == null ? null : new DuckDbPeer(duckDb)) {
+            Measured measured = url == null ? measureLocally(benchmark, layout) : measure(benchmark, List.of());
+            Report report = measured.report;
+            try {
+                if (postgresPeer != null) {
+                    report = benchmark.compare(report, postgresPeer, measured.contents);
+                }
+                if (duckDbPeer != null) {
+                    report = benchmark.compare(report, duckDbPeer, Optional.empty());
+                }
+            } catch (SQLException | RuntimeException peerFailure) {
+                System.err.println(ReportTable.of(report));
+                throw peerFailure;
+            }
+            publish(report);
+            return report.answers().wrong().isEmpty() ? Exit.DONE : Exit.WRONG_ANSWER;
+        }
+    }
+
+    private void checkOptions() {
+        if (verify && postgres == null) {
+            throw new IllegalArgumentException("--verify needs --postgres");
+        }
+        if (rows < 0 || settle < 0 || hold < 1 || (changes != null && changes < 0)) {
+            throw new IllegalArgumentException("--rows, --settle and --changes take 0 or more, and --hold 1 or more");
+        }
+    }
+
+    private Measured measureLocally(Benchmark benchmark, LocalLayout layout)
+            throws IOException, InterruptedException, SQLException {
+        Path data = Files.createTempDirectory(Files.createDirectories(scratch), "shunt-bench");
+        System.err.println("Starting " + nodes + " nodes in " + data + ".");
+        try (var cluster = ThrowawayCluster.start(Main.launcher(), data, layout, Optional.ofNullable(memory))) {
+            return measure(benchmark, cluster.nodes());
+        }
+    }
+
+    private Measured measure(Benchmark benchmark, List<NodeFolder> localNodes)
+            throws IOException, InterruptedException, SQLException {
+        Report report = benchmark.measure(localNodes);
+        return new Measured(report, verify ? Optional.of(benchmark.contents()) : Optional.empty());
+    }
+
+    private void publish(Report report) throws IOException {
+        (json ? System.err : System.out).println(ReportTable.of(report));
+        if (json) {
+            System.out.println(Json.write(report));
+        }
+        if (chart != null) {
+            Files.writeString(chart, ReportChart.of(report));
+        }
+    }
+}
