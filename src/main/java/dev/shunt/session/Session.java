@@ -104,7 +104,7 @@ public final class Session implements AutoCloseable {
                 oneRow(fieldsOf(show), show.columns().stream().map(column -> block.show(column.setting())), show.tag());
             case Command.ShowTables _ -> Result.Rows.of(TABLE_FIELDS, data.listRelations(), "SHOW");
             case Command.Administer call -> oneRow(REPLY_FIELDS, Stream.of(administer(call, parameters)), "CALL");
-            case Command.Flush _ -> done("FLUSH", data::flush);
+            case Command.Flush _ -> done("FLUSH", this::flush);
         };
     }
 
@@ -134,6 +134,12 @@ public final class Session implements AutoCloseable {
     private void admit(Prepared statement) {
         block.admit(statement.command());
         resume();
+    }
+
+    /** Whoever sends {@code INSERT ...; FLUSH} in one string means that write too, so it is committed first. */
+    private void flush() {
+        endBatch();
+        data.flush();
     }
 
     private void discardAll() {

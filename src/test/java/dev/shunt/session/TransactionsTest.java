@@ -78,6 +78,12 @@ class TransactionsTest {
     }
 
     @Test
+    void flushShowsTheWritesBeforeItInTheSameString() throws SQLException {
+        execute(one, "DELETE FROM item WHERE id = 1; INSERT INTO item (id) VALUES (2); FLUSH");
+        assertThat(rows(two, "SELECT id FROM item")).isEqualTo("2");
+    }
+
+    @Test
     void repeatableReadHoldsRowsAndDefinitions() throws SQLException {
         execute(one, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT 1");
         execute(two, "UPDATE item SET qty = 5");
