@@ -31,11 +31,12 @@ Each has a test in `RareRacesTest` that failed before its fix.
 | A deposed coordinator took a checkpoint's name from its ledger, which had moved on. A worker that had not heard of the successor then staged other contents under the successor's name, where they could replace the right file | reading |
 | Large writes that started again after a failover waited 20 s for the room that they themselves held | reading |
 | A needless repair that ended under a leader closed its state, and reads failed until the next epoch or checkpoint | reading |
+| While the shards were behind the log, a migration's checks were judged before rows acknowledged earlier had been computed, so a view that failed on an old row went live | 1 seed in over 55,000 |
 
 The third is the only one that could corrupt data, and 10,000 seeds missed it. It needs a stalled thread, an election
 and a cut link at once, so the storm now has that as one fault. Our first staging of it passed, because the old
 coordinator's own probe ended the worker's generation; the order has to overtake that probe. We also first thought that
-the last bug stopped reads for good, but a generation's first checkpoint usually finds it within 5 s.
+the fifth stopped reads for good, but a generation's first checkpoint usually finds it within 5 s.
 
 ## Planted bugs
 
@@ -62,3 +63,7 @@ raised the second to 12 seeds. The fences are caught by audits of the fence itse
 
 ## Long runs
 
+| Run | Result |
+|---|---|
+| 100,000 seeds, 659 s on six threads | One failure, and the audit's own: it took a late duplicate's answer about an old checkpoint for the one that had counted. It now judges a checkpoint when that is recorded |
+| With retained versions added; stopped after the first failure, at seed 55,549 | The last bug above |

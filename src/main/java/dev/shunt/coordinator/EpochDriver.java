@@ -51,6 +51,9 @@ final class EpochDriver {
     private Duration startedAt;
     private boolean busy = true;
     private boolean filled;
+    /** The end of the log when the stage was entered. Rows that were written by then count as old rows. */
+    private CommitPoint judgedFrom = CommitPoint.START;
+
     private boolean caughtUp;
 
     /** Which dataflow is in force: that of a version, or the transition of a migration from it. */
@@ -140,6 +143,7 @@ final class EpochDriver {
         }
         stage = next;
         filled = false;
+        judgedFrom = term.ledger().committed();
         fills = journal.filling().map(running -> pace.begin(running.migration(), startedAt));
         return Optional.of(Codec.encodeCompressed(journal.dataflow()));
     }
@@ -212,7 +216,10 @@ final class EpochDriver {
     /** Checks are judged only once all is filled and at the end of a transaction, as rows fail in passing before. */
     private void trackFills(
             Migration migration, List<EpochOutcome> outcomes, boolean publishable, List<RowFailure> failures) {
-        boolean justFilled = !filled && publishable && outcomes.stream().allMatch(EpochOutcome::filled);
+        boolean justFilled = !filled
+                && publishable
+                && point.covers(judgedFrom)
+                && outcomes.stream().allMatch(EpochOutcome::filled);
         filled |= justFilled;
         Optional<String> obstacle = justFilled ? migration.obstacle(failures) : Optional.empty();
         obstacle.ifPresent(reason -> crew.attempt(

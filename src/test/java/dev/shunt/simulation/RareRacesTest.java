@@ -82,6 +82,29 @@ class RareRacesTest {
     }
 
     @Test
+    void aFailingRowThatIsAcknowledgedButNotYetComputedStillRollsAMigrationBack() {
+        var rehearsal =
+                new Rehearsal(1, Setup.steady().withOrders(2).with(new Limits(100_000, 1, 100)), Definition.PLAIN);
+        SimulatedCluster cluster = rehearsal.cluster;
+        cluster.traffic.stop();
+        rehearsal.await(rehearsal.write(List.of(new Put("orders", 0, List.of(), 1))));
+        cluster.world.runFor(ofSeconds(7));
+        NodeId coordinator = cluster.log.leader().orElseThrow();
+        Client client = cluster.member(coordinator).client();
+        Client.Reading basis = rehearsal.await(client.read(true, Duration.ZERO, _ -> false));
+        cluster.crash(rehearsal.shardLeaderOtherThan(coordinator));
+
+        // An epoch takes one row here, so the scan ends long before the shards get to the order of no amount.
+        rehearsal.await(Futures.all(IntStream.iterate(20, amount -> amount >= 0, amount -> amount - 1)
+                .mapToObj(amount ->
+                        client.write(basis, List.of(new Put("orders", 120 - amount, List.of(1, amount), 1))))
+                .toList()));
+
+        assertThat(rehearsal.migrate(Change.FAILING.target()).phase()).isEqualTo(Phase.ROLLED_BACK);
+        rehearsal.finish();
+    }
+
+    @Test
     void replicasAreSpreadAgainAfterAnOutageThatEndsJustAsTheyAreMoved() {
         var rehearsal = new Rehearsal(1, Setup.steady().withNodes(5), Definition.PLAIN);
         SimulatedCluster cluster = rehearsal.cluster;
