@@ -49,7 +49,7 @@ final class Planning {
 
     Plan plan(List<SourceFile> sources) {
         var state = new LiveState(live.catalog(), live.dataflow(), live.labels());
-        var blueprint = new Blueprint(state);
+        var blueprint = new Blueprint(state, withOtherRows());
         Map<String, Reading> readings = design(blueprint);
 
         List<Store.Table> tables =
@@ -87,6 +87,17 @@ final class Planning {
             if (before == null
                     || !before.isOf(view.definition())
                     || view.inputs().stream().anyMatch(names::contains)) {
+                names.add(view.name());
+            }
+        }
+        return names;
+    }
+
+    private Set<String> withOtherRows() {
+        var names = new HashSet<String>();
+        for (NormalView view : views) {
+            ViewDigest before = live.views().get(view.name());
+            if (before != null && !before.rows().equals(ViewDigest.rowsOf(view))) {
                 names.add(view.name());
             }
         }

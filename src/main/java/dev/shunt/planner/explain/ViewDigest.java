@@ -10,8 +10,12 @@ public record ViewDigest(Identity text, Identity rows, Identity columns) {
     public static ViewDigest of(NormalView view) {
         return new ViewDigest(
                 textOf(view.definition()),
-                view.block().rows().supplying(List.of()).id(),
+                rowsOf(view),
                 Identity.of("columns").andInOrder(view.block().columns()));
+    }
+
+    public static Identity rowsOf(NormalView view) {
+        return view.block().rows().supplying(List.of()).id();
     }
 
     public boolean isOf(ViewDefinition view) {

@@ -2,10 +2,12 @@ package dev.shunt.planner.form;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The product of some instances, filtered. Of no instances it is one row. {@link Canonical} builds these.
@@ -59,6 +61,21 @@ public record Rows(List<Instance> instances, List<List<Term.Leaf>> classes, List
     /** The same product under other conditions. No instance is renumbered, so terms over it keep their meaning. */
     public Rows where(List<Term> others) {
         return of(instances, classes, Logic.withoutImplied(others)).including(others);
+    }
+
+    /** The conditions, gathered by the leaves that they test. */
+    public Collection<List<Term>> filters() {
+        return conditions.stream()
+                .collect(Collectors.groupingBy(Terms::leaves, LinkedHashMap::new, Collectors.toList()))
+                .values();
+    }
+
+    public Rows without(List<Term> filter) {
+        return filter.isEmpty()
+                ? this
+                : where(conditions.stream()
+                        .filter(condition -> !filter.contains(condition))
+                        .toList());
     }
 
     /** The conditions that {@code wider} does not have. */

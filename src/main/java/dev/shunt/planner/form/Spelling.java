@@ -42,12 +42,33 @@ final class Spelling {
                     case CAST -> type.includes(first.type()) ? first : null;
                     case GREATER -> of(Function.LESS, type, arguments.reversed());
                     case GREATER_OR_EQUAL -> of(Function.LESS_OR_EQUAL, type, arguments.reversed());
+                    case LESS_OR_EQUAL -> strictly(first, arguments.getLast());
                     case IS_NULL -> Logic.neverNull(first) ? Terms.FALSE : null;
                     case COALESCE -> Logic.neverNull(first) ? first : null;
                     case NOT_DISTINCT ->
                         arguments.stream().allMatch(Logic::neverNull) ? of(Function.EQUAL, type, arguments) : null;
                     default -> null;
                 });
+    }
+
+    /** Of integers, {@code x <= 4} is {@code x < 5}. Null for any other comparison. */
+    private static Term strictly(Term lower, Term upper) {
+        if (!lower.type().kind().integral() || !upper.type().kind().integral()) {
+            return null;
+        }
+        return moved(upper, 1)
+                .map(bound -> of(Function.LESS, Type.BOOLEAN, List.of(lower, bound)))
+                .or(() -> moved(lower, -1).map(bound -> of(Function.LESS, Type.BOOLEAN, List.of(bound, upper))))
+                .orElse(null);
+    }
+
+    private static Optional<Term> moved(Term bound, int step) {
+        return bound instanceof Term.Literal literal
+                        && literal.constant().value() instanceof Long value
+                        && value > Integer.MIN_VALUE
+                        && value < Integer.MAX_VALUE
+                ? Optional.of(Terms.literal(value + step, Type.INT))
+                : Optional.empty();
     }
 
     /**

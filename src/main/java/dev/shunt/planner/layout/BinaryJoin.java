@@ -157,9 +157,13 @@ record BinaryJoin(
             return new Side(tap.input().stores().getFirst(), on(side, tap.filter()), term -> on(side, tap.read(term)));
         }
         List<Term> terms = key.parts.stream().map(part -> part.of(side)).toList();
-        RowDesign index = blueprint.index(operand.rows(), terms, key.partitionWidth);
-        return new Side(
-                index.shape().id(), Expression.TRUE, term -> on(side, index.read(term, blueprint.currentView())));
+        List<Term> onRead = kind == JoinKind.FULL
+                ? List.of()
+                : blueprint.conditionsLeftOutOfIndex(operand.rows(), terms, key.partitionWidth);
+        RowDesign index = blueprint.index(operand.rows().without(onRead), terms, key.partitionWidth);
+        java.util.function.Function<Term, Expression> read =
+                term -> on(side, index.read(term, blueprint.currentView()));
+        return new Side(index.shape().id(), Terms.toExpression(Terms.and(onRead), read::apply), read);
     }
 
     private static Expression on(int side, Expression expression) {

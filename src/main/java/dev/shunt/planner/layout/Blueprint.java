@@ -21,28 +21,34 @@ import dev.shunt.planner.wiring.Port;
 import dev.shunt.planner.wiring.Wire;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** Collects the stores that views need, each once. Wires name base tables by their ids and designs by placeholders. */
 public final class Blueprint {
-    /** Gives the key of groups that are stored already, which it would be a waste to lay out anew. */
+    /** Tells what is stored already, which it would be a waste to lay out anew. */
     public interface Precedent {
         Optional<GroupKey> keyOf(Atom.Group group);
+
+        boolean holds(Identity index, Collection<Term.Leaf> columns);
     }
 
     private final Precedent precedent;
+    private final Set<String> viewsWithOtherRows;
     private final Map<Identity, Design> designs = new LinkedHashMap<>();
     private final Map<Identity, List<Tap>> taps = new HashMap<>();
     private int placeholders;
     private String currentView = "";
 
-    public Blueprint(Precedent precedent) {
+    public Blueprint(Precedent precedent, Set<String> viewsWithOtherRows) {
+        this.viewsWithOtherRows = viewsWithOtherRows;
         this.precedent = precedent;
     }
 
@@ -101,11 +107,32 @@ public final class Blueprint {
     }
 
     RowDesign index(Rows rows, List<Term> key, int partitionWidth) {
-        Identity id = Identity.of("index").and(rows.id()).andInOrder(key).and(partitionWidth);
+        Identity id = indexId(rows, key, partitionWidth);
         return design(id, RowDesign.class, () -> {
             var shape = new Store.Index(placeholder(), key.size(), partitionWidth, List.of(), Optional.empty());
             return new RowDesign(id, shape, currentView, taps(rows), key);
         });
+    }
+
+    /**
+     * The conditions to test on reading, because an index without them is stored already. So the parts of a view that
+     * is split by a predicate share its indexes. A view whose own filter has narrowed gets a smaller index instead, as
+     * nothing may need the other rows any more.
+     */
+    List<Term> conditionsLeftOutOfIndex(Rows rows, List<Term> key, int partitionWidth) {
+        if (viewsWithOtherRows.contains(currentView)
+                || precedent.holds(indexId(rows, key, partitionWidth), List.of())) {
+            return List.of();
+        }
+        return rows.filters().stream()
+                .filter(filter ->
+                        precedent.holds(indexId(rows.without(filter), key, partitionWidth), Terms.leaves(filter)))
+                .findFirst()
+                .orElse(List.of());
+    }
+
+    private static Identity indexId(Rows rows, List<Term> key, int partitionWidth) {
+        return Identity.of("index").and(rows.id()).andInOrder(key).and(partitionWidth);
     }
 
     private List<Tap> unfiltered(Rows rows) {

@@ -96,7 +96,7 @@ final class Grouping {
         return coarser && restated ? Optional.of(group) : Optional.empty();
     }
 
-    private static Term beneath(Term key) {
+    static Term beneath(Term key) {
         return Logic.normalize(Terms.replaceLeaves(key, leaf -> ((Attribute.Passed) leaf.attribute()).term()));
     }
 

@@ -66,15 +66,21 @@ final class Joins {
     }
 
     static Block full(Draft left, Draft right, Expression condition) {
-        List<Term> seen = concatenate(throughSelf(Side.LEFT, left.columns()), throughSelf(Side.RIGHT, right.columns()));
-        var atom =
-                Atom.Full.of(left.block().rows(), right.block().rows(), Logic.conjuncts(Terms.from(condition, seen)));
+        Rows first = left.block().rows();
+        Rows second = right.block().rows();
+        // By shape alone, so that no change of filter exchanges the sides.
+        boolean inOrder = first.id().shape() <= second.id().shape();
+        Side ofLeft = inOrder ? Side.LEFT : Side.RIGHT;
+        Side ofRight = inOrder ? Side.RIGHT : Side.LEFT;
+        List<Term> seen = concatenate(throughSelf(ofLeft, left.columns()), throughSelf(ofRight, right.columns()));
+        List<Term> conjuncts = Logic.conjuncts(Terms.from(condition, seen));
+        var atom = inOrder ? Atom.Full.of(first, second, conjuncts) : Atom.Full.of(second, first, conjuncts);
         Instance instance = Instance.of(atom);
         return new Block(
                 Rows.of(atom),
                 concatenate(
-                        padded(instance, Side.LEFT, left.columns(), left.risky()),
-                        padded(instance, Side.RIGHT, right.columns(), right.risky())));
+                        padded(instance, ofLeft, left.columns(), left.risky()),
+                        padded(instance, ofRight, right.columns(), right.risky())));
     }
 
     /** Whether the join's equalities, or the right side's own with constants, give values for a key of that side. */

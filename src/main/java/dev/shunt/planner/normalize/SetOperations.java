@@ -4,6 +4,9 @@ import dev.shunt.algebra.AggregateCall;
 import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.SetOperator;
 import dev.shunt.expression.Function;
+import dev.shunt.planner.form.Atom;
+import dev.shunt.planner.form.Attribute;
+import dev.shunt.planner.form.Logic;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
 import dev.shunt.value.Type;
@@ -15,8 +18,11 @@ final class SetOperations {
 
     static Block of(Relation.SetOperation operation, Block left, Block right) {
         if (operation.operator() == SetOperator.UNION) {
-            Block both = Unions.of(List.of(left, right), operation.types());
-            return operation.all() ? both : Aggregation.of(both.rows(), both.columns(), List.of());
+            if (operation.all()) {
+                return Unions.of(List.of(left, right), operation.types());
+            }
+            Block both = Unions.of(List.of(withRepeats(left), withRepeats(right)), operation.types());
+            return Aggregation.of(both.rows(), both.columns(), List.of());
         }
         if (operation.operator() == SetOperator.INTERSECT
                 && Unions.order(operation.types().size()).compare(left, right) > 0) {
@@ -43,6 +49,21 @@ final class SetOperations {
                 .where(shown);
         Block rows = kept.with(kept.columns().subList(0, width));
         return operation.all() ? Unions.repeated(rows, kept.columns().getLast()) : rows;
+    }
+
+    /** A UNION within a UNION need not remove repeats. So a chain of them is one, to which a branch can be added. */
+    private static Block withRepeats(Block block) {
+        return block.rows().soleAtom().orElse(null) instanceof Atom.Group group
+                        && group.input().soleAtom().orElse(null) instanceof Atom.Union
+                        && !group.global()
+                        && !block.rows().isFiltered()
+                        && Terms.leaves(block.columns()).stream()
+                                .allMatch(leaf ->
+                                        leaf.attribute() instanceof Attribute.Passed && Logic.equalMeansSame(leaf))
+                ? new Block(
+                        group.input(),
+                        block.columns().stream().map(Grouping::beneath).toList())
+                : block;
     }
 
     private static Block marked(Block block, Term mark) {

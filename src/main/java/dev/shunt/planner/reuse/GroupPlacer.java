@@ -218,7 +218,7 @@ final class GroupPlacer {
                         store.id(),
                         design.id(),
                         design.view(),
-                        Optional.of(design.input().id()),
+                        Optional.of(Label.grouped(design.input())),
                         List.copyOf(contents)));
         IntStream accumulators = Arrays.stream(placed).mapToInt(accumulator -> keyWidth + accumulator.id());
         return new Placement(

@@ -3,6 +3,7 @@ package dev.shunt.planner.reuse;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.form.Identity;
+import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.wiring.Part;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +19,11 @@ import java.util.Set;
 public record Label(StoreId store, Identity id, String view, Optional<Identity> grouped, List<Column> columns) {
     /** {@code number} is as in a wire's ports. */
     public record Column(int number, Identity id) {}
+
+    /** Lookups only add columns, so groups that differ in them group the same rows. */
+    static Identity grouped(Rows rows) {
+        return rows.supplying(List.of()).id();
+    }
 
     OptionalInt find(Identity content) {
         return columns.stream()

@@ -6,6 +6,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Identity;
+import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.layout.Blueprint;
 import dev.shunt.planner.layout.GroupKey;
@@ -70,6 +71,13 @@ public final class LiveState implements Blueprint.Precedent {
         });
     }
 
+    @Override
+    public boolean holds(Identity index, Collection<Term.Leaf> columns) {
+        return holding(index).stream()
+                .anyMatch(label -> columns.stream()
+                        .allMatch(column -> label.find(column.id()).isPresent()));
+    }
+
     public Dataflow dataflowInUse() {
         return new Lowering(circuit, inUse, () -> {
                     throw new IllegalStateException("A live version has no fill");
@@ -106,8 +114,8 @@ public final class LiveState implements Blueprint.Precedent {
                 .toList();
     }
 
-    List<Label> grouping(Identity rows) {
-        return byGroupedRows.getOrDefault(rows, List.of());
+    List<Label> grouping(Rows rows) {
+        return byGroupedRows.getOrDefault(Label.grouped(rows), List.of());
     }
 
     List<Store.Derived> fedBy(List<StoreId> input) {

@@ -15,7 +15,6 @@ import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Wire;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -49,7 +48,7 @@ final class RollUp {
             return Optional.empty();
         }
         return filtersToLift(design.input()).stream()
-                .flatMap(filter -> live.grouping(without(design.input(), filter).id()).stream()
+                .flatMap(filter -> live.grouping(design.input().without(filter)).stream()
                         .flatMap(label -> new RollUp(
                                         label, live.store(label).keyColumns().size())
                                 .candidate(design, cell, filter).stream()))
@@ -63,18 +62,8 @@ final class RollUp {
      */
     private static List<List<Term>> filtersToLift(Rows rows) {
         var filters = new ArrayList<List<Term>>(List.of(List.of()));
-        filters.addAll(rows.conditions().stream()
-                .collect(Collectors.groupingBy(Terms::leaves, LinkedHashMap::new, Collectors.toList()))
-                .values());
+        filters.addAll(rows.filters());
         return filters;
-    }
-
-    private static Rows without(Rows rows, List<Term> filter) {
-        return filter.isEmpty()
-                ? rows
-                : rows.where(rows.conditions().stream()
-                        .filter(condition -> !filter.contains(condition))
-                        .toList());
     }
 
     private Optional<Candidate> candidate(GroupDesign design, Cell cell, List<Term> filter) {
