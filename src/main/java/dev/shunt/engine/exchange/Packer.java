@@ -18,12 +18,13 @@ public final class Packer {
 
     private final Destination[] destinations;
     private final List<Parcel> parcels = new ArrayList<>();
+    private final ByteWriter scratch = new ByteWriter();
 
     public Packer(int shardCount) {
         this.destinations = new Destination[shardCount];
     }
 
-    public void add(StoreNode store, List<Tally> tallies) {
+    public void add(StoreNode store, int inlet, List<Tally> tallies) {
         int partitionWidth = store.store().partitionWidth();
         for (Tally tally : tallies) {
             if (tally.isEmpty()) {
@@ -34,7 +35,7 @@ public final class Packer {
             if (destinations[shard] == null) {
                 destinations[shard] = new Destination();
             }
-            destinations[shard].add(store.index(), tally);
+            destinations[shard].add(inlet, tally, scratch);
             if (destinations[shard].writer.size() >= PARCEL_BYTES) {
                 seal(shard);
             }
@@ -59,22 +60,25 @@ public final class Packer {
 
     private static final class Destination {
         private final ByteWriter writer = new ByteWriter(FIRST_BUFFER_BYTES);
-        private int store = -1;
+        private int inlet = -1;
         private int sectionStart;
         private int tallies;
 
-        void add(int next, Tally tally) {
-            if (next != store) {
+        void add(int next, Tally tally, ByteWriter scratch) {
+            if (next != inlet) {
                 endSection();
-                store = next;
-                writer.writeInt(store);
+                inlet = next;
+                writer.writeInt(inlet);
                 writer.writeInt(0);
                 writer.writeInt(0);
                 sectionStart = writer.size();
             }
             writer.writeVarLong(tally.key().length);
             writer.writeBytes(tally.key());
-            tally.writeTo(writer);
+            scratch.reset();
+            tally.writeTo(scratch);
+            writer.writeVarLong(scratch.size());
+            writer.writeBytes(scratch.array(), 0, scratch.size());
             tallies++;
         }
 

@@ -28,7 +28,10 @@ final class Compiler {
     private final Map<Source, SourceUse> sources = new LinkedHashMap<>();
     private final Map<Integer, SourceUse> sourceOfFill = new HashMap<>();
 
+    private int inletCount;
+
     Compiler(Dataflow dataflow) {
+        this.inletCount = dataflow.stores().size();
         this.dataflow = dataflow;
     }
 
@@ -45,7 +48,7 @@ final class Compiler {
         sources.forEach((source, use) -> levels.get(use.level).sources().add(build(source, use, nodes)));
         Map<Integer, Integer> fillLevels = new HashMap<>();
         sourceOfFill.forEach((fill, source) -> fillLevels.put(fill, source.level));
-        return new Program(nodes, levels, fillLevels);
+        return new Program(nodes, levels, fillLevels, inletCount);
     }
 
     private void survey(Store store) {
@@ -53,7 +56,7 @@ final class Compiler {
         if (store instanceof Store.Derived derived) {
             use.level = 1;
             for (Feed feed : derived.feeds()) {
-                use.level = Math.max(use.level, survey(feed, use.index).level + 1);
+                use.level = Math.max(use.level, survey(feed, use).level + 1);
             }
         }
         if (stores.putIfAbsent(store.id(), use) != null) {
@@ -61,11 +64,11 @@ final class Compiler {
         }
     }
 
-    private SourceUse survey(Feed feed, int target) {
+    private SourceUse survey(Feed feed, StoreUse target) {
         Source source = feed.flow().source();
         SourceUse use = sources.computeIfAbsent(source, this::survey);
         Projection projection = Projection.of(feed.flow());
-        use.feeds.add(new FeedUse(feed, target, projection));
+        use.feeds.add(new FeedUse(feed, target.index, inletOf(feed, target), projection));
         if (source instanceof Source.Stored(StoreId store)) {
             use(store).needed.or(projection.inputs());
         }
@@ -73,6 +76,15 @@ final class Compiler {
             throw new IllegalArgumentException("Fill " + feed.fill().getAsInt() + " has two sources");
         }
         return use;
+    }
+
+    private int inletOf(Feed feed, StoreUse target) {
+        if (feed.fill().isEmpty() || !(target.store instanceof Store.Groups)) {
+            return target.index;
+        }
+        return target.fillInlets
+                .computeIfAbsent(feed.fill().getAsInt(), fill -> new FillInlet(inletCount++, fill))
+                .index();
     }
 
     private SourceUse survey(Source source) {
@@ -113,7 +125,12 @@ final class Compiler {
                 new StoreNode.Table(table, use.index, use.readerLevels, new TableOperator(table, use.needed));
             case Store.Derived derived ->
                 new StoreNode.Derived(
-                        derived, use.index, use.level, use.readerLevels, Operator.of(derived, use.needed));
+                        derived,
+                        use.index,
+                        use.level,
+                        use.readerLevels,
+                        Operator.of(derived, use.needed),
+                        List.copyOf(use.fillInlets.values()));
         };
     }
 
@@ -125,8 +142,11 @@ final class Compiler {
             Feed feed = feedUse.feed();
             Projection projection = feedUse.projection();
             StoreNode.Derived target = (StoreNode.Derived) nodes.get(feedUse.target());
-            FeedNode node =
-                    new FeedNode(target, projection.mask(), target.operator().feeder(feed, projection));
+            FeedNode node = new FeedNode(
+                    target,
+                    feedUse.inlet(),
+                    projection.mask(),
+                    target.operator().feeder(feed, projection));
             if (feed.fill().isEmpty()) {
                 live.add(node);
             } else {
@@ -153,6 +173,7 @@ final class Compiler {
         private final int index;
         private final BitSet needed = new BitSet();
         private final BitSet readerLevels = new BitSet();
+        private final Map<Integer, FillInlet> fillInlets = new LinkedHashMap<>();
         private int level;
 
         StoreUse(Store store, int index) {
@@ -172,5 +193,5 @@ final class Compiler {
         }
     }
 
-    private record FeedUse(Feed feed, int target, Projection projection) {}
+    private record FeedUse(Feed feed, int target, int inlet, Projection projection) {}
 }

@@ -10,8 +10,9 @@ import java.util.Map;
  *
  * @param stores in the dataflow's order, which gives each its {@link StoreNode#index}
  * @param fillLevels the level of each fill's source
+ * @param inletCount the number of stores and of their {@link FillInlet}s
  */
-public record Program(List<StoreNode> stores, List<Level> levels, Map<Integer, Integer> fillLevels) {
+public record Program(List<StoreNode> stores, List<Level> levels, Map<Integer, Integer> fillLevels, int inletCount) {
     public record Level(List<StoreNode> stores, List<SourceNode> sources) {
         public boolean readsValuesOf(StoreNode store) {
             for (SourceNode source : sources) {

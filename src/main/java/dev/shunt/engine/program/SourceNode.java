@@ -24,8 +24,11 @@ public record SourceNode(Input input, List<FeedNode> feeds, List<FillNode> fills
         record Joined(int left, int right, Join join) implements Input {}
     }
 
-    /** {@code mask} has the columns that the feed reads. */
-    public record FeedNode(StoreNode.Derived target, long mask, Feeder feeder) {}
+    /**
+     * @param inlet the index of the target, or of one of its {@link FillInlet}s
+     * @param mask the columns that the feed reads
+     */
+    public record FeedNode(StoreNode.Derived target, int inlet, long mask, Feeder feeder) {}
 
     public record FillNode(int id, List<FeedNode> feeds) {}
 }

@@ -4,6 +4,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.engine.store.Operator;
 import dev.shunt.engine.store.TableOperator;
 import java.util.BitSet;
+import java.util.List;
 
 /** A store's place in a program. */
 public sealed interface StoreNode {
@@ -24,6 +25,12 @@ public sealed interface StoreNode {
         }
     }
 
-    record Derived(Store.Derived store, int index, int level, BitSet readerLevels, Operator operator)
+    record Derived(
+            Store.Derived store,
+            int index,
+            int level,
+            BitSet readerLevels,
+            Operator operator,
+            List<FillInlet> fillInlets)
             implements StoreNode {}
 }

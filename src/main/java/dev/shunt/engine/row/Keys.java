@@ -48,7 +48,7 @@ public final class Keys {
     }
 
     /** For tables in memory. It takes eight bytes at a step, as the keys of an index hold whole rows. */
-    static int hash(byte[] key, int start, int length) {
+    public static int hash(byte[] key, int start, int length) {
         long hash = length;
         int end = start + length;
         int offset = start;

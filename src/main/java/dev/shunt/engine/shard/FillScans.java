@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 
 /** Spends one shard's budget for one epoch on the fills, in the order in which it is asked to. */
 final class FillScans {
@@ -39,6 +40,13 @@ final class FillScans {
 
     boolean hasBudget() {
         return budget > 0;
+    }
+
+    /** Offers what is left of the budget, if anything, to work that says how much it took. */
+    void spend(LongUnaryOperator work) {
+        if (hasBudget()) {
+            budget -= work.applyAsLong(budget);
+        }
     }
 
     Map<Integer, Long> scannedByFill() {

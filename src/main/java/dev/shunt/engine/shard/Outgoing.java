@@ -24,7 +24,7 @@ final class Outgoing {
     private static final int MOST_TALLIES = 4096;
 
     private final Program program;
-    private final List<KeyMap<Tally>> talliesByStore;
+    private final List<KeyMap<Tally>> talliesByInlet;
     private final int shardCount;
     private final Packer[] packersByLevel;
     private final BitSet levels = new BitSet();
@@ -34,8 +34,7 @@ final class Outgoing {
         this.shardCount = shardCount;
         this.packersByLevel = new Packer[program.levels().size()];
         this.program = program;
-        this.talliesByStore =
-                new ArrayList<>(Collections.nCopies(program.stores().size(), null));
+        this.talliesByInlet = new ArrayList<>(Collections.nCopies(program.inletCount(), null));
     }
 
     /** Feeds the rows that are behind the cursor. An update across it becomes an insert or a delete. */
@@ -45,12 +44,12 @@ final class Outgoing {
         for (Change change : changes) {
             Change passed = cursor.finished() ? change : behind(change, cursor);
             if (passed != null && passed.affects(feed.mask())) {
-                tallies = tallies == null ? talliesOf(feed.target()) : tallies;
+                tallies = tallies == null ? talliesOf(feed) : tallies;
                 feeder.add(passed, tallies, scratch);
                 if (tallies.values().size() >= MOST_TALLIES) {
-                    pack(feed.target());
+                    pack(feed.target(), feed.inlet());
                     tallies = new KeyMap<>(MOST_TALLIES);
-                    talliesByStore.set(feed.target().index(), tallies);
+                    talliesByInlet.set(feed.inlet(), tallies);
                 }
             }
         }
@@ -67,12 +66,12 @@ final class Outgoing {
                 : Change.at(change.afterAt(), null, change.after(), change.count());
     }
 
-    private KeyMap<Tally> talliesOf(StoreNode store) {
-        if (talliesByStore.get(store.index()) == null) {
-            talliesByStore.set(store.index(), new KeyMap<>());
-            levels.set(store.level());
+    private KeyMap<Tally> talliesOf(FeedNode feed) {
+        if (talliesByInlet.get(feed.inlet()) == null) {
+            talliesByInlet.set(feed.inlet(), new KeyMap<>());
+            levels.set(feed.target().level());
         }
-        return talliesByStore.get(store.index());
+        return talliesByInlet.get(feed.inlet());
     }
 
     /** The levels for which there are tallies, or were. */
@@ -80,18 +79,23 @@ final class Outgoing {
         return levels;
     }
 
-    private void pack(StoreNode store) {
-        KeyMap<Tally> tallies = talliesByStore.set(store.index(), null);
+    private void pack(StoreNode store, int inlet) {
+        KeyMap<Tally> tallies = talliesByInlet.set(inlet, null);
         if (tallies != null) {
             if (packersByLevel[store.level()] == null) {
                 packersByLevel[store.level()] = new Packer(shardCount);
             }
-            packersByLevel[store.level()].add(store, tallies.values());
+            packersByLevel[store.level()].add(store, inlet, tallies.values());
         }
     }
 
     List<Parcel> ship(int level) {
-        program.levels().get(level).stores().forEach(this::pack);
+        for (StoreNode store : program.levels().get(level).stores()) {
+            pack(store, store.index());
+            if (store instanceof StoreNode.Derived derived) {
+                derived.fillInlets().forEach(inlet -> pack(store, inlet.index()));
+            }
+        }
         Packer packer = packersByLevel[level];
         packersByLevel[level] = null;
         return packer == null ? List.of() : packer.finish();

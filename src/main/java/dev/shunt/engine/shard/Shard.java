@@ -2,10 +2,12 @@ package dev.shunt.engine.shard;
 
 import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.Store;
+import dev.shunt.engine.program.FillInlet;
 import dev.shunt.engine.program.Program;
 import dev.shunt.engine.program.StoreNode;
 import dev.shunt.storage.ShardState;
 import dev.shunt.topology.ShardId;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,9 @@ public final class Shard {
 
     /** The spaces of each fork and of each store with a fill, by the store's number. */
     private final Map<Integer, Set<Integer>> migrating = new TreeMap<>();
+
+    /** The stores that may have a spool. */
+    private final List<StoreNode.Derived> spooling = new ArrayList<>();
 
     /** Reads the state, so it belongs on the shard's thread. */
     public Shard(ShardId id, int shardCount, ShardState state) {
@@ -54,6 +59,13 @@ public final class Shard {
                 migrating.put(store.id().number(), spaces.of(store));
             }
         }
+        spooling.clear();
+        for (StoreNode node : next.stores()) {
+            if (node instanceof StoreNode.Derived derived
+                    && !derived.fillInlets().isEmpty()) {
+                spooling.add(derived);
+            }
+        }
         cursors.retain(next.fillLevels().keySet());
         program = next;
     }
@@ -63,7 +75,7 @@ public final class Shard {
                 || store.feeds().stream().anyMatch(feed -> feed.fill().isPresent());
     }
 
-    /** The levels of the sources that a fill has yet to finish. */
+    /** The levels of the sources that a fill has yet to finish, and of the stores that have a spool to drain. */
     BitSet unfilledLevels() {
         BitSet levels = new BitSet();
         program.fillLevels().forEach((fill, level) -> {
@@ -71,7 +83,17 @@ public final class Shard {
                 levels.set(level);
             }
         });
+        for (StoreNode.Derived store : spooling) {
+            if (store.fillInlets().stream()
+                    .anyMatch(inlet -> !spool(store, inlet).isEmpty())) {
+                levels.set(store.level());
+            }
+        }
         return levels;
+    }
+
+    Spool spool(StoreNode store, FillInlet inlet) {
+        return new Spool(state, spaces, store.store().id(), inlet.fill());
     }
 
     /** The entries written to each migrating store since the state was opened. */

@@ -70,10 +70,10 @@ public final class ShardEpoch {
 
     /** Any other level, given all that the shards sent to this one for it. */
     public void runLevel(int level, List<Parcel> parcels) {
-        Inbox inbox = new Inbox(parcels);
+        Intake intake = new Intake(shard, fills, new Inbox(parcels));
         for (StoreNode node : program.levels().get(level).stores()) {
             if (node instanceof StoreNode.Derived derived) {
-                apply(derived, inbox.take(derived));
+                apply(derived, intake.take(derived));
             }
         }
         runSources(level);

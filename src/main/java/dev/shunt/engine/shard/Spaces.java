@@ -7,10 +7,12 @@ import dev.shunt.engine.row.Keys;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StateReader;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -20,6 +22,7 @@ import java.util.TreeSet;
  *
  * <p>A store's space has the store's number. The overflow of a MINIMUM or MAXIMUM cannot have the accumulator's, which
  * a fork shares with its origin. So it gets a number of this shard's own, which a directory in the state records.
+ * So does a {@link Spool}, which has a space only while it holds something.
  */
 final class Spaces {
     /** The dataflow's numbers stay below these. */
@@ -29,6 +32,9 @@ final class Spaces {
 
     /** The directory's entry for the greatest number given out, so that none is used twice. */
     private static final long LAST_NUMBER = -1;
+
+    /** Tells a fill from an accumulator of the same number. */
+    private static final long SPOOL_BIT = 1L << 31;
 
     private final ShardState state;
     private final Map<Long, Integer> directory = new TreeMap<>();
@@ -58,6 +64,7 @@ final class Spaces {
         for (Store store : stores) {
             establish(store, named, present);
             wanted.addAll(of(store));
+            wanted.addAll(spools(store));
         }
         for (long entry : List.copyOf(directory.keySet())) {
             if (entry != LAST_NUMBER && !wanted.contains(directory.get(entry))) {
@@ -87,12 +94,12 @@ final class Spaces {
         for (int accumulator : extremes(store)) {
             if (!directory.containsKey(entry(store.id(), accumulator))) {
                 Integer inherited = origin == null ? null : directory.get(entry(origin, accumulator));
-                addOverflow(entry(store.id(), accumulator), inherited);
+                allocate(entry(store.id(), accumulator), inherited);
             }
         }
     }
 
-    private void addOverflow(long entry, Integer inherited) {
+    private int allocate(long entry, Integer inherited) {
         int space = directory.getOrDefault(LAST_NUMBER, DIRECTORY) + 1;
         record(LAST_NUMBER, space);
         record(entry, space);
@@ -101,6 +108,7 @@ final class Spaces {
         } else {
             state.fork(space, inherited);
         }
+        return space;
     }
 
     private void record(long entry, int space) {
@@ -113,6 +121,31 @@ final class Spaces {
 
     int overflow(StoreId store, int accumulator) {
         return directory.get(entry(store, accumulator));
+    }
+
+    OptionalInt spool(StoreId store, int fill) {
+        Integer space = directory.get(spoolEntry(store, fill));
+        return space == null ? OptionalInt.empty() : OptionalInt.of(space);
+    }
+
+    int addSpool(StoreId store, int fill) {
+        return allocate(spoolEntry(store, fill), null);
+    }
+
+    void dropSpool(StoreId store, int fill) {
+        long entry = spoolEntry(store, fill);
+        state.drop(directory.remove(entry));
+        state.delete(DIRECTORY, bytes(entry));
+    }
+
+    private List<Integer> spools(Store store) {
+        List<Integer> spaces = new ArrayList<>();
+        if (store instanceof Store.Groups groups) {
+            groups.feeds()
+                    .forEach(feed -> feed.fill()
+                            .ifPresent(fill -> spool(store.id(), fill).ifPresent(spaces::add)));
+        }
+        return spaces;
     }
 
     /** All the spaces that hold a store. */
@@ -135,6 +168,10 @@ final class Spaces {
 
     private static long entry(StoreId store, int accumulator) {
         return ((long) store.number() << Integer.SIZE) | accumulator;
+    }
+
+    private static long spoolEntry(StoreId store, int fill) {
+        return entry(store, fill) | SPOOL_BIT;
     }
 
     private static byte[] bytes(long entry) {

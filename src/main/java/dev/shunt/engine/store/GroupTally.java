@@ -111,13 +111,16 @@ final class GroupTally extends Tally {
     }
 
     @Override
-    public void addFrom(ByteReader reader) {
+    public int addFrom(ByteReader reader) {
+        int rows = 1;
         for (int accumulator = reader.readVarInt() - 1; accumulator >= 0; accumulator = reader.readVarInt() - 1) {
             switch (kinds[accumulator]) {
                 case BIGINT_TOTAL -> integers[accumulator] += reader.readSignedVarLong();
                 case NUMERIC_TOTAL -> addNumeric(accumulator, (BigDecimal) RowCodec.read(reader), 1);
-                case MINIMUM, MAXIMUM -> valuesFor(accumulator).addFrom(reader);
+                case MINIMUM, MAXIMUM ->
+                    rows = Math.max(rows, valuesFor(accumulator).addFrom(reader));
             }
         }
+        return rows;
     }
 }

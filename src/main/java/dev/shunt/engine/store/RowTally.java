@@ -25,8 +25,9 @@ final class RowTally extends Tally {
     }
 
     @Override
-    public void addFrom(ByteReader reader) {
+    public int addFrom(ByteReader reader) {
         count += reader.readSignedVarLong();
+        return 1;
     }
 
     @Override

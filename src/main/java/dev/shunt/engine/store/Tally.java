@@ -22,6 +22,6 @@ public abstract sealed class Tally permits RowTally, GroupTally {
     /** Writes all but the key. */
     public abstract void writeTo(ByteWriter writer);
 
-    /** Adds what another tally of the same entry wrote. */
-    public abstract void addFrom(ByteReader reader);
+    /** Adds what another tally of the same entry wrote, and returns how many rows that stands for at least. */
+    public abstract int addFrom(ByteReader reader);
 }

@@ -63,10 +63,13 @@ final class ValueCounts {
         counts[size++] = count;
     }
 
-    void addFrom(ByteReader reader) {
-        for (int left = reader.readVarInt(); left > 0; left--) {
+    /** Returns how many values it read. */
+    int addFrom(ByteReader reader) {
+        int written = reader.readVarInt();
+        for (int read = 0; read < written; read++) {
             add(RowCodec.read(reader), reader.readSignedVarLong());
         }
+        return written;
     }
 
     /** Keeps only the first values of a tidy multiset. */

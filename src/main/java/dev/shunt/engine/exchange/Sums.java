@@ -1,0 +1,52 @@
+package dev.shunt.engine.exchange;
+
+import dev.shunt.engine.row.KeyMap;
+import dev.shunt.engine.store.Operator;
+import dev.shunt.engine.store.Tally;
+import dev.shunt.value.ByteReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** Unpacks tallies for one store, and adds up those of each entry. */
+public final class Sums {
+    private final Function<byte[], Tally> newTally;
+    private final KeyMap<Tally> sums;
+
+    public Sums(Operator operator, int expectedEntries) {
+        this.newTally = operator::newTally;
+        this.sums = new KeyMap<>(expectedEntries);
+    }
+
+    public void add(Section section) {
+        add(section.bytes(), section.reader());
+    }
+
+    /** Adds tallies that are packed as in a {@link Section}, and returns how many rows they stand for at least. */
+    public long add(byte[] packed) {
+        return add(packed, new ByteReader(packed));
+    }
+
+    private long add(byte[] bytes, ByteReader reader) {
+        long rows = 0;
+        while (reader.hasRemaining()) {
+            int keyLength = reader.readVarInt();
+            Tally sum = sums.computeIfAbsent(bytes, reader.position(), keyLength, newTally);
+            reader.skip(keyLength);
+            reader.readVarLong();
+            rows += sum.addFrom(reader);
+        }
+        return rows;
+    }
+
+    public int entries() {
+        return sums.values().size();
+    }
+
+    /** Leaves out those that cancel. */
+    public List<Tally> tallies() {
+        List<Tally> tallies = new ArrayList<>(sums.values());
+        tallies.removeIf(Tally::isEmpty);
+        return tallies;
+    }
+}

@@ -1,0 +1,9 @@
+package dev.shunt.engine.program;
+
+/**
+ * The way by which one fill's tallies enter some groups. They travel apart from the store's others, so that the
+ * receiver may put them off.
+ *
+ * @param index names it in messages, and lies beyond the {@link StoreNode#index indexes} of all stores
+ */
+public record FillInlet(int index, int fill) {}
