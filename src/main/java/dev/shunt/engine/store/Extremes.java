@@ -1,17 +1,12 @@
 package dev.shunt.engine.store;
 
-import dev.shunt.storage.ShardState;
-import dev.shunt.storage.StateReader;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
-import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCodec;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * All the values of one group's MINIMUM or MAXIMUM. The most extreme few lie in the group's own record, so a small
- * group costs no further entry. The rest overflow into a space of their own, and are all less extreme than those few.
+ * group costs no further entry. The rest lie in an {@link Overflow}, and are all less extreme than those few.
  */
 final class Extremes {
     static final int INLINE_VALUES = 12;
@@ -44,12 +39,16 @@ final class Extremes {
         return inline;
     }
 
+    boolean overflows() {
+        return overflows;
+    }
+
     /** The extreme value, or null if there is none. */
     Object value() {
         return inline.size() == 0 ? null : inline.value(0);
     }
 
-    void apply(ValueCounts delta, ShardState state, int space, byte[] group) {
+    void apply(ValueCounts delta, Overflow overflow) {
         delta.tidy();
         Object lastInline = overflows ? inline.value(inline.size() - 1) : null;
         int near = 0;
@@ -59,53 +58,22 @@ final class Extremes {
         }
         inline.tidy();
         if (near < delta.size()) {
-            List<byte[]> keys = overflowKeys(group, delta, near);
-            byte[][] stored = state.getAll(space, keys);
-            for (int index = 0; index < stored.length; index++) {
-                Counts.store(state, space, keys.get(index), Counts.of(stored[index]) + delta.count(near + index));
-            }
+            overflow.add(delta, near);
         }
         if (inline.size() > INLINE_VALUES) {
-            spill(state, space, group);
+            spill(overflow);
         } else if (inline.size() == 0 && overflows) {
-            refill(state, space, group);
+            overflows = overflow.moveTo(inline, INLINE_VALUES);
         }
     }
 
-    private void spill(ShardState state, int space, byte[] group) {
-        List<byte[]> keys = overflowKeys(group, inline, INLINE_VALUES);
-        for (int index = 0; index < keys.size(); index++) {
-            Counts.store(state, space, keys.get(index), inline.count(INLINE_VALUES + index));
+    private void spill(Overflow overflow) {
+        if (overflows) {
+            overflow.addUnseen(inline, INLINE_VALUES);
+        } else {
+            overflow.start(inline, INLINE_VALUES);
         }
         inline.truncate(INLINE_VALUES);
         overflows = true;
-    }
-
-    private void refill(ShardState state, int space, byte[] group) {
-        List<byte[]> moved = new ArrayList<>();
-        try (StateReader.Entries entries = state.scan(space, group, group)) {
-            while (moved.size() < INLINE_VALUES && entries.next()) {
-                byte[] key = entries.key();
-                ByteReader reader = new ByteReader(key, group.length);
-                KeyCodec.skip(reader);
-                inline.add(RowCodec.read(reader), Counts.of(entries.value()));
-                moved.add(key);
-            }
-        }
-        moved.forEach(key -> state.delete(space, key));
-        overflows = moved.size() == INLINE_VALUES;
-    }
-
-    static List<byte[]> overflowKeys(byte[] group, ValueCounts values, int first) {
-        List<byte[]> keys = new ArrayList<>(values.size() - first);
-        ByteWriter writer = new ByteWriter();
-        for (int index = first; index < values.size(); index++) {
-            writer.reset();
-            writer.writeBytes(group);
-            KeyCodec.write(writer, values.value(index), values.greatestFirst(), false);
-            RowCodec.write(writer, values.value(index));
-            keys.add(writer.toByteArray());
-        }
-        return keys;
     }
 }

@@ -39,7 +39,7 @@ public final class FedValues {
         for (Tally tally : tallies) {
             if (tally instanceof GroupTally group && group.touches(accumulator)) {
                 ValueCounts values = group.values(accumulator);
-                List<byte[]> positions = Extremes.overflowKeys(group.key(), values, 0);
+                List<byte[]> positions = Overflow.keys(group.key(), values, 0);
                 for (int i = 0; i < values.size(); i++) {
                     Object[] row = row(positions.get(i));
                     long count = values.count(i);
@@ -76,8 +76,10 @@ public final class FedValues {
         return Arrays.copyOf(position, reader.position());
     }
 
-    /** Merges the values in the groups' records with those in the overflow. */
+    /** Merges the values in the groups' records and packs with those that have entries of their own. */
     private final class Scan implements RowScan {
+        private final StateReader state;
+        private final int overflowSpace;
         private final Range range;
         private final StateReader.Entries records;
         private final StateReader.Entries overflow;
@@ -93,10 +95,12 @@ public final class FedValues {
         private byte[] stoppedAt;
 
         Scan(StateReader state, int overflowSpace, Range range) {
+            this.state = state;
+            this.overflowSpace = overflowSpace;
             this.range = range;
             this.records = state.scan(groups.id().number(), Keys.EMPTY, groupAt(range.from()));
             this.overflow = state.scan(overflowSpace, Keys.EMPTY, range.from());
-            this.overflowHasEntry = overflow.next();
+            stepOverflow();
         }
 
         @Override
@@ -119,26 +123,46 @@ public final class FedValues {
 
         private boolean advance() {
             if (nextInline == inlinePositions.size() && records.next()) {
-                record.open(records.value());
-                inline = record.extremes(accumulator).inline();
-                // A group with no values still has a position, so that passing over it counts towards the limit.
-                inlinePositions =
-                        inline.size() == 0 ? List.of(records.key()) : Extremes.overflowKeys(records.key(), inline, 0);
-                nextInline = 0;
+                openGroup(records.key());
             }
             boolean hasInline = nextInline < inlinePositions.size();
-            if (overflowHasEntry
-                    && (!hasInline || Arrays.compareUnsigned(overflow.key(), inlinePositions.get(nextInline)) < 0)) {
-                position = overflow.key();
-                count = Counts.of(overflow.value());
-                overflowHasEntry = overflow.next();
-                return true;
+            if (!hasInline && !overflowHasEntry) {
+                return false;
             }
-            if (hasInline) {
+            int order = !overflowHasEntry
+                    ? -1
+                    : !hasInline ? 1 : Arrays.compareUnsigned(inlinePositions.get(nextInline), overflow.key());
+            count = 0;
+            if (order <= 0) {
                 count = inline.size() == 0 ? 0 : inline.count(nextInline);
                 position = inlinePositions.get(nextInline++);
             }
-            return hasInline;
+            if (order >= 0) {
+                position = overflow.key();
+                count += Counts.of(overflow.value());
+                stepOverflow();
+            }
+            return true;
+        }
+
+        private void openGroup(byte[] group) {
+            record.open(records.value());
+            Extremes extremes = record.extremes(accumulator);
+            inline = extremes.inline();
+            byte[] pack = extremes.overflows() ? state.get(overflowSpace, group) : null;
+            if (pack != null) {
+                inline.addFrom(new ByteReader(pack));
+            }
+            // A group with no values still has a position, so that passing over it counts towards the limit.
+            inlinePositions = inline.isEmpty() ? List.of(group) : Overflow.keys(group, inline, 0);
+            nextInline = 0;
+        }
+
+        /** Passes over packs, which are read with their group, as a scan may start behind one. */
+        private void stepOverflow() {
+            do {
+                overflowHasEntry = overflow.next();
+            } while (overflowHasEntry && Keys.lengthOf(overflow.key(), groups.keyWidth()) == overflow.key().length);
         }
 
         @Override

@@ -116,7 +116,7 @@ final class GroupOperator implements Operator {
                 case MINIMUM, MAXIMUM -> {
                     Extremes extremes = record.extremes(accumulator);
                     int space = overflowSpaces.applyAsInt(ids[accumulator]);
-                    extremes.apply(tally.values(accumulator), state, space, tally.key());
+                    extremes.apply(tally.values(accumulator), new Overflow(state, space, tally.key()));
                     record.writeField(accumulator, extremes, writer, scratch);
                     updated[accumulator] = extremes.value();
                 }

@@ -107,8 +107,13 @@ final class ValueCounts {
 
     void writeTo(ByteWriter writer) {
         tidy();
-        writer.writeVarLong(size);
-        for (int index = 0; index < size; index++) {
+        writeTo(writer, 0, size);
+    }
+
+    /** Writes a part of a tidy multiset. */
+    void writeTo(ByteWriter writer, int first, int end) {
+        writer.writeVarLong(end - first);
+        for (int index = first; index < end; index++) {
             RowCodec.write(writer, values[index]);
             writer.writeSignedVarLong(counts[index]);
         }
