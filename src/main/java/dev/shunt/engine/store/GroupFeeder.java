@@ -1,10 +1,12 @@
 package dev.shunt.engine.store;
 
+import dev.shunt.dataflow.Accumulator.Kind;
 import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.KeyMap;
 import dev.shunt.engine.row.Projection;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
+import java.math.BigDecimal;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -14,11 +16,12 @@ final class GroupFeeder implements Feeder {
     private final int keyWidth;
     private final int[] accumulators;
     private final long[] accumulatorMasks;
+    private final boolean[] totals;
     private final long groupMask;
     private final Function<byte[], Tally> newTally;
 
     /** {@code accumulators} has, for each column after the key, its accumulator's position in the store. */
-    GroupFeeder(Projection projection, int keyWidth, int[] accumulators, Function<byte[], Tally> newTally) {
+    GroupFeeder(Projection projection, int keyWidth, int[] accumulators, Kind[] kinds) {
         this.projection = projection;
         this.keyWidth = keyWidth;
         this.accumulators = accumulators;
@@ -26,7 +29,12 @@ final class GroupFeeder implements Feeder {
                 .mapToLong(column -> projection.columnMask(column, column + 1))
                 .toArray();
         this.groupMask = projection.weightMask() | projection.columnMask(0, keyWidth);
-        this.newTally = newTally;
+        this.newTally = key -> new GroupTally(key, kinds);
+        this.totals = new boolean[accumulators.length];
+        for (int index = 0; index < totals.length; index++) {
+            Kind kind = kinds[accumulators[index]];
+            totals[index] = kind == Kind.BIGINT_TOTAL || kind == Kind.NUMERIC_TOTAL;
+        }
     }
 
     @Override
@@ -44,10 +52,19 @@ final class GroupFeeder implements Feeder {
         if (copies == 0) {
             return;
         }
-        GroupTally tally = tallyOf(row, tallies, scratch);
+        // A row that a FILTER turns away adds nothing, and then needs neither its key nor a tally.
+        GroupTally tally = null;
         for (int index = 0; index < accumulators.length; index++) {
-            tally.add(accumulators[index], projection.column(keyWidth + index, row), copies);
+            Object value = projection.column(keyWidth + index, row);
+            if (value != null && !(totals[index] && isZero(value))) {
+                tally = tally == null ? tallyOf(row, tallies, scratch) : tally;
+                tally.add(accumulators[index], value, copies);
+            }
         }
+    }
+
+    private static boolean isZero(Object number) {
+        return number instanceof Long integer ? integer == 0 : ((BigDecimal) number).signum() == 0;
     }
 
     private void updateWithinGroup(Change change, KeyMap<Tally> tallies, ByteWriter scratch) {

@@ -37,7 +37,7 @@ final class GroupOperator implements Operator {
             throw new IllegalArgumentException("A feed does not fit the groups " + layout.space() + ": " + feed);
         }
         int[] positions = feed.accumulators().stream().mapToInt(named::indexOf).toArray();
-        return new GroupFeeder(projection, keyWidth, positions, this::newTally);
+        return new GroupFeeder(projection, keyWidth, positions, kinds);
     }
 
     @Override

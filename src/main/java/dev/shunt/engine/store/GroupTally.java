@@ -14,6 +14,11 @@ final class GroupTally extends Tally {
     /** A BigDecimal for a numeric total and {@link ValueCounts} for an extreme; null until there is one. */
     private Object[] others;
 
+    /** Nothing was added outside these positions. A fill mostly feeds only the last few of many accumulators. */
+    private int first = Integer.MAX_VALUE;
+
+    private int last = -1;
+
     GroupTally(byte[] key, Kind[] kinds) {
         super(key);
         this.kinds = kinds;
@@ -24,6 +29,7 @@ final class GroupTally extends Tally {
         if (value == null) {
             return;
         }
+        include(accumulator);
         switch (kinds[accumulator]) {
             case BIGINT_TOTAL -> integers[accumulator] += (Long) value * copies;
             case NUMERIC_TOTAL ->
@@ -33,6 +39,11 @@ final class GroupTally extends Tally {
                         copies);
             case MINIMUM, MAXIMUM -> valuesFor(accumulator).add(value, copies);
         }
+    }
+
+    private void include(int accumulator) {
+        first = Math.min(first, accumulator);
+        last = Math.max(last, accumulator);
     }
 
     private void addNumeric(int accumulator, BigDecimal value, long copies) {
@@ -86,7 +97,7 @@ final class GroupTally extends Tally {
 
     @Override
     public boolean isEmpty() {
-        for (int accumulator = 0; accumulator < kinds.length; accumulator++) {
+        for (int accumulator = first; accumulator <= last; accumulator++) {
             if (touches(accumulator)) {
                 return false;
             }
@@ -97,7 +108,7 @@ final class GroupTally extends Tally {
     /** Each touched accumulator's position plus one and its amount, then a zero. */
     @Override
     public void writeTo(ByteWriter writer) {
-        for (int accumulator = 0; accumulator < kinds.length; accumulator++) {
+        for (int accumulator = first; accumulator <= last; accumulator++) {
             if (touches(accumulator)) {
                 writer.writeVarLong(accumulator + 1L);
                 switch (kinds[accumulator]) {
@@ -114,6 +125,7 @@ final class GroupTally extends Tally {
     public int addFrom(ByteReader reader) {
         int rows = 1;
         for (int accumulator = reader.readVarInt() - 1; accumulator >= 0; accumulator = reader.readVarInt() - 1) {
+            include(accumulator);
             switch (kinds[accumulator]) {
                 case BIGINT_TOTAL -> integers[accumulator] += reader.readSignedVarLong();
                 case NUMERIC_TOTAL -> addNumeric(accumulator, (BigDecimal) RowCodec.read(reader), 1);

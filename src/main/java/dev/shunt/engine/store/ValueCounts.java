@@ -2,13 +2,20 @@ package dev.shunt.engine.store;
 
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
+import dev.shunt.value.Date;
 import dev.shunt.value.RowCodec;
+import dev.shunt.value.Timestamp;
 import dev.shunt.value.Values;
 import java.util.Arrays;
 
 /** A multiset of values with signed counts. Once tidied, it holds each value once, the most extreme first. */
 final class ValueCounts {
     private static final int FIRST_CAPACITY = 2;
+
+    /** Until it is this large, a full multiset grows without first merging equal values. */
+    private static final int FEWEST_MERGED = 256;
+
+    private static final int FEWEST_PRESORTED = 8;
 
     private final boolean greatestFirst;
     private Object[] values = new Object[FIRST_CAPACITY];
@@ -52,7 +59,9 @@ final class ValueCounts {
 
     void add(Object value, long count) {
         if (size == values.length) {
-            tidy();
+            if (size >= FEWEST_MERGED) {
+                tidy();
+            }
             if (2 * size > values.length) {
                 values = Arrays.copyOf(values, 2 * values.length);
                 counts = Arrays.copyOf(counts, values.length);
@@ -81,6 +90,9 @@ final class ValueCounts {
         if (tidy) {
             return;
         }
+        if (size >= FEWEST_PRESORTED) {
+            presort();
+        }
         it.unimi.dsi.fastutil.Arrays.mergeSort(0, size, (a, b) -> compare(values[a], values[b]), this::swap);
         int kept = 0;
         for (int index = 0; index < size; index++) {
@@ -94,6 +106,34 @@ final class ValueCounts {
         }
         size = kept;
         tidy = true;
+    }
+
+    /** Sorts by a rough magnitude, as primitives, which leaves the exact sort little more than to check the order. */
+    private void presort() {
+        long indexMask = -1L >>> Long.numberOfLeadingZeros(size);
+        long[] order = new long[size];
+        for (int index = 0; index < size; index++) {
+            long bits = Double.doubleToLongBits(magnitude(values[index]));
+            long ascending = bits < 0 ? bits ^ Long.MAX_VALUE : bits;
+            order[index] = ((greatestFirst ? ~ascending : ascending) & ~indexMask) | index;
+        }
+        Arrays.sort(order);
+        Object[] oldValues = Arrays.copyOf(values, size);
+        long[] oldCounts = Arrays.copyOf(counts, size);
+        for (int index = 0; index < size; index++) {
+            int from = (int) (order[index] & indexMask);
+            values[index] = oldValues[from];
+            counts[index] = oldCounts[from];
+        }
+    }
+
+    private static double magnitude(Object value) {
+        return switch (value) {
+            case Number number -> number.doubleValue();
+            case Timestamp timestamp -> (double) timestamp.micros();
+            case Date date -> date.days();
+            default -> 0;
+        };
     }
 
     private void swap(int first, int second) {
