@@ -89,14 +89,14 @@ public final class CostModel {
                 upkeep(upkeep),
                 new Estimate.Basis(share < spare ? 0 : stepsPerShard, share, waitSeconds),
                 tables(share, seconds));
-        Collection<FanOut.Scan> scans = new FanOut(count).scans();
+        var fanOut = new FanOut(count);
         return new Forecast(
                 estimate,
-                pacing(scans, share < spare ? Optional.of(workSeconds / share) : Optional.empty()),
+                pacing(fanOut, share < spare ? Optional.of(workSeconds / share) : Optional.empty()),
                 upkeep,
                 upkeepSteps / shards / speed.bestStepsPerSecond(),
                 (long) (count.total(work -> bytesOnFullestNode(work, 0)) / DISK_DOUBT),
-                hottestKey(scans));
+                hottestKey(fanOut.scans()));
     }
 
     private double secondsFor(double steps) {
@@ -111,12 +111,12 @@ public final class CostModel {
     private double bytesOnFullestNode(WorkCount.StoreWork work, double seconds) {
         double even = (double) observed.shape().replicaCount()
                 / observed.shape().staying().size();
-        return work.rowsWrittenIn(seconds) * work.entryBytes * Math.min(1, even + (work.skew - 1) / shards);
+        return work.bytesWrittenIn(seconds) * Math.min(1, even + (work.skew - 1) / shards);
     }
 
     private double memoryBytes(double seconds) {
         double rowsWritten = count.total(work -> work.rowsWrittenIn(seconds));
-        double bytes = count.total(work -> work.rowsWrittenIn(seconds) * work.entryBytes);
+        double bytes = count.total(work -> work.bytesWrittenIn(seconds));
         return (rowsWritten * HEAP_PER_WRITTEN_ROW + 2 * bytes)
                 / observed.shape().staying().size();
     }
@@ -157,17 +157,18 @@ public final class CostModel {
     }
 
     /** {@code spreadOver} is present if the fills must not end sooner than in so many seconds. */
-    private Pacing pacing(Collection<FanOut.Scan> scans, Optional<Double> spreadOver) {
-        double rowsPerShard = sum(scans, FanOut.Scan::charge) / shards;
+    private Pacing pacing(FanOut fanOut, Optional<Double> spreadOver) {
+        List<FanOut.Stage> stages = fanOut.stages();
+        double rowsPerShard = sum(stages, FanOut.Stage::charge) / shards;
         double rowsPerSecond = Pacing.FREE.rowsPerSecond();
         if (rowsPerShard > 0 && secondsFor(count.steps()) > HARMLESS_SECONDS) {
-            rowsPerSecond = scans.stream()
-                    .filter(scan -> secondsFor(scan.steps()) > HARMLESS_SECONDS)
-                    .mapToDouble(scan -> speed.stepsPerSecond() * scan.charge() / scan.steps())
+            rowsPerSecond = stages.stream()
+                    .filter(stage -> secondsFor(stage.steps()) > HARMLESS_SECONDS)
+                    .mapToDouble(stage -> speed.stepsPerSecond() * stage.charge() / stage.steps())
                     .reduce(rowsPerShard / secondsFor(count.steps()), Math::min);
         }
         var surcharges = new TreeMap<Integer, Integer>();
-        scans.stream()
+        fanOut.scans().stream()
                 .filter(scan -> scan.surcharge() > 1)
                 .forEach(scan -> surcharges.put(scan.fill(), scan.surcharge()));
         return new Pacing(

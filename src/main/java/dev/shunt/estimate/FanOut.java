@@ -1,9 +1,11 @@
 package dev.shunt.estimate;
 
 import dev.shunt.dataflow.StoreId;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** What one row of a fill can set off in the epoch that scans it, down to the last store that it reaches. */
@@ -14,6 +16,15 @@ final class FanOut {
     private final Map<StoreId, Double> stepsBelow = new HashMap<>();
 
     private final Map<Integer, Scan> scans = new LinkedHashMap<>();
+
+    private final Map<Integer, Stage> drains = new LinkedHashMap<>();
+
+    /** Work that the engine does piece by piece: what it takes from the budget, and the steps that it sets off. */
+    record Stage(double charge, double steps) {
+        private Stage plus(Stage other) {
+            return new Stage(charge + other.charge, steps + other.steps);
+        }
+    }
 
     /** A fill: its feeds, and the steps that they take in all for each row of its source. */
     record Scan(int fill, Contents.Supply supply, StoreId target, int feeds, double stepsPerRow) {
@@ -50,8 +61,24 @@ final class FanOut {
         return scans.values();
     }
 
+    /** The scans, and the drains of spools. A scan keeps the steps of its drain, as a short one has no spool. */
+    List<Stage> stages() {
+        var stages = new ArrayList<Stage>();
+        drains.forEach((fill, drain) ->
+                stages.add(new Stage(drain.charge * scans.get(fill).surcharge(), drain.steps)));
+        scans.values().forEach(scan -> stages.add(new Stage(scan.charge(), scan.steps())));
+        return stages;
+    }
+
     private void add(WorkCount.Edge edge) {
-        double steps = edge.steps() + edge.writes() * stepsBelow.getOrDefault(edge.target(), 0.0);
+        double below = edge.writes().entries() * stepsBelow.getOrDefault(edge.target(), 0.0);
+        double steps = edge.steps() + below;
+        if (edge.writes().drainCharge() > 0) {
+            double rows = edge.sourceRows();
+            var drain = new Stage(
+                    rows * edge.writes().drainCharge(), rows * (edge.writes().steps() + below));
+            drains.merge(edge.feed().fill().getAsInt(), drain, Stage::plus);
+        }
         if (edge.feed().fill().isPresent()) {
             scans.merge(
                     edge.feed().fill().getAsInt(),

@@ -16,6 +16,9 @@ final class Steps {
     /** Sending a tally, reading and writing its entry, and saving that on every replica. */
     static final double WRITE = 8;
 
+    /** Sending a tally, keeping it in a spool on every replica, and reading it back. */
+    static final double SPOOL = 2;
+
     /** Looking up the other side of a join for a changed row. */
     static final double PROBE = 4;
 

@@ -1,6 +1,5 @@
 package dev.shunt.estimate;
 
-import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Feed;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
@@ -18,17 +17,11 @@ import java.util.function.ToDoubleFunction;
  * for the changes of its source: once for those that the migration makes, and for ever for those that writers make.
  */
 final class WorkCount {
-    /** About how many rows a shard feeds in an epoch. A group is written once in each epoch that meets it. */
-    private static final double ROWS_OF_AN_EPOCH = 100_000;
-
-    /** About how many values of a MINIMUM or MAXIMUM lie in the group's own entry. Each other takes one more. */
-    private static final int VALUES_IN_A_GROUP = 12;
-
     /** A change takes one row back and gives another. */
     static final int ROWS_OF_A_CHANGE = 2;
 
     /** One added feed, and what it does for each row of its source. */
-    record Edge(Feed feed, StoreId target, Contents.Supply supply, double feedSteps, double writes) {
+    record Edge(Feed feed, StoreId target, Contents.Supply supply, double feedSteps, Writes writes) {
         Source source() {
             return feed.flow().source();
         }
@@ -38,7 +31,7 @@ final class WorkCount {
         }
 
         double steps() {
-            return feedSteps + writes * Steps.WRITE;
+            return feedSteps + writes.steps();
         }
     }
 
@@ -47,6 +40,7 @@ final class WorkCount {
         double steps;
         double rowsWritten;
         double entryBytes;
+        double bulkBytes;
         double upkeepSteps;
         double changesPerSecond;
 
@@ -56,6 +50,10 @@ final class WorkCount {
         /** Writers change the store too while the migration runs. */
         double rowsWrittenIn(double seconds) {
             return rowsWritten + changesPerSecond * seconds;
+        }
+
+        double bytesWrittenIn(double seconds) {
+            return rowsWrittenIn(seconds) * entryBytes + bulkBytes;
         }
     }
 
@@ -123,7 +121,8 @@ final class WorkCount {
                     store.id(),
                     supply,
                     Steps.FILTER + Steps.FEED * fed.size() / rows,
-                    writes(store, feed, fed, rows) / rows / sharers(store, feed, feeds));
+                    Writes.of(store, feed, fed, rows, observed.shape().shardCount())
+                            .dividedBy(rows * sharers(store, feed, feeds)));
             work.entryBytes = Math.max(work.entryBytes, Contents.entryBytes(store, fed));
             edges.add(edge);
             charge(edge, work);
@@ -143,11 +142,12 @@ final class WorkCount {
         edge.feed.fill().ifPresent(fill -> fills.put(fill, edge.supply));
         double probes = edge.source() instanceof Source.Joined ? Steps.PROBE : 0;
         work.steps += migrated * (edge.steps() + (edge.feed.fill().isPresent() ? 0 : probes));
-        work.rowsWritten += migrated * edge.writes;
+        work.rowsWritten += migrated * edge.writes.entries();
+        work.bulkBytes += migrated * edge.writes.bulkBytes(work.entryBytes);
 
         double changes = changes(edge, this::changesPerSecond);
-        work.upkeepSteps += changes * (edge.steps() + probes);
-        work.changesPerSecond += changes * edge.writes;
+        work.upkeepSteps += changes * (edge.feedSteps + edge.writes.ofAChange() * Steps.WRITE + probes);
+        work.changesPerSecond += changes * edge.writes.ofAChange();
     }
 
     /** A source changes by the same share of its rows as its stores do. */
@@ -176,46 +176,6 @@ final class WorkCount {
                                 other.flow().source().equals(feed.flow().source()))
                         .count()
                 : 1;
-    }
-
-    private double writes(Store store, Feed feed, Sample given, double sourceRows) {
-        if (!(store instanceof Store.Groups groups)) {
-            return given.size();
-        }
-        Sample fed = new Sample(given.rows().stream()
-                .filter(row -> addsAnything(row, groups.keyWidth()))
-                .toList());
-        if (fed.rows().isEmpty()) {
-            return 0;
-        }
-        var keys = new KeyCounts(fed, groups.keyColumns());
-        double count = keys.distinct();
-        double epochs =
-                Math.ceil(sourceRows / (ROWS_OF_AN_EPOCH * observed.shape().shardCount()));
-        double met = epochs * count * -Math.expm1(-fed.size() / epochs / count);
-        double writes = Math.max(count, Math.min(met, keys.keysOfRuns()));
-        for (Accumulator accumulator : groups.accumulators()) {
-            int column = feed.accumulators().indexOf(accumulator.id());
-            if (column >= 0
-                    && (accumulator.kind() == Accumulator.Kind.MINIMUM
-                            || accumulator.kind() == Accumulator.Kind.MAXIMUM)) {
-                var columns = new ArrayList<>(groups.keyColumns());
-                columns.add(groups.keyWidth() + column);
-                writes += Math.max(0, new KeyCounts(fed, columns).distinct() - count * VALUES_IN_A_GROUP);
-            }
-        }
-        return writes;
-    }
-
-    private static boolean addsAnything(Sample.Row row, int keyWidth) {
-        for (int column = keyWidth; column < row.values().length; column++) {
-            if (row.values()[column] instanceof Number number
-                    ? number.doubleValue() != 0
-                    : row.values()[column] != null) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private double skew(Store store) {

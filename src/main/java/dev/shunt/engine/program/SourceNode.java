@@ -25,6 +25,8 @@ public record SourceNode(Input input, List<FeedNode> feeds, List<FillNode> fills
     }
 
     /**
+     * One feed of the source.
+     *
      * @param inlet the index of the target, or of one of its {@link FillInlet}s
      * @param mask the columns that the feed reads
      */

@@ -42,10 +42,11 @@ final class FillScans {
         return budget > 0;
     }
 
-    /** Offers what is left of the budget, if anything, to work that says how much it took. */
-    void spend(LongUnaryOperator work) {
+    /** Offers what is left of the budget, if anything, to work for a fill that says how much it took. */
+    void spend(int fill, LongUnaryOperator work) {
         if (hasBudget()) {
-            budget -= work.applyAsLong(budget);
+            long price = allowed.surchargeOf(fill);
+            budget -= work.applyAsLong(Math.ceilDiv(budget, price)) * price;
         }
     }
 

@@ -33,7 +33,7 @@ record Intake(Shard shard, FillScans fills, Inbox inbox) {
         spool.append(arrived);
         if (!scanning) {
             long arrivedBytes = arrived.stream().mapToLong(Section::length).sum();
-            fills.spend(budget -> spool.drain(sums, budget, arrivedBytes));
+            fills.spend(inlet.fill(), budget -> spool.drain(sums, budget, arrivedBytes));
         }
     }
 

@@ -86,6 +86,7 @@ public final class FedValues {
         private final GroupRecord record =
                 new GroupRecord(GroupRecord.ids(groups.accumulators()), GroupRecord.kinds(groups.accumulators()));
         private List<byte[]> inlinePositions = List.of();
+        private byte[] group;
         private ValueCounts inline;
         private int nextInline;
         private boolean overflowHasEntry;
@@ -100,7 +101,7 @@ public final class FedValues {
             this.range = range;
             this.records = state.scan(groups.id().number(), Keys.EMPTY, groupAt(range.from()));
             this.overflow = state.scan(overflowSpace, Keys.EMPTY, range.from());
-            stepOverflow();
+            overflowHasEntry = overflow.next();
         }
 
         @Override
@@ -122,8 +123,8 @@ public final class FedValues {
         }
 
         private boolean advance() {
-            if (nextInline == inlinePositions.size() && records.next()) {
-                openGroup(records.key());
+            if (isGroupDone() && records.next()) {
+                openGroup();
             }
             boolean hasInline = nextInline < inlinePositions.size();
             if (!hasInline && !overflowHasEntry) {
@@ -140,16 +141,17 @@ public final class FedValues {
             if (order >= 0) {
                 position = overflow.key();
                 count += Counts.of(overflow.value());
-                stepOverflow();
+                overflowHasEntry = overflow.next();
             }
             return true;
         }
 
-        private void openGroup(byte[] group) {
+        private void openGroup() {
+            group = records.key();
             record.open(records.value());
             Extremes extremes = record.extremes(accumulator);
             inline = extremes.inline();
-            byte[] pack = extremes.overflows() ? state.get(overflowSpace, group) : null;
+            byte[] pack = extremes.overflows() ? takePack() : null;
             if (pack != null) {
                 inline.addFrom(new ByteReader(pack));
             }
@@ -158,11 +160,19 @@ public final class FedValues {
             nextInline = 0;
         }
 
-        /** Passes over packs, which are read with their group, as a scan may start behind one. */
-        private void stepOverflow() {
-            do {
-                overflowHasEntry = overflow.next();
-            } while (overflowHasEntry && Keys.lengthOf(overflow.key(), groups.keyWidth()) == overflow.key().length);
+        /** The overflow stands at the group's first entry, unless the scan began within the group. */
+        private byte[] takePack() {
+            if (!overflowHasEntry || !Arrays.equals(overflow.key(), group)) {
+                return Arrays.compareUnsigned(group, range.from()) < 0 ? state.get(overflowSpace, group) : null;
+            }
+            byte[] pack = overflow.value();
+            overflowHasEntry = overflow.next();
+            return pack;
+        }
+
+        private boolean isGroupDone() {
+            return nextInline == inlinePositions.size()
+                    && (group == null || !overflowHasEntry || !Keys.startsWith(overflow.key(), group));
         }
 
         @Override

@@ -1,0 +1,109 @@
+package dev.shunt.estimate;
+
+import dev.shunt.dataflow.Accumulator;
+import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.Store;
+import dev.shunt.estimate.sample.KeyCounts;
+import dev.shunt.estimate.sample.Sample;
+import java.util.ArrayList;
+
+/**
+ * What one feed puts into a shard's state.
+ *
+ * @param spooled the rows that wait in a spool, where the tallies of a fill of groups stay until its scan ends
+ * @param groups the groups that draining the spool writes
+ * @param packed the values of a MINIMUM or MAXIMUM that share an entry
+ * @param ofAChange the entries that the same rows write if they come as changes, which are neither spooled nor packed
+ */
+record Writes(double entries, double spooled, double groups, double packed, double ofAChange) {
+    /** About how many rows a shard feeds in an epoch. */
+    private static final double ROWS_OF_AN_EPOCH = 100_000;
+
+    /** A shard adds up the rows of this many groups before it sends them. */
+    private static final double GROUPS_ADDED_UP = 4096;
+
+    // About how many values of a MINIMUM or MAXIMUM lie in the group's own entry, and in one more. Others take one
+    // each.
+    private static final int VALUES_IN_A_GROUP = 12;
+    private static final int VALUES_IN_A_PACK = 4096;
+
+    /** What the engine takes from a fill's budget for each group that it drains. */
+    private static final int CHARGE_OF_A_GROUP = 3;
+
+    private static final double BYTES_OF_A_VALUE = 8;
+
+    /** {@code given} is what the feed gives for {@code sourceRows} rows. */
+    static Writes of(Store store, Feed feed, Sample given, double sourceRows, int shards) {
+        if (!(store instanceof Store.Groups groups)) {
+            return asChanges(given.size());
+        }
+        Sample fed = new Sample(given.rows().stream()
+                .filter(row -> addsAnything(row, groups.keyWidth()))
+                .toList());
+        if (fed.rows().isEmpty()) {
+            return asChanges(0);
+        }
+        var keys = new KeyCounts(fed, groups.keyColumns());
+        double count = keys.distinct();
+        double epochs = Math.ceil(sourceRows / (ROWS_OF_AN_EPOCH * shards));
+        double overflowing = overflowingValues(groups, feed, fed, count);
+        // Changes write a group once in each epoch that meets it.
+        double met = epochs * count * -Math.expm1(-fed.size() / epochs / count);
+        double changed = Math.max(count, Math.min(met, keys.keysOfRuns())) + overflowing;
+        if (feed.fill().isEmpty()) {
+            return asChanges(changed);
+        }
+        double sent = Math.min(keys.keysOfRuns(), count < GROUPS_ADDED_UP ? count * shards * epochs : fed.size());
+        double packed = Math.min(overflowing, count * VALUES_IN_A_PACK);
+        double packs = Math.min(count, packed);
+        return new Writes(count + packs + overflowing - packed, Math.max(sent, overflowing), count, packed, changed);
+    }
+
+    private static Writes asChanges(double entries) {
+        return new Writes(entries, 0, 0, 0, entries);
+    }
+
+    Writes dividedBy(double rows) {
+        return new Writes(entries / rows, spooled / rows, groups / rows, packed / rows, ofAChange / rows);
+    }
+
+    double steps() {
+        return entries * Steps.WRITE + spooled * Steps.SPOOL;
+    }
+
+    /** Those of spools and packs. A spooled row is only a key and amounts, so half an entry is allowed for it. */
+    double bulkBytes(double entryBytes) {
+        return spooled / 2 * entryBytes + packed * BYTES_OF_A_VALUE;
+    }
+
+    /** What the engine takes from its budget for draining the spool. */
+    double drainCharge() {
+        return spooled + CHARGE_OF_A_GROUP * groups;
+    }
+
+    private static double overflowingValues(Store.Groups groups, Feed feed, Sample fed, double count) {
+        double values = 0;
+        for (Accumulator accumulator : groups.accumulators()) {
+            int column = feed.accumulators().indexOf(accumulator.id());
+            if (column >= 0
+                    && (accumulator.kind() == Accumulator.Kind.MINIMUM
+                            || accumulator.kind() == Accumulator.Kind.MAXIMUM)) {
+                var columns = new ArrayList<>(groups.keyColumns());
+                columns.add(groups.keyWidth() + column);
+                values += Math.max(0, new KeyCounts(fed, columns).distinct() - count * VALUES_IN_A_GROUP);
+            }
+        }
+        return values;
+    }
+
+    private static boolean addsAnything(Sample.Row row, int keyWidth) {
+        for (int column = keyWidth; column < row.values().length; column++) {
+            if (row.values()[column] instanceof Number number
+                    ? number.doubleValue() != 0
+                    : row.values()[column] != null) {
+                return true;
+            }
+        }
+        return false;
+    }
+}
