@@ -31,7 +31,7 @@ twice its size, and more during a full compaction. The 605 MiB was probably caug
 - **`multiGetAsList` returns null for a key in a damaged block**, exactly as for an absent one. A group would have
   restarted from zero. `DamageTest` found it on its first run, and batches now use single gets.
 - `SstFileWriter` cannot write range deletions. Each replica deletes the layers that its manifest no longer names, and
-  compacts once no snapshot needs them, if they are over 15% of it. Less waits for ordinary compaction.
+  compacts once no snapshot needs them, if they are over a third of it ([at first 15%](spooled-fills.md)). Less waits for ordinary compaction.
 
 ## A full disk
 Tried by hand on a 120 MiB tmpfs that was filled 120 times, just before an install. Saves failed or left the follower

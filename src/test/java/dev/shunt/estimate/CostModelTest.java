@@ -126,10 +126,23 @@ class CostModelTest {
         int piece = 800;
         Map<Integer, Integer> surcharges = rig.forecast(plan).pacing().surcharges();
 
-        EpochOutcome charged = rig.engine().epoch(plan.transition(), List.of(), new FillBudget(piece, surcharges));
-        EpochOutcome plain = rig.engine().epoch(plan.transition(), List.of(), FillBudget.of(piece));
+        long charged = mostWrittenInAnEpoch(plan, new FillBudget(piece, surcharges));
+        long plain = mostWrittenInAnEpoch(plan, FillBudget.of(piece));
 
-        assertThat(sum(charged.rowsWrittenByStore())).isLessThan(sum(plain.rowsWrittenByStore()) / 2);
+        assertThat(charged).isPositive().isLessThan(plain / 2);
+    }
+
+    /** Runs the whole fill and then undoes it, as rows fan out only when their spool is drained. */
+    private long mostWrittenInAnEpoch(Plan plan, FillBudget budget) {
+        var before = rig.engine().checkpoint();
+        long most = 0;
+        EpochOutcome outcome;
+        do {
+            outcome = rig.engine().epoch(plan.transition(), List.of(), budget);
+            most = Math.max(most, sum(outcome.rowsWrittenByStore()));
+        } while (!outcome.filled());
+        rig.engine().restart(before);
+        return most;
     }
 
     private void assertFits(Plan plan) {

@@ -24,8 +24,11 @@ import org.slf4j.LoggerFactory;
  */
 final class Reclaimer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Reclaimer.class);
-    /** Less garbage than this part of the replica is left for the next compaction that happens to reach it. */
-    private static final double WORTH_COMPACTING = 0.15;
+    /**
+     * Less garbage than this part of the replica is left for the next compaction that happens to reach it. Compacting
+     * for it rewrites the whole replica, and every large fill drops a spool.
+     */
+    private static final double WORTH_COMPACTING = 1.0 / 3;
 
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
