@@ -37,6 +37,7 @@ final class Admissions {
     /** Long enough for the {@link TrafficMeter} to have forgotten a burst. */
     private static final Duration SECOND_LOOK = Duration.ofSeconds(3);
 
+    private static final double SECONDS_WORTH_A_CLOSE_LOOK = 15;
     private static final Duration PREVIEW_HOLDS_FOR = Duration.ofSeconds(30);
 
     private final Term term;
@@ -131,7 +132,9 @@ final class Admissions {
         if (first.objections.stream().anyMatch(Judge.Objection::dueToTraffic)) {
             return rule(candidate, Look.CLOSE, SECOND_LOOK);
         }
-        return first.objections.isEmpty() || look == Look.CLOSE
+        boolean harmless =
+                first.objections.isEmpty() && first.forecast.estimate().seconds() < SECONDS_WORTH_A_CLOSE_LOOK;
+        return harmless || look == Look.CLOSE
                 ? CompletableFuture.completedFuture(first)
                 : rule(candidate, Look.CLOSE, Duration.ZERO);
     }

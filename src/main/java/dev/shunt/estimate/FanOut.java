@@ -34,7 +34,7 @@ final class FanOut {
 
         /** How many times an entry must count, to cost no more than one that is fed and written once. */
         int surcharge() {
-            double plain = Steps.READ + Steps.FILTER + Steps.FEED + Steps.WRITE;
+            double plain = Steps.of(1, 1);
             return (int) Math.clamp(Math.round(steps() / Math.max(1, supply.entriesRead() * feeds) / plain), 1, 1e6);
         }
 

@@ -35,7 +35,7 @@ public record Speed(double stepsPerSecond, double overheadSeconds, double doubt)
             if (report.phase() == Protocol.Phase.DONE && basis.stepsPerShard() > 0) {
                 double seconds = Math.max(
                         report.elapsedMillis() / 1000.0 - basis.waitSeconds(), report.elapsedMillis() / 3000.0);
-                double steps = basis.stepsPerShard() / basis.share();
+                double steps = basis.stepsPerShard() * miscount(report) / basis.share();
                 double expectedWork = steps / rate.value();
                 if (expectedWork < overhead.value() / 2) {
                     overhead.add(Math.max(seconds - expectedWork, seconds / 2), 1);
@@ -47,6 +47,15 @@ public record Speed(double stepsPerSecond, double overheadSeconds, double doubt)
         }
         double doubt = LEAST_DOUBT + (FIRST_GUESS.doubt - LEAST_DOUBT) * WEIGHT_OF_GUESS / rate.weight;
         return new Speed(rate.value(), overhead.value(), Math.min(doubt, FIRST_GUESS.doubt));
+    }
+
+    /** How many times the estimated work was really done. A bad sample must not pass for a fast or a slow cluster. */
+    private static double miscount(MigrationReport report) {
+        double done = report.work().stream()
+                .mapToDouble(work -> Steps.of(work.rowsRead(), work.rowsWritten()))
+                .sum();
+        return (1 + done)
+                / (1 + Steps.of(report.estimate().rowsRead(), report.estimate().rowsWritten()));
     }
 
     /** For refusals that nobody asked for, which must not rest on a bad day. */

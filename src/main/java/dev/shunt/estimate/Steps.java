@@ -23,4 +23,9 @@ final class Steps {
     static final double PROBE = 4;
 
     private Steps() {}
+
+    /** If each row that is read is fed once. */
+    static double of(double rowsRead, double rowsWritten) {
+        return rowsRead * (READ + FILTER + FEED) + rowsWritten * WRITE;
+    }
 }

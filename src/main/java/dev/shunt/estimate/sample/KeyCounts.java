@@ -29,11 +29,13 @@ public final class KeyCounts {
         }
     }
 
+    private final Sample sample;
     private final List<Integer> columns;
     private final Map<List<Object>, Bucket> buckets = new LinkedHashMap<>();
     private final boolean whole;
 
     public KeyCounts(Sample sample, List<Integer> columns) {
+        this.sample = sample;
         this.columns = columns;
         whole = sample.isWhole();
         sample.rows()
@@ -73,11 +75,24 @@ public final class KeyCounts {
         return buckets.size() + unseen();
     }
 
+    /** A small sample says little of a key of several columns, but much of each column, and their product bounds it. */
+    private double unseen() {
+        double unseen = unseenByRepeats();
+        if (columns.size() < 2 || unseen <= buckets.size()) {
+            return unseen;
+        }
+        double combinations = 1;
+        for (int index = 0; index < columns.size() && combinations < buckets.size() + unseen; index++) {
+            combinations *= new KeyCounts(sample, List.of(columns.get(index))).distinct();
+        }
+        return Math.clamp(combinations - buckets.size(), 0, unseen);
+    }
+
     /**
      * Chao's estimate, from the keys seen in one run and in two. It cannot be more than the rows that the former stand
      * for, and is just that if no key came twice.
      */
-    private double unseen() {
+    private double unseenByRepeats() {
         double once = 0;
         double twice = 0;
         double most = 0;

@@ -1,0 +1,57 @@
+package dev.shunt.estimate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.shunt.admin.Estimate;
+import dev.shunt.admin.Json;
+import dev.shunt.admin.Protocol;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SpeedTest {
+    private static final double STEPS = 10 * Speed.FIRST_GUESS.stepsPerSecond();
+    private static final long ROWS = 1_000_000;
+
+    @Test
+    void aSlowClusterIsLearntAndTheDoubtShrinks() {
+        Speed speed = Speed.learntFrom(Collections.nCopies(5, migration(Protocol.Phase.DONE, 40, ROWS)));
+        assertThat(speed.stepsPerSecond()).isCloseTo(STEPS / 40, withinPercentage(10));
+        assertThat(speed.doubt()).isLessThan(Speed.FIRST_GUESS.doubt());
+    }
+
+    @Test
+    void aMiscountDoesNotPassForSlowness() {
+        Speed speed = Speed.learntFrom(Collections.nCopies(5, migration(Protocol.Phase.DONE, 40, 4 * ROWS)));
+        assertThat(speed.stepsPerSecond()).isCloseTo(Speed.FIRST_GUESS.stepsPerSecond(), withinPercentage(10));
+    }
+
+    @Test
+    void aCancelledMigrationTeachesNothing() {
+        assertThat(Speed.learntFrom(List.of(migration(Protocol.Phase.ROLLED_BACK, 1, ROWS))))
+                .isEqualTo(Speed.learntFrom(List.of()));
+    }
+
+    @Test
+    void aMigrationBeyondItsBoundSaysThatItIsLate() {
+        assertThat(Json.write(migration(Protocol.Phase.FILLING, 59, ROWS))).contains("\"late\":false");
+        assertThat(Json.write(migration(Protocol.Phase.FILLING, 61, ROWS))).contains("\"late\":true");
+    }
+
+    private static Protocol.MigrationReport migration(Protocol.Phase phase, int seconds, long rowsDone) {
+        var estimate = new Estimate(
+                10, 60, ROWS, ROWS, 0, 0, Estimate.Upkeep.NONE, new Estimate.Basis(STEPS, 1, 0), List.of());
+        return new Protocol.MigrationReport(
+                1,
+                "ann",
+                phase,
+                "",
+                List.of(),
+                List.of(new Protocol.TableWork("v", rowsDone, rowsDone)),
+                estimate,
+                0,
+                1000L * seconds,
+                0);
+    }
+}
