@@ -80,12 +80,13 @@ final class Contents {
         double partitions = new KeyCounts(rows, ranking.keyColumns()).distinct();
         double shown = Math.min(1, partitions * ranking.limit().orElse(Long.MAX_VALUE) / Math.max(1, rows.size()));
         return new Sample(rows.rows().stream()
-                .map(row -> {
-                    Object[] values = Arrays.copyOf(row.values(), row.values().length + 1);
-                    values[values.length - 1] = 1L;
-                    return new Sample.Row(values, row.weight() * shown, row.run());
-                })
-                .toList());
+                        .map(row -> {
+                            Object[] values = Arrays.copyOf(row.values(), row.values().length + 1);
+                            values[values.length - 1] = 1L;
+                            return new Sample.Row(values, row.weight(), row.run());
+                        })
+                        .toList())
+                .scaled(shown);
     }
 
     /** A group has at most as many values as rows. */

@@ -94,9 +94,18 @@ public final class CostModel {
                 estimate,
                 pacing(fanOut, share < spare ? Optional.of(workSeconds / share) : Optional.empty()),
                 upkeep,
-                upkeepSteps / shards / speed.bestStepsPerSecond(),
+                upkeepSteps / shards / bestStepsPerSecond(),
                 (long) (count.total(work -> bytesOnFullestNode(work, 0)) / DISK_DOUBT),
                 hottestKey(fanOut.scans()));
+    }
+
+    /** For refusals that nobody asked for, which must not rest on a bad day, or on a guess that the cluster outruns. */
+    private double bestStepsPerSecond() {
+        double written = observed.traffic().allRowsPerSecond();
+        double shown = Steps.of(written, written)
+                / shards
+                / Math.max(LEAST_SHARE, observed.traffic().load());
+        return 2 * Math.max(shown, Math.max(speed.stepsPerSecond(), Speed.FIRST_GUESS.stepsPerSecond()));
     }
 
     private double secondsFor(double steps) {
@@ -127,16 +136,14 @@ public final class CostModel {
                 .filter(store -> !kept.contains(store.getKey()))
                 .mapToDouble(Map.Entry::getValue)
                 .sum();
-        double allRows = observed.traffic().rowsPerSecond().values().stream()
-                .mapToDouble(Double::doubleValue)
-                .sum();
+
         double load = observed.traffic().load();
         double arriving = count.arrivalsPerSecond();
         return new Estimate.Upkeep(
                 Math.round(arriving),
                 share == 0 ? 0 : Math.round(arriving * cpuShare / share),
                 load,
-                load * (1 - freedRows / Math.max(1, allRows)) + share);
+                load * (1 - freedRows / Math.max(1, observed.traffic().allRowsPerSecond())) + share);
     }
 
     private List<Estimate.Table> tables(double share, double seconds) {
@@ -183,7 +190,7 @@ public final class CostModel {
                 .map(scan -> new Forecast.HotKey(
                         viewOf(scan.target()),
                         (long) scan.supply().indivisibleRows(),
-                        scan.indivisibleSteps() / speed.bestStepsPerSecond()));
+                        scan.indivisibleSteps() / bestStepsPerSecond()));
     }
 
     private String viewOf(StoreId store) {

@@ -22,6 +22,12 @@ public record Observations(
     public record Traffic(double load, double epochSeconds, Map<StoreId, Double> rowsPerSecond) {
         public static final Traffic NONE = new Traffic(0, 0, Map.of());
 
+        double allRowsPerSecond() {
+            return rowsPerSecond.values().stream()
+                    .mapToDouble(Double::doubleValue)
+                    .sum();
+        }
+
         double of(StoreId store) {
             return rowsPerSecond.getOrDefault(store, 0.0);
         }

@@ -13,4 +13,10 @@ import java.util.Optional;
 public record Pacing(double rowsPerSecond, Map<Integer, Integer> surcharges, Optional<Double> allowedRowsPerSecond) {
     /** For a migration of which nothing is known, or whose fills are all small. */
     public static final Pacing FREE = new Pacing(1_000_000, Map.of(), Optional.empty());
+
+    public Pacing {
+        if (!Double.isFinite(rowsPerSecond) || !Double.isFinite(allowedRowsPerSecond.orElse(0.0))) {
+            throw new IllegalArgumentException("No fill can go at " + rowsPerSecond + " and " + allowedRowsPerSecond);
+        }
+    }
 }

@@ -58,11 +58,6 @@ public record Speed(double stepsPerSecond, double overheadSeconds, double doubt)
                 / (1 + Steps.of(report.estimate().rowsRead(), report.estimate().rowsWritten()));
     }
 
-    /** For refusals that nobody asked for, which must not rest on a bad day. */
-    double bestStepsPerSecond() {
-        return 2 * Math.max(stepsPerSecond, FIRST_GUESS.stepsPerSecond);
-    }
-
     /** A geometric mean, which one migration that met a failover does not spoil. */
     private static final class Mean {
         private double sum;

@@ -1,5 +1,7 @@
 package dev.shunt.differential;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.shunt.admin.PlanOptions;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.TableDefinition;
@@ -10,6 +12,7 @@ import dev.shunt.dataflow.RowChange;
 import dev.shunt.differential.model.Dice;
 import dev.shunt.differential.model.Schema;
 import dev.shunt.differential.model.Write;
+import dev.shunt.estimate.EstimateRig;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
@@ -53,6 +56,13 @@ final class LocalGraph implements AutoCloseable {
     /** Plans a migration and installs its transition. */
     Plan begin(Schema desired, boolean fullRefresh) {
         Plan plan = plan(planner, live, desired, fullRefresh);
+        if (rig.dataflow().equals(live.dataflow())) {
+            for (int times : List.of(1, 1_000)) {
+                assertThat(EstimateRig.enlarged(rig, live.dataflow(), plan, times)
+                                .upperSeconds())
+                        .isFinite();
+            }
+        }
         freeNumber = plan.nextFreeNumber();
         running = plan.transition();
         return plan;

@@ -1,8 +1,10 @@
 package dev.shunt.estimate;
 
 import dev.shunt.admin.Budget;
+import dev.shunt.admin.Estimate;
 import dev.shunt.admin.PlanOptions;
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
@@ -69,18 +71,32 @@ public final class EstimateRig implements AutoCloseable {
     public Forecast forecast(Plan plan, Observations.Traffic traffic, Budget budget) {
         var scope = new Scope(live.dataflow(), plan.transition());
         Depth depth = glancing ? scope.glance(SHARDS) : scope.closeLook(SHARDS);
+        return CostModel.forecast(plan, scope, observe(engine, scope, depth, 1, traffic), Speed.FIRST_GUESS, budget);
+    }
+
+    /** Estimates a plan as if every stored row stood for many, so that a few rows take the paths of a sample. */
+    public static Estimate enlarged(EngineRig engine, Dataflow live, Plan plan, int times) {
+        var scope = new Scope(live, plan.transition());
+        Observations observed =
+                observe(engine, scope, scope.closeLook(engine.states().size()), times, Observations.Traffic.NONE);
+        return CostModel.forecast(plan, scope, observed, Speed.FIRST_GUESS, Budget.UNLIMITED)
+                .estimate();
+    }
+
+    private static Observations observe(
+            EngineRig engine, Scope scope, Depth depth, int times, Observations.Traffic traffic) {
+        int shards = engine.states().size();
         var samples = new HashMap<StoreId, List<EntryRun>>();
-        for (int shard = 0; shard < SHARDS; shard++) {
+        for (int shard = 0; shard < shards; shard++) {
             try (StateSnapshot state = engine.states().get(shard).seal()) {
                 for (StoreId store : scope.sampled()) {
-                    samples.computeIfAbsent(store, _ -> new ArrayList<>())
-                            .addAll(depth.sample(state, new ShardId(shard), store));
+                    List<EntryRun> runs = samples.computeIfAbsent(store, _ -> new ArrayList<>());
+                    depth.sample(state, new ShardId(shard), store).forEach(run -> runs.add(run.scaled(times)));
                 }
             }
         }
-        var shape = new ClusterShape(Shapes.onHosts("abc").peers(), SHARDS);
-        return CostModel.forecast(
-                plan, scope, new Observations(samples, traffic, shape, Long.MAX_VALUE), Speed.FIRST_GUESS, budget);
+        return new Observations(
+                samples, traffic, new ClusterShape(Shapes.onHosts("abc").peers(), shards), Long.MAX_VALUE);
     }
 
     public Forecast forecast(Plan plan) {

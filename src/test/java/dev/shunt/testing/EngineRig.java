@@ -206,6 +206,11 @@ public final class EngineRig implements AutoCloseable {
         return rows;
     }
 
+    /** That of the last epoch. */
+    public Dataflow dataflow() {
+        return dataflow;
+    }
+
     public List<? extends ShardState> states() {
         return states;
     }

@@ -47,7 +47,7 @@ public record JoinSample(Sample rows, double pairs, double indivisiblePairs) {
             // The search for a match ends at the first.
             double matched = Math.min(1, paired.where(join.condition()).size() / left.size());
             Sample kept = left.columns.scaled(join.kind() == JoinKind.SEMI ? matched : Math.max(0.05, 1 - matched));
-            return new JoinSample(left.columns.rows().isEmpty() ? Sample.EMPTY : kept, left.columns.size(), 0);
+            return new JoinSample(kept, left.columns.size(), 0);
         }
         Sample rows = paired.where(join.condition());
         double matches = rows.size();

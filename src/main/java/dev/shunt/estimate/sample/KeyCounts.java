@@ -99,7 +99,7 @@ public final class KeyCounts {
         for (Bucket bucket : buckets.values()) {
             if (bucket.runs == 1) {
                 once++;
-                most += bucket.weightOfRuns - 1;
+                most += Math.max(0, bucket.weightOfRuns - 1);
             } else if (bucket.runs == 2) {
                 twice++;
             }

@@ -102,14 +102,16 @@ public record Sample(List<Row> rows) {
     }
 
     public Sample scaled(double factor) {
-        return new Sample(rows.stream().map(row -> row.scaled(factor)).toList());
+        return factor > 0
+                ? new Sample(rows.stream().map(row -> row.scaled(factor)).toList())
+                : EMPTY;
     }
 
     /** The rows of both, thinned out so that samples do not grow on their way down a graph. */
     public Sample plus(Sample other) {
         int most = Math.max(1024, Math.max(rows.size(), other.rows.size()));
         List<Row> both = Stream.concat(rows.stream(), other.rows.stream()).toList();
-        if (both.size() <= 2 * most - most / 2) {
+        if (both.size() <= most + most / 2) {
             return new Sample(both);
         }
         var half = new Sample(IntStream.range(0, both.size() / 2)
