@@ -121,7 +121,13 @@ public interface Protocol {
         FILLING,
         SWAPPING,
         DONE,
-        ROLLED_BACK
+        /** The views that a rebuild stopped are being brought back up to date, under their old definitions. */
+        ROLLING_BACK,
+        ROLLED_BACK;
+
+        public boolean hasEnded() {
+            return this == DONE || this == ROLLED_BACK;
+        }
     }
 
     record TableWork(String name, long rowsRead, long rowsWritten) {}
@@ -138,7 +144,11 @@ public interface Protocol {
             long generation,
             long checkpoint,
             List<NodeStatus> nodes,
-            Optional<MigrationReport> migration) {}
+            Optional<MigrationReport> migration,
+            Optional<CatchingUp> catchingUp) {}
+
+    /** The views that a rebuild has stopped at {@code point}. {@code secondsLeft} is 0 once the estimate has passed. */
+    record CatchingUp(List<String> views, long point, double secondsLeft) {}
 
     record NodeStatus(
             int node,

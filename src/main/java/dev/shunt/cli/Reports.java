@@ -67,6 +67,7 @@ final class Reports {
             case FILLING -> "is filling after";
             case SWAPPING -> "is swapping after";
             case DONE -> "was live in";
+            case ROLLING_BACK -> "is rolling back after";
             case ROLLED_BACK -> "was rolled back after";
         };
         return String.format(
@@ -109,6 +110,7 @@ final class Reports {
                         status.committedPoint(),
                         status.publishedPoint()));
         status.migration().map(Reports::migration).ifPresent(text::add);
+        status.catchingUp().map(Reports::catchingUp).ifPresent(text::add);
         text.add("").add("node  state  standing  seat  leads  replicas  behind  address                host");
         status.nodes()
                 .forEach(node -> text.add("%4d  %-5s  %-8s  %-4s  %5d  %8d  %6d  %-21s  %s"
@@ -123,6 +125,16 @@ final class Reports {
                                 node.endpoint(),
                                 node.host())));
         return text.toString();
+    }
+
+    private static String catchingUp(Protocol.CatchingUp frozen) {
+        return "Catching up from commit point %d, %s: %s."
+                .formatted(
+                        frozen.point(),
+                        frozen.secondsLeft() > 0
+                                ? String.format(Locale.ROOT, "with about %.1f s to go", frozen.secondsLeft())
+                                : "later than estimated",
+                        String.join(", ", frozen.views()));
     }
 
     private static String classes(List<TableChange> tables) {

@@ -58,15 +58,16 @@ public final class AdminClient implements AutoCloseable {
     /** Returns once the migration is live or rolled back. */
     public MigrationReport follow(MigrationReport migration, Consumer<MigrationReport> progress) {
         MigrationReport report = migration;
-        while (report.phase() == Protocol.Phase.FILLING || report.phase() == Protocol.Phase.SWAPPING) {
+        while (!report.phase().hasEnded()) {
             progress.accept(report);
             report = call(Protocol.WATCH, new Protocol.Watch(report.id()), MigrationReport.class, QUICK);
         }
         return report;
     }
 
+    /** Returns once the migration has ended, one way or the other. */
     public MigrationReport cancel(long migration) {
-        return call(Protocol.CANCEL, new Protocol.Watch(migration), MigrationReport.class, QUICK);
+        return follow(call(Protocol.CANCEL, new Protocol.Watch(migration), MigrationReport.class, QUICK), _ -> {});
     }
 
     public Protocol.Status status() {

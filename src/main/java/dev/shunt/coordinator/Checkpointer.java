@@ -56,7 +56,7 @@ final class Checkpointer {
     }
 
     void progressed(FillProgress more) {
-        progress = Optional.of(progress.filter(earlier -> earlier.migration() == more.migration())
+        progress = Optional.of(progress.filter(more::isOfSameFills)
                 .map(earlier -> earlier.then(more))
                 .orElse(more));
     }

@@ -56,13 +56,14 @@ final class EpochDriver {
 
     private boolean caughtUp;
 
-    /** Which dataflow is in force: that of a version, or the transition of a migration from it. */
-    private record Stage(long version, boolean retainsPrior, Optional<Long> migration) {
+    /** Which dataflow is in force: that of a version, or the transition of a migration from it or back to it. */
+    private record Stage(long version, boolean retainsPrior, Optional<Long> migration, boolean undoing) {
         static Stage of(Journal journal) {
             return new Stage(
                     journal.live().number(),
                     journal.live().retainsPrior(),
-                    journal.filling().map(running -> running.migration().id()));
+                    journal.filling().map(running -> running.migration().id()),
+                    journal.filling().filter(Journal.Running::isUndoing).isPresent());
         }
     }
 
@@ -99,8 +100,7 @@ final class EpochDriver {
             return;
         }
         boolean redefined = !stage.equals(Optional.of(Stage.of(term.state().journal())));
-        boolean filling = wantsToFill()
-                && fills.filter(current -> current.isDue(term.loop().now())).isPresent();
+        boolean filling = wantsToFill() && fills.orElseThrow().isDue(term.loop().now());
         boolean written = !point.covers(term.ledger().committed());
         boolean due = urgent
                 || !caughtUp
@@ -116,10 +116,7 @@ final class EpochDriver {
 
     /** Migration work waits during recovery, and while memory is short. */
     private boolean wantsToFill() {
-        return term.state().journal().filling().isPresent()
-                && !filled
-                && caughtUp
-                && checkpoints.pressure() < PRESSURE_THAT_STOPS_FILLS;
+        return fills.isPresent() && !filled && caughtUp && checkpoints.pressure() < PRESSURE_THAT_STOPS_FILLS;
     }
 
     private void run(Ledger.Work work) {
@@ -185,11 +182,15 @@ final class EpochDriver {
         List<RowFailure> failures = oneForEachCheck(outcomes);
         boolean publishable = writes.endsTransaction()
                 && point.covers(term.state().published().point());
-        work.journal().filling().ifPresent(running -> trackFills(running.migration(), outcomes, publishable, failures));
+        work.journal().filling().ifPresent(running -> trackFills(running, outcomes, publishable, failures));
         if (publishable) {
             caughtUp = true;
-            var publication =
-                    new Publication(epoch, point, work.journal().live().number(), failures);
+            var publication = new Publication(
+                    epoch,
+                    point,
+                    work.journal().live().number(),
+                    failures,
+                    work.journal().freeze());
             crew.record(new Step.Publish(publication, term.loop().wallMillis()), () -> {});
         }
     }
@@ -215,7 +216,8 @@ final class EpochDriver {
 
     /** Checks are judged only once all is filled and at the end of a transaction, as rows fail in passing before. */
     private void trackFills(
-            Migration migration, List<EpochOutcome> outcomes, boolean publishable, List<RowFailure> failures) {
+            Journal.Running running, List<EpochOutcome> outcomes, boolean publishable, List<RowFailure> failures) {
+        Migration migration = running.migration();
         boolean justFilled = !filled
                 && publishable
                 && point.covers(judgedFrom)
@@ -227,6 +229,7 @@ final class EpochDriver {
         for (EpochOutcome outcome : outcomes) {
             checkpoints.progressed(new FillProgress(
                     migration.id(),
+                    running.isUndoing(),
                     justFilled && obstacle.isEmpty(),
                     outcome.rowsScannedByFill(),
                     outcome.rowsWrittenByStore()));

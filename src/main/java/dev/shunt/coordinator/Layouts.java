@@ -24,6 +24,10 @@ final class Layouts {
     }
 
     CompletableFuture<byte[]> encoded(long version) {
+        // The version that a rolled back rebuild replaced is in the journal no more, though a read may yet name it.
+        if (encoded.containsKey(version)) {
+            return encoded.get(version);
+        }
         Journal journal = term.state().journal();
         GraphVersion graph = Optional.of(journal.live())
                 .filter(live -> live.number() == version)

@@ -1,5 +1,6 @@
 package dev.shunt.coordinator;
 
+import dev.shunt.admin.Protocol.CatchingUp;
 import dev.shunt.admin.Protocol.NodeStatus;
 import dev.shunt.admin.Protocol.Status;
 import dev.shunt.dataflow.Catalog;
@@ -50,7 +51,13 @@ final class StatusReporter {
                 nodes,
                 state.journal()
                         .running()
-                        .map(running -> running.report(term.loop().wallMillis())));
+                        .map(running -> running.report(term.loop().wallMillis())),
+                state.published()
+                        .freeze()
+                        .map(freeze -> new CatchingUp(
+                                freeze.views(),
+                                freeze.point().position(),
+                                freeze.secondsLeft(term.loop().wallMillis()))));
     }
 
     private NodeStatus describe(Peer peer, ClusterState state) {

@@ -7,6 +7,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.value.RowCursor;
 import java.util.List;
+import java.util.Optional;
 
 /** One committed point and one version of the graph. If the point is lost, reads throw SERIALIZATION_FAILURE. */
 public interface Snapshot extends AutoCloseable {
@@ -18,6 +19,9 @@ public interface Snapshot extends AutoCloseable {
 
     /** One row for each check that is not empty at this point. */
     List<RowFailure> failures();
+
+    /** The views that stand at an earlier point, because they are being rebuilt. */
+    Optional<Freeze> freeze();
 
     /**
      * Streams a flow's rows, in no particular order.

@@ -6,6 +6,7 @@ import dev.shunt.algebra.TableDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** The names of one version of the graph, and how to read and write each over that version's dataflow. */
 public record Catalog(Map<String, Writable> tables, Map<String, Readable> relations) implements Schema {
@@ -19,7 +20,15 @@ public record Catalog(Map<String, Writable> tables, Map<String, Readable> relati
      *
      * @param checks the checks of this view and of all above it; while one holds a row, reads fail
      */
-    public record Readable(List<Field> fields, List<Flow> flows, List<StoreId> checks) {}
+    public record Readable(List<Field> fields, List<Flow> flows, List<StoreId> checks) {
+        /** The same, from other stores of the same shapes. */
+        public Readable over(UnaryOperator<StoreId> stores) {
+            return new Readable(
+                    fields,
+                    flows.stream().map(flow -> flow.over(stores)).toList(),
+                    checks.stream().map(stores).toList());
+        }
+    }
 
     @Override
     public Optional<List<Field>> fields(String name) {

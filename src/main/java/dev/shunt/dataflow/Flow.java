@@ -2,6 +2,7 @@ package dev.shunt.dataflow;
 
 import dev.shunt.expression.Expression;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * A source's rows, filtered and projected. All expressions see the source's row.
@@ -9,4 +10,27 @@ import java.util.List;
  * @param copies how many times each row counts; usually {@link Expression#ONE}. It is negative only in a feed that
  *     takes back what another feed of the same store gave
  */
-public record Flow(Source source, Expression filter, List<Expression> columns, Expression copies) {}
+public record Flow(Source source, Expression filter, List<Expression> columns, Expression copies) {
+
+    /** The same flow, from other stores of the same shapes. */
+    public Flow over(UnaryOperator<StoreId> stores) {
+        Source other = switch (source) {
+            case Source.Unit unit -> unit;
+            case Source.Stored(StoreId store) -> new Source.Stored(stores.apply(store));
+            case Source.FedValues(StoreId store, int accumulator) ->
+                new Source.FedValues(stores.apply(store), accumulator);
+            case Source.Joined join ->
+                new Source.Joined(
+                        join.kind(),
+                        join.keyWidth(),
+                        over(join.left(), stores),
+                        over(join.right(), stores),
+                        join.condition());
+        };
+        return new Flow(other, filter, columns, copies);
+    }
+
+    private static Source.Side over(Source.Side side, UnaryOperator<StoreId> stores) {
+        return new Source.Side(stores.apply(side.store()), side.filter(), side.columns());
+    }
+}

@@ -1,6 +1,7 @@
 package dev.shunt.gateway;
 
 import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Freeze;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Flow;
@@ -19,6 +20,7 @@ import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.RowCursor;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
@@ -54,7 +56,13 @@ final class ClusterSnapshot implements Snapshot {
 
     @Override
     public Store store(StoreId id) {
-        return version.stores().get(id);
+        // An image is in no version, but has the shape of its origin.
+        return version.stores().get(freeze().map(frozen -> frozen.originOf(id)).orElse(id));
+    }
+
+    @Override
+    public Optional<Freeze> freeze() {
+        return publication.freeze();
     }
 
     @Override

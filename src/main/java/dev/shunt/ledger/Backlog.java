@@ -54,15 +54,15 @@ final class Backlog {
         return endingAt(end()).totalRows - endingAt(new CommitPoint(Math.max(start, point.position()))).totalRows;
     }
 
-    /** The pieces after {@code from}, up to the first that reaches a limit; empty if they have been trimmed. */
-    Optional<Stretch> after(CommitPoint from, long maxRows, long maxBytes) {
+    /** The pieces between two points, up to the first that reaches a limit; empty if they have been trimmed. */
+    Optional<Stretch> between(CommitPoint from, CommitPoint to, long maxRows, long maxBytes) {
         if (from.position() < start) {
             return Optional.empty();
         }
         Piece first = endingAt(from);
         Piece last = first;
         var blocks = new ArrayList<ChangeBlock>();
-        for (Piece piece : pieces.subList((int) (from.position() - start), pieces.size())) {
+        for (Piece piece : pieces.subList((int) (from.position() - start), (int) (to.position() - start))) {
             if (last.totalRows - first.totalRows >= maxRows || last.totalBytes - first.totalBytes >= maxBytes) {
                 break;
             }

@@ -3,8 +3,11 @@ package dev.shunt.ledger;
 import dev.shunt.admin.Protocol.MigrationReport;
 import dev.shunt.admin.Protocol.Phase;
 import dev.shunt.admin.Protocol.TableWork;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Freeze;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.Plan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +19,9 @@ import java.util.Optional;
  * begin -> FILLING -- checkpoint with all fills finished, swap --> SWAPPING -- publish --> DONE
  *             `-- roll back --> ROLLED_BACK
  * </pre>
+ *
+ * A rebuild cannot just be dropped, as its views have stopped. Rolling it back leads to ROLLING_BACK, in which its
+ * restoration is filled, swapped and published in the same way, and only then to ROLLED_BACK.
  */
 public record Journal(
         GraphVersion live,
@@ -30,14 +36,38 @@ public record Journal(
 
     private static final int HISTORY_KEPT = 200;
 
-    public record Running(Migration migration, boolean swapped, FillProgress progress, int refusedSteps) {
+    public record Running(
+            Migration migration,
+            boolean swapped,
+            FillProgress progress,
+            int refusedSteps,
+            Optional<Standstill> standstill) {
+        /** The plan that is being carried out: the migration's own, or the way back from it. */
+        public Plan plan() {
+            return isUndoing() ? migration.plan().rebuild().orElseThrow().restoration() : migration.plan();
+        }
+
+        public boolean isUndoing() {
+            return undoneBecause().isPresent();
+        }
+
+        private Optional<String> undoneBecause() {
+            return standstill.flatMap(Standstill::undoneBecause);
+        }
+
+        private Running with(FillProgress later) {
+            return new Running(migration, swapped, later, refusedSteps, standstill);
+        }
+
         /** Scan pacing is not in the log, so only a checkpoint can show that the fills are done for good. */
         public boolean readyToSwap() {
             return !swapped && (progress.finished() || !migration.needsFilling());
         }
 
         public MigrationReport report(long nowMillis) {
-            return report(swapped ? Phase.SWAPPING : Phase.FILLING, "", nowMillis);
+            return undoneBecause()
+                    .map(reason -> report(Phase.ROLLING_BACK, reason, nowMillis))
+                    .orElseGet(() -> report(swapped ? Phase.SWAPPING : Phase.FILLING, "", nowMillis));
         }
 
         private MigrationReport report(Phase phase, String detail, long nowMillis) {
@@ -84,7 +114,17 @@ public record Journal(
 
     /** What the shards must keep now. */
     public Dataflow dataflow() {
-        return filling().map(current -> current.migration().plan().transition()).orElse(live.dataflow());
+        return filling().map(current -> current.plan().transition()).orElse(live.dataflow());
+    }
+
+    /** The views that stand still under that dataflow. */
+    public Optional<Freeze> freeze() {
+        return filling().flatMap(current -> current.standstill.map(standstill -> standstill.freeze(current.migration)));
+    }
+
+    /** As it stood before the running migration began. */
+    Journal beforeRunning() {
+        return new Journal(live, prior, reverted, Optional.empty(), history, lastMigration, firstFreeNumber);
     }
 
     /** Every migration that is remembered, oldest first. */
@@ -94,12 +134,16 @@ public record Journal(
         return reports;
     }
 
-    Optional<Journal> begin(Step.BeginMigration step) {
+    Optional<Journal> begin(Step.BeginMigration step, CommitPoint committed) {
         Migration migration = step.migration();
         if (running.isPresent() || migration.id() != lastMigration + 1 || step.firstFreeNumber() != firstFreeNumber) {
             return Optional.empty();
         }
-        var started = new Running(migration, false, FillProgress.none(migration.id()), 0);
+        Optional<Standstill> standstill = migration
+                .plan()
+                .rebuild()
+                .map(_ -> new Standstill(committed, migration.startedAtMillis(), Optional.empty()));
+        var started = new Running(migration, false, FillProgress.none(migration.id()), 0, standstill);
         return Optional.of(new Journal(
                 live,
                 prior,
@@ -112,8 +156,8 @@ public record Journal(
 
     Journal progressed(FillProgress progress) {
         return beforeSwap(progress.migration())
-                .map(current -> with(
-                        new Running(current.migration, false, current.progress.then(progress), current.refusedSteps)))
+                .filter(current -> current.progress.isOfSameFills(progress))
+                .map(current -> with(current.with(current.progress.then(progress))))
                 .orElse(this);
     }
 
@@ -121,10 +165,11 @@ public record Journal(
         return beforeSwap(migration)
                 .filter(Running::readyToSwap)
                 .map(current -> new Journal(
-                        current.migration.plan().next(),
-                        Optional.of(live),
-                        current.migration.revert(),
-                        Optional.of(new Running(current.migration, true, current.progress, current.refusedSteps)),
+                        current.plan().next(),
+                        current.isUndoing() ? prior : Optional.of(live),
+                        current.isUndoing() ? reverted : current.migration.revert(),
+                        Optional.of(new Running(
+                                current.migration, true, current.progress, current.refusedSteps, current.standstill)),
                         history,
                         lastMigration,
                         firstFreeNumber));
@@ -132,12 +177,24 @@ public record Journal(
 
     Optional<Journal> rollBack(Step.RollBack step) {
         return beforeSwap(step.migration())
-                .map(current -> end(current, Phase.ROLLED_BACK, step.reason(), step.atMillis()));
+                .filter(current -> !current.isUndoing())
+                .map(current -> current.standstill.isEmpty()
+                        ? end(current, Phase.ROLLED_BACK, step.reason(), step.atMillis())
+                        : with(new Running(
+                                current.migration,
+                                false,
+                                current.progress.turnedBack(),
+                                current.refusedSteps,
+                                current.standstill.map(standstill -> standstill.undone(step)))));
     }
 
     Journal published(long version, long atMillis) {
         return running.filter(current -> current.swapped && version == live.number())
-                .map(current -> end(current, Phase.DONE, "", atMillis))
+                .map(current -> end(
+                        current,
+                        current.isUndoing() ? Phase.ROLLED_BACK : Phase.DONE,
+                        current.undoneBecause().orElse(""),
+                        atMillis))
                 .orElse(this);
     }
 
@@ -153,8 +210,12 @@ public record Journal(
     Journal refused(int count) {
         if (running.isPresent()) {
             Running current = running.get();
-            return with(
-                    new Running(current.migration, current.swapped, current.progress, current.refusedSteps + count));
+            return with(new Running(
+                    current.migration,
+                    current.swapped,
+                    current.progress,
+                    current.refusedSteps + count,
+                    current.standstill));
         }
         if (history.isEmpty()) {
             return this;

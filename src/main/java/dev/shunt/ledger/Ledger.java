@@ -1,6 +1,7 @@
 package dev.shunt.ledger;
 
 import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Freeze;
 import dev.shunt.log.LogApplier;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.topology.ClusterShape;
@@ -44,7 +45,14 @@ public final class Ledger implements LogApplier {
 
     /** Empty if a checkpoint has passed {@code from}, which only a later generation can have made. */
     public synchronized Optional<Work> workAfter(CommitPoint from, long maxRows, long maxBytes) {
-        return transactions.backlog().after(from, maxRows, maxBytes).map(writes -> new Work(writes, state.journal()));
+        // Views must stop exactly at their freeze, in a replay too: the writes up to it go through the live dataflow.
+        Optional<CommitPoint> freezeAhead =
+                state.journal().freeze().map(Freeze::point).filter(point -> !from.covers(point));
+        Journal journal = freezeAhead.isPresent() ? state.journal().beforeRunning() : state.journal();
+        return transactions
+                .backlog()
+                .between(from, freezeAhead.orElse(committed()), maxRows, maxBytes)
+                .map(writes -> new Work(writes, journal));
     }
 
     public synchronized long unpublishedRows() {
@@ -89,7 +97,8 @@ public final class Ledger implements LogApplier {
             case Step.StartGeneration step -> moveTo(state.start(step));
             case Step.RecordCheckpoint step -> moveTo(state.record(step));
             case Step.Publish step -> moveTo(state.publish(step));
-            case Step.BeginMigration step -> moveTo(journal.begin(step).map(state::journalled));
+            case Step.BeginMigration step ->
+                moveTo(journal.begin(step, committed()).map(state::journalled));
             case Step.Swap(long migration) -> moveTo(journal.swap(migration).map(state::journalled));
             case Step.RollBack step -> moveTo(journal.rollBack(step).map(state::journalled));
             case Step.Release(long version) -> moveTo(journal.release(version).map(state::journalled));

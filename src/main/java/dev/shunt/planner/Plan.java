@@ -5,6 +5,7 @@ import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.StoreId;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The way from one version of the graph to the next.
@@ -14,9 +15,24 @@ import java.util.Map;
  *     fills have finished, {@code next} may be swapped in; if it has none, at once
  * @param nextFreeNumber the first number that no store, accumulator or fill has used
  * @param work for each view that is not a matter of metadata, what is done on its account
+ * @param rebuild present if the transition stops some views, which the live catalog then reads as they stood
  */
 public record Plan(
-        List<TableChange> tables, Dataflow transition, GraphVersion next, int nextFreeNumber, Map<String, Work> work) {
+        List<TableChange> tables,
+        Dataflow transition,
+        GraphVersion next,
+        int nextFreeNumber,
+        Map<String, Work> work,
+        Optional<Rebuild> rebuild) {
+    /** One that keeps every view fresh. */
+    public Plan(
+            List<TableChange> tables,
+            Dataflow transition,
+            GraphVersion next,
+            int nextFreeNumber,
+            Map<String, Work> work) {
+        this(tables, transition, next, nextFreeNumber, work, Optional.empty());
+    }
 
     /** The scans, the stores that are written and the new checks. No two views list the same one. */
     public record Work(List<Integer> fills, List<StoreId> stores, List<StoreId> checks) {}

@@ -1,10 +1,13 @@
 package dev.shunt.planner;
 
 import dev.shunt.admin.PlanOptions;
+import dev.shunt.algebra.Graph;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.sql.GraphReader;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 
 /** Plans changes to the graph. A plan depends only on the arguments. Safe from any thread. */
 public final class Planner {
@@ -18,9 +21,14 @@ public final class Planner {
      */
     public Plan plan(GraphVersion live, List<SourceFile> desired, PlanOptions options, int firstFreeNumber) {
         if (!desired.equals(live.sources())) {
-            Plan plan = new Planning(live, reader.read(desired), options, firstFreeNumber).plan(desired);
+            Graph graph = reader.read(desired);
+            Function<Set<String>, Plan> planning =
+                    stopping -> new Planning(live, graph, options, stopping, firstFreeNumber).plan(desired);
+            Plan plan = planning.apply(Set.of());
             if (!plan.tables().isEmpty()) {
-                return plan;
+                return options.allowRebuild()
+                        ? RebuildPlanning.instead(plan, live, planning).orElse(plan)
+                        : plan;
             }
         }
         return new Plan(List.of(), live.dataflow(), live, firstFreeNumber, Map.of());

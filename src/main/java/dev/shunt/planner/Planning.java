@@ -33,10 +33,13 @@ final class Planning {
     private final BaseTables base;
     private final List<NormalView> views;
     private final Set<String> refreshed;
+    private final Set<String> stopping;
     private final long retainMillis;
     private int nextNumber;
 
-    Planning(GraphVersion live, Graph graph, PlanOptions options, int firstFreeNumber) {
+    /** The {@code stopping} views are to be frozen, so their old state is neither patched nor retained. */
+    Planning(GraphVersion live, Graph graph, PlanOptions options, Set<String> stopping, int firstFreeNumber) {
+        this.stopping = stopping;
         this.live = live;
         this.nextNumber = firstFreeNumber;
         this.base = new BaseTables(live.catalog().tables(), graph.tables(), options.allowDataLoss(), this::takeNumber);
@@ -44,7 +47,7 @@ final class Planning {
         this.refreshed = options.fullRefresh() ? editedAndBelow() : Set.of();
         // A rebuild stops the old stores, and a table that lost something cannot be gone back to.
         this.retainMillis =
-                options.allowRebuild() || !base.keepsAllOf(live.catalog().tables()) ? 0 : options.retainMillis();
+                !stopping.isEmpty() || !base.keepsAllOf(live.catalog().tables()) ? 0 : options.retainMillis();
     }
 
     Plan plan(List<SourceFile> sources) {
@@ -54,7 +57,7 @@ final class Planning {
 
         List<Store.Table> tables =
                 base.tables().values().stream().map(Catalog.Writable::store).toList();
-        var placer = new Placer(state, tables, blueprint.designs(), refreshed, this::takeNumber);
+        var placer = new Placer(state, tables, blueprint.designs(), refreshed, stopping, this::takeNumber);
         readings.replaceAll((_, reading) -> new Reading(
                 reading.fields,
                 placer.bind(reading.wires),

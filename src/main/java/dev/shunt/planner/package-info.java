@@ -7,5 +7,7 @@
  *   <li>{@code reuse} gets each from the live stores as cheaply as it safely can, in the terms of {@code wiring};
  *   <li>{@code explain} says what that means for each view.
  * </ol>
+ *
+ * <p>Where views may go stale, {@code RebuildPlanning} then takes the upkeep of their old state out of the plan.
  */
 package dev.shunt.planner;

@@ -60,7 +60,7 @@ final class DataStatements {
             if (!(statement.bind(snapshot.catalog(), parameters) instanceof BoundStatement.Query query)) {
                 throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "only a SELECT can be used here");
             }
-            warnOfViews(query.rows(), snapshot.catalog());
+            admitViews(query.rows(), snapshot);
             RowCursor rows = transaction.keepOpen(runner.run(query.rows(), parameters, snapshot), snapshot);
             kept = true;
             return new Result.Rows(query.fields(), rows, count -> "SELECT " + count);
@@ -134,7 +134,7 @@ final class DataStatements {
     private Affected readAndModify(Prepared statement, List<Object> parameters) {
         try (Snapshot snapshot = transaction.snapshotForWrite()) {
             BoundStatement bound = statement.bind(snapshot.catalog(), parameters);
-            warnOfViews(rowsOf(bound), snapshot.catalog());
+            admitViews(rowsOf(bound), snapshot);
             return new ReadingWrites(transaction, runner, snapshot, parameters).run(bound);
         }
     }
@@ -158,11 +158,13 @@ final class DataStatements {
         }
     }
 
-    private void warnOfViews(Relation rows, Catalog catalog) {
+    private void admitViews(Relation rows, Snapshot snapshot) {
+        snapshot.freeze()
+                .ifPresent(freeze -> FrozenViews.admit(namesIn(rows).distinct().toList(), freeze, client));
         if (transaction.hasWrites()) {
             namesIn(rows)
                     .distinct()
-                    .filter(name -> !catalog.tables().containsKey(name))
+                    .filter(name -> !snapshot.catalog().tables().containsKey(name))
                     .forEach(view -> client.warn(
                             SqlState.WARNING,
                             "view \"" + view + "\" does not reflect this transaction's uncommitted writes"));

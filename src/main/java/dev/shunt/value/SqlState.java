@@ -3,6 +3,8 @@ package dev.shunt.value;
 /** PostgreSQL's error codes, which clients act on. */
 public enum SqlState {
     WARNING("01000"),
+    /** A view answered at the point where its rebuild stopped it. */
+    CATCHING_UP("01U01"),
     PROTOCOL_VIOLATION("08P01"),
     FEATURE_NOT_SUPPORTED("0A000"),
     CARDINALITY_VIOLATION("21000"),
@@ -63,6 +65,7 @@ public enum SqlState {
     OUT_OF_MEMORY("53200"),
     TOO_MANY_CONNECTIONS("53300"),
     LIMIT_EXCEEDED("54000"),
+    NOT_IN_PREREQUISITE_STATE("55000"),
     FIXED_SETTING("55P02"),
     QUERY_CANCELED("57014"),
     CLUSTER_UNAVAILABLE("57P03"),

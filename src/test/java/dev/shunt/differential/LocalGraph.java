@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunt.admin.PlanOptions;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.TableDefinition;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Freeze;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
@@ -16,6 +18,7 @@ import dev.shunt.estimate.EstimateRig;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
+import dev.shunt.planner.Rebuild;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.testing.MemoryState;
 import dev.shunt.transport.Codec;
@@ -24,10 +27,13 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** The real planner and engine in this process, driven as the coordinator drives them, in step with the oracle. */
 final class LocalGraph implements AutoCloseable {
+    private static final PlanOptions USUAL = new PlanOptions(false, false, true, Optional.empty());
+
     private final Oracle oracle;
     private final EngineRig rig;
     private final Planner planner = new Planner();
@@ -55,7 +61,11 @@ final class LocalGraph implements AutoCloseable {
 
     /** Plans a migration and installs its transition. */
     Plan begin(Schema desired, boolean fullRefresh) {
-        Plan plan = plan(planner, live, desired, fullRefresh);
+        return begin(desired, new PlanOptions(fullRefresh, false, true, Optional.empty(), retainMillis));
+    }
+
+    Plan begin(Schema desired, PlanOptions options) {
+        Plan plan = plan(planner, live, desired, options);
         if (rig.dataflow().equals(live.dataflow())) {
             for (int times : List.of(1, 1_000)) {
                 assertThat(EstimateRig.enlarged(rig, live.dataflow(), plan, times)
@@ -70,7 +80,7 @@ final class LocalGraph implements AutoCloseable {
 
     /** Plans as a new coordinator would, with an empty cache and a version that has been through the log. */
     Plan planAfresh(Schema desired) {
-        return plan(new Planner(), Codec.decode(Codec.encode(live), GraphVersion.class), desired, false);
+        return plan(new Planner(), Codec.decode(Codec.encode(live), GraphVersion.class), desired, USUAL);
     }
 
     int stores() {
@@ -78,7 +88,7 @@ final class LocalGraph implements AutoCloseable {
     }
 
     int storesIfBuiltAnew() {
-        return plan(planner, GraphVersion.EMPTY, schema, false)
+        return plan(planner, GraphVersion.EMPTY, schema, USUAL)
                 .next()
                 .dataflow()
                 .stores()
@@ -104,6 +114,10 @@ final class LocalGraph implements AutoCloseable {
 
     void cancel() {
         running = live.dataflow();
+    }
+
+    void turnBack(Rebuild rebuild) {
+        running = rebuild.restoration().transition();
     }
 
     /** Runs one epoch, and tells whether all fills have finished. */
@@ -138,20 +152,37 @@ final class LocalGraph implements AutoCloseable {
         }
     }
 
+    /** The views that have stopped must still give {@code atFreeze}, and all others be fresh. */
+    void checkFrozen(String moment, Rebuild rebuild, Map<String, Answer> atFreeze) throws SQLException {
+        Map<String, Answer> expected = oracle.answers();
+        rebuild.views().forEach(view -> expected.put(view, atFreeze.get(view)));
+        var freeze = new Freeze(CommitPoint.START, rebuild.views(), rebuild.images(), 0);
+        try (Snapshot snapshot = rig.snapshot(live.catalog(), Optional.of(freeze))) {
+            for (String name : schema.names()) {
+                Mismatch.check(
+                        name,
+                        moment,
+                        schema,
+                        expected,
+                        expected.get(name),
+                        LocalQueries.ask(snapshot, "SELECT * FROM " + name));
+            }
+        }
+    }
+
     @Override
     public void close() {
         rig.close();
     }
 
-    private Plan plan(Planner with, GraphVersion from, Schema desired, boolean fullRefresh) {
+    private Plan plan(Planner with, GraphVersion from, Schema desired, PlanOptions options) {
         List<String> names = desired.names();
         List<String> statements = desired.statements();
         var sources = new ArrayList<SourceFile>();
         for (int i = 0; i < names.size(); i++) {
             sources.add(new SourceFile(names.get(i) + ".sql", statements.get(i)));
         }
-        return with.plan(
-                from, sources, new PlanOptions(fullRefresh, false, true, Optional.empty(), retainMillis), freeNumber);
+        return with.plan(from, sources, options, freeNumber);
     }
 
     private static Object[] parse(List<String> row, TableDefinition table) {

@@ -113,7 +113,13 @@ public final class EventDrivenGateway implements Worker.Readers {
         EpochId epoch = pinned.frontier.publication().epoch();
         byte[] everyKey = RowCodec.encode(new Object[0]);
         var pages = new ArrayList<CompletableFuture<ToWorker.Page>>();
-        for (Flow flow : pinned.catalog.relations().get(relation).flows()) {
+        Catalog.Readable listed = pinned.catalog.relations().get(relation);
+        Catalog.Readable readable = pinned.frontier
+                .publication()
+                .freeze()
+                .map(freeze -> freeze.redirect(relation, listed))
+                .orElse(listed);
+        for (Flow flow : readable.flows()) {
             shards.forEach((node, led) -> pages.add(
                     transport.call(node, ToWorker.OPEN_SCAN, new ToWorker.OpenScan(epoch, led, flow, everyKey))));
         }

@@ -108,7 +108,10 @@ class LedgerTest {
         startGeneration();
         begin(ORDERS);
         apply(TERM, new Step.Swap(1));
-        apply(TERM, new Step.Publish(new Publication(new EpochId(1, 1), CommitPoint.START, 1, List.of()), 0));
+        apply(
+                TERM,
+                new Step.Publish(
+                        new Publication(new EpochId(1, 1), CommitPoint.START, 1, List.of(), Optional.empty()), 0));
         begin(ORDERS + TOTALS);
         assertThat(apply(TERM, new Step.Swap(2)).applied()).isFalse();
 
@@ -138,6 +141,45 @@ class LedgerTest {
     }
 
     @Test
+    void aReplayStopsAtARebuildsFreezeAndReachesItUnderTheLiveDataflow() {
+        write(part(1, 0, "a", Optional.of(BLIND)));
+        beginRebuild();
+        write(part(2, 0, "b", Optional.of(BLIND)));
+
+        Ledger.Work before =
+                ledger.workAfter(CommitPoint.START, 9, Long.MAX_VALUE).orElseThrow();
+        assertThat(before.writes().end()).isEqualTo(new CommitPoint(1));
+        assertThat(before.journal().dataflow())
+                .isEqualTo(before.journal().live().dataflow());
+        assertThat(before.journal().freeze()).isEmpty();
+
+        Ledger.Work after =
+                ledger.workAfter(before.writes().end(), 9, Long.MAX_VALUE).orElseThrow();
+        assertThat(after.writes().end()).isEqualTo(new CommitPoint(2));
+        assertThat(after.journal().freeze().orElseThrow().point()).isEqualTo(new CommitPoint(1));
+    }
+
+    @Test
+    void theWayBackFromARebuildWaitsForItsOwnFillsAndKeepsThePriorVersion() throws IOException {
+        beginRebuild();
+        Journal before = ledger.state().journal();
+        apply(TERM, new Step.RollBack(2, "cancelled", 0));
+        checkpoint(ledger.state().nextCheckpoint(), true);
+        restart();
+        assertThat(apply(TERM, new Step.Swap(2)).applied()).isFalse();
+
+        apply(
+                TERM,
+                new Step.RecordCheckpoint(
+                        new Checkpoint(ledger.state().nextCheckpoint(), CommitPoint.START),
+                        Optional.of(new FillProgress(2, true, true, Map.of(), Map.of()))));
+        assertThat(apply(TERM, new Step.Swap(2)).applied()).isTrue();
+        assertThat(ledger.state().journal().live().sources())
+                .isEqualTo(before.live().sources());
+        assertThat(ledger.state().journal().prior()).isEqualTo(before.prior());
+    }
+
+    @Test
     void aCheckpointOfAnEarlierGenerationIsVoid() {
         startGeneration();
         CheckpointId overtaken = ledger.state().nextCheckpoint();
@@ -156,7 +198,9 @@ class LedgerTest {
     }
 
     private Verdict publish(EpochId epoch, long point) {
-        return apply(TERM, new Step.Publish(new Publication(epoch, new CommitPoint(point), 0, List.of()), 0));
+        return apply(
+                TERM,
+                new Step.Publish(new Publication(epoch, new CommitPoint(point), 0, List.of(), Optional.empty()), 0));
     }
 
     private Verdict checkpoint(CheckpointId id, boolean filled) {
@@ -165,7 +209,7 @@ class LedgerTest {
                 new Step.RecordCheckpoint(
                         new Checkpoint(id, CommitPoint.START),
                         Optional.of(new FillProgress(
-                                ledger.state().journal().lastMigration(), filled, Map.of(), Map.of()))));
+                                ledger.state().journal().lastMigration(), false, filled, Map.of(), Map.of()))));
     }
 
     private void startGeneration() {
@@ -177,13 +221,19 @@ class LedgerTest {
                         state.checkpoint().id()));
     }
 
+    private void beginRebuild() {
+        startGeneration();
+        migrate(ORDERS + TOTALS, 1);
+        begin(ORDERS + TOTALS.replace("amount", "id % 2"));
+    }
+
     private void begin(String sql) {
         apply(TERM, plan(sql));
     }
 
     private Step.BeginMigration plan(String sql) {
         Journal journal = ledger.state().journal();
-        var options = new PlanOptions(false, false, false, Optional.empty(), 1);
+        var options = new PlanOptions(false, true, false, Optional.empty(), 1);
         Plan plan = new Planner()
                 .plan(journal.live(), List.of(new SourceFile("graph.sql", sql)), options, journal.firstFreeNumber());
         return new Step.BeginMigration(
@@ -198,7 +248,10 @@ class LedgerTest {
         apply(TERM, new Step.Swap(version));
         apply(
                 TERM,
-                new Step.Publish(new Publication(new EpochId(1, version), CommitPoint.START, version, List.of()), 0));
+                new Step.Publish(
+                        new Publication(
+                                new EpochId(1, version), CommitPoint.START, version, List.of(), Optional.empty()),
+                        0));
     }
 
     private static Optional<WritePart.Conditions> read(String key, long point) {

@@ -10,6 +10,7 @@ import dev.shunt.admin.TableChange;
 import dev.shunt.admin.TableChange.Action;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.planner.PlannerRig.Write;
 import dev.shunt.planner.wiring.Lifting;
@@ -24,6 +25,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -104,6 +107,39 @@ class LarkspurChangesTest {
                 rig.verify("after all changes, and deletes");
             }
         }
+    }
+
+    @Test
+    void rebuildingTheLedgerStopsItsDescendantsAndNothingElse() throws IOException {
+        Workload workload = Workload.read(FOLDER, 0, 1);
+        var planner = new Planner();
+        Plan live = planner.plan(GraphVersion.EMPTY, workload.changes().get(11).graph(), PlannerRig.USUAL, 1);
+        List<SourceFile> desired = workload.changes().get(12).graph();
+
+        Plan green = planner.plan(live.next(), desired, PlannerRig.USUAL, live.nextFreeNumber());
+        Plan rebuild = planner.plan(
+                live.next(), desired, new PlanOptions(false, true, false, Optional.empty()), live.nextFreeNumber());
+
+        assertThat(green.rebuild()).isEmpty();
+        assertThat(rebuild.rebuild().orElseThrow().views())
+                .containsExactly("account_balances", "journal_lines", "tax_ledger_monthly", "tax_return_quarterly");
+        assertThat(rebuild.tables())
+                .anyMatch(table -> table.changeClass() == ChangeClass.REBUILD)
+                .noneMatch(table -> table.changeClass() == ChangeClass.GREEN);
+        assertThat(feeds(rebuild)).isLessThan(feeds(green));
+        Map<StoreId, Store> meanwhile = rebuild.transition().storesById();
+        assertThat(Upkeep.readBy(live.next().catalog().relations().get("tax_ledger_monthly"))
+                        .map(meanwhile::get)
+                        .filter(Store.Groups.class::isInstance))
+                .as("the old ledger")
+                .isNotEmpty()
+                .allMatch(store -> Upkeep.feedsOf(store).isEmpty());
+    }
+
+    private static int feeds(Plan plan) {
+        return plan.transition().stores().stream()
+                .mapToInt(store -> Upkeep.feedsOf(store).size())
+                .sum();
     }
 
     private static void apply(PlannerRig rig, Workload.Change change) throws SQLException {

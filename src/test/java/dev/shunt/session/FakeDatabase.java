@@ -5,6 +5,7 @@ import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
+import dev.shunt.database.Freeze;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -190,6 +192,11 @@ public final class FakeDatabase implements Database {
                     .filter(store -> store.id().equals(id))
                     .findAny()
                     .orElseThrow();
+        }
+
+        @Override
+        public Optional<Freeze> freeze() {
+            return Optional.empty();
         }
 
         @Override

@@ -19,6 +19,7 @@ enum Change {
     ROLL_UP(Feature.COARSE_SPREAD, "spread", ChangeClass.BACKFILL, Optional.of("spread")),
     FORK(Feature.HIGHER_FLOOR, "by_customer", ChangeClass.BACKFILL, Optional.of("orders")),
     GREEN(Feature.OTHER_KEY, "by_customer", ChangeClass.GREEN, Optional.of("orders")),
+    REBUILD(Feature.OTHER_KEY, "by_customer", ChangeClass.REBUILD, Optional.of("orders")),
     FAILING(Feature.FAILING, "shares", ChangeClass.BACKFILL, Optional.of("orders"));
 
     private final Feature feature;
@@ -37,13 +38,22 @@ enum Change {
         return Definition.PLAIN.toggle(feature);
     }
 
+    Rehearsal rehearsal(long seed) {
+        var rehearsal = new Rehearsal(seed);
+        if (this == REBUILD) {
+            rehearsal.cluster.operator.allowRebuilds();
+        }
+        return rehearsal;
+    }
+
     List<MigrationStep> steps() {
         return List.copyOf(
                 switch (this) {
                     case METADATA ->
                         EnumSet.of(MigrationStep.BEGIN, MigrationStep.SWAP, MigrationStep.ADOPT, MigrationStep.PUBLISH);
                     case FAILING -> EnumSet.of(MigrationStep.ROLL_BACK, MigrationStep.FREE);
-                    case IN_PLACE, ROLL_UP, FORK, GREEN -> EnumSet.range(MigrationStep.BEGIN, MigrationStep.PUBLISH);
+                    case IN_PLACE, ROLL_UP, FORK, GREEN, REBUILD ->
+                        EnumSet.range(MigrationStep.BEGIN, MigrationStep.PUBLISH);
                 });
     }
 

@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.Protocol.MigrationReport;
 import dev.shunt.admin.Protocol.Phase;
+import dev.shunt.loop.Futures;
+import dev.shunt.simulation.model.Definition;
+import dev.shunt.simulation.model.Feature;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -37,6 +42,11 @@ class EveryStepTest {
                         .flatMap(step -> Stream.of(Fault.values()).map(fault -> Arguments.of(change, step, fault))));
     }
 
+    static Stream<Arguments> faultsOnTheWayBack() {
+        return EnumSet.range(MigrationStep.SCAN, MigrationStep.PUBLISH).stream()
+                .flatMap(step -> Stream.of(Fault.values()).map(fault -> Arguments.of(step, fault)));
+    }
+
     static Stream<Arguments> cancels() {
         return Stream.of(Change.values())
                 .filter(change -> change != Change.FAILING)
@@ -48,10 +58,8 @@ class EveryStepTest {
     @ParameterizedTest(name = "{0}, {1}: {2}")
     @MethodSource("faults")
     void aMigrationEndsAsItWouldHaveAndRedoesNoSavedWork(Change change, MigrationStep step, Fault fault) {
-        var rehearsal = new Rehearsal(seed(change, step, fault));
-        Ambush.Moment moment = fault == Fault.COORDINATOR_CRASHES_AFTER || fault == Fault.SHARD_LEADER_CRASHES_AFTER
-                ? Ambush.Moment.AFTER
-                : Ambush.Moment.BEFORE;
+        var rehearsal = change.rehearsal(seed(change, step, fault));
+        Ambush.Moment moment = momentOf(fault);
         var savedAtFault = new AtomicLong();
         var scannedAtFault = new AtomicLong();
         CompletableFuture<Void> struck = rehearsal.ambush(step, moment, caught -> {
@@ -81,7 +89,7 @@ class EveryStepTest {
     @ParameterizedTest(name = "{0}, {1}: {2}")
     @MethodSource("cancels")
     void aCancelUpToTheSwapLeavesNoTraceAndALaterOneIsTooLate(Change change, MigrationStep step, Rollback rollback) {
-        var rehearsal = new Rehearsal(seed(change, step, rollback));
+        var rehearsal = change.rehearsal(seed(change, step, rollback));
         Ambush.Moment moment = step == MigrationStep.BEGIN ? Ambush.Moment.AFTER : Ambush.Moment.BEFORE;
         CompletableFuture<Void> cancelled = rehearsal.ambush(step, moment, _ -> rehearsal.cancelNow());
         CompletableFuture<Void> struck = disturb(rehearsal, rollback);
@@ -97,6 +105,46 @@ class EveryStepTest {
                     .isEqualTo(Phase.DONE);
             rehearsal.finish();
         }
+    }
+
+    @ParameterizedTest(name = "{0}: {1}")
+    @MethodSource("faultsOnTheWayBack")
+    void aCancelledRebuildBringsTheOldViewsUpToDateWhateverStrikesMeanwhile(MigrationStep step, Fault fault) {
+        Rehearsal rehearsal = Change.REBUILD.rehearsal(seed(MigrationStep.ROLL_BACK, step, fault));
+        var _ = rehearsal.ambush(MigrationStep.SCAN, Ambush.Moment.BEFORE, _ -> rehearsal.cancelNow());
+        var struck = new CompletableFuture<Void>();
+        var _ = rehearsal.ambush(
+                MigrationStep.ROLL_BACK,
+                Ambush.Moment.AFTER,
+                _ -> Futures.forward(
+                        rehearsal.ambush(step, momentOf(fault), caught -> strike(rehearsal, fault, caught)), struck));
+
+        MigrationReport report = rehearsal.migrate(Change.REBUILD.target());
+        assertThat(rehearsal.cluster.state().published().freeze()).isEmpty();
+        rehearsal.finish();
+
+        assertThat(struck).isDone();
+        assertThat(report.phase()).isEqualTo(Phase.ROLLED_BACK);
+        assertThat(rehearsal.cluster.audits.migrations().live()).isEqualTo(Definition.PLAIN);
+        assertThat(rehearsal.world.counts()).containsKey("read: of a frozen view");
+    }
+
+    @Test
+    void aRebuildThatFailsBringsTheOldViewsUpToDate() {
+        Rehearsal rehearsal = Change.REBUILD.rehearsal(seed(Change.REBUILD, Change.FAILING));
+
+        MigrationReport report = rehearsal.migrate(Change.REBUILD.target().toggle(Feature.FAILING));
+        rehearsal.finish();
+
+        assertThat(report.phase()).isEqualTo(Phase.ROLLED_BACK);
+        assertThat(report.detail()).contains("shares fails");
+        assertThat(rehearsal.world.counts()).containsKeys("read: of a frozen view", "swap: back from a rebuild");
+    }
+
+    private static Ambush.Moment momentOf(Fault fault) {
+        return fault == Fault.COORDINATOR_CRASHES_AFTER || fault == Fault.SHARD_LEADER_CRASHES_AFTER
+                ? Ambush.Moment.AFTER
+                : Ambush.Moment.BEFORE;
     }
 
     private static void strike(Rehearsal rehearsal, Fault fault, Ambush.Caught caught) {

@@ -20,15 +20,16 @@ enum MigrationStep {
     ADOPT,
     PUBLISH,
     ROLL_BACK,
-    /** The workers go back to the live dataflow, and free the hidden state. */
+    /** The workers go back to the live dataflow, or start on the way to it, and free the hidden state. */
     FREE;
 
     /** {@code action} is a {@link Step} or a request, and {@code journal} is as it stood before. */
     boolean matches(Object action, Journal journal) {
         boolean swapped = journal.running().filter(Journal.Running::swapped).isPresent();
-        boolean rolledBack = journal.running().isEmpty()
-                && !journal.history().isEmpty()
-                && journal.history().getLast().report().phase() == Phase.ROLLED_BACK;
+        boolean rolledBack = journal.running()
+                .map(Journal.Running::isUndoing)
+                .orElseGet(() -> !journal.history().isEmpty()
+                        && journal.history().getLast().report().phase() == Phase.ROLLED_BACK);
         return switch (this) {
             case BEGIN -> action instanceof Step.BeginMigration;
             case SCAN ->

@@ -22,9 +22,11 @@ final class RandomRun {
 
     private final World world;
     private final SimulatedCluster cluster;
-    private boolean ending;
+    private final boolean allowRebuild;
+private boolean ending;
 
-    private RandomRun(World world) {
+    private RandomRun(World world, boolean allowRebuild) {
+this.allowRebuild = allowRebuild;
         this.world = world;
         cluster = new SimulatedCluster(world, Setup.draw(world));
         world.trace("setup", cluster.setup);
@@ -32,7 +34,7 @@ final class RandomRun {
 
     static World of(long seed) {
         var world = new World(seed);
-        new RandomRun(world).run();
+        new RandomRun(world, seed % 2 == 0).run();
         return world;
     }
 
@@ -73,7 +75,7 @@ final class RandomRun {
     }
 
     private PlanOptions options() {
-        return new PlanOptions(world.chance(0.1), false, true, Optional.empty(), world.pick(List.of(0, 2_000, 8_000)));
+        return new PlanOptions(world.chance(0.1), allowRebuild, true, Optional.empty(), world.pick(List.of(0, 2_000, 8_000)));
     }
 
     /** Going back may find the old state retained, and swap it in with no scan and no checkpoint. */

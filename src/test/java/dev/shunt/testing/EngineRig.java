@@ -1,6 +1,7 @@
 package dev.shunt.testing;
 
 import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Freeze;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
@@ -24,6 +25,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -186,11 +188,16 @@ public final class EngineRig implements AutoCloseable {
 
     /** The last epoch, read through a catalog that fits its dataflow. */
     public Snapshot snapshot(Catalog catalog) {
+        return snapshot(catalog, Optional.empty());
+    }
+
+    public Snapshot snapshot(Catalog catalog, Optional<Freeze> freeze) {
         return new RigSnapshot(
                 new CommitPoint(epoch),
                 catalog,
                 dataflow.stores().stream().collect(Collectors.toMap(Store::id, store -> store)),
                 failures,
+                freeze,
                 states.stream().map(ShardState::seal).toList());
     }
 

@@ -4,6 +4,7 @@ import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Freeze;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Flow;
@@ -24,6 +25,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Base tables held in lists, for running queries with no cluster. It records what it is asked for. */
@@ -114,6 +116,11 @@ public final class MemorySnapshot implements Snapshot {
     @Override
     public Store store(StoreId id) {
         return stores.get(id.number());
+    }
+
+    @Override
+    public Optional<Freeze> freeze() {
+        return Optional.empty();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.shunt.testing;
 
 import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Freeze;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Flow;
@@ -13,6 +14,7 @@ import dev.shunt.topology.ShardId;
 import dev.shunt.value.RowCursor;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** All the shards of an {@link EngineRig} after one epoch. */
 record RigSnapshot(
@@ -20,6 +22,7 @@ record RigSnapshot(
         Catalog catalog,
         Map<StoreId, Store> stores,
         List<RowFailure> failures,
+        Optional<Freeze> freeze,
         List<StateSnapshot> shards)
         implements Snapshot {
     @Override

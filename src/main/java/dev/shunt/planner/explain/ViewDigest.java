@@ -5,13 +5,13 @@ import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.normalize.NormalView;
 import java.util.List;
 
-/** Enough of a view to tell how a later one differs: in its text, its rows or its columns. */
-public record ViewDigest(Identity text, Identity rows, Identity columns) {
+/** Enough of a view to tell how a later one differs: in its text, its rows or its columns; and what it reads. */
+public record ViewDigest(Identity text, Identity rows, Identity columns, List<String> inputs) {
     public static ViewDigest of(NormalView view) {
         return new ViewDigest(
                 textOf(view.definition()),
                 rowsOf(view),
-                Identity.of("columns").andInOrder(view.block().columns()));
+                Identity.of("columns").andInOrder(view.block().columns()), view.inputs());
     }
 
     public static Identity rowsOf(NormalView view) {

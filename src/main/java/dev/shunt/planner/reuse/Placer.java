@@ -23,14 +23,15 @@ public final class Placer {
     private final Map<StoreId, Design> designs = new HashMap<>();
     private final Map<StoreId, Placement> placements = new HashMap<>();
 
-    /** The stores of the {@code refreshed} views are built anew, whatever is live. */
+    /** The stores of the {@code refreshed} views are built anew, whatever is live. The {@code unpatched} get no forks. */
     public Placer(
             LiveState live,
             Collection<Store.Table> tables,
             List<Design> all,
             Set<String> refreshed,
+            Set<String> unpatched,
             IntSupplier numbers) {
-        this.bench = new Workbench(live, numbers);
+        this.bench = new Workbench(live, unpatched, numbers);
         this.refreshed = refreshed;
         for (Store.Table table : tables) {
             bench.circuit().put(table);

@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 /** The live state, with all that has been decided so far. */
 final class Workbench {
     private final LiveState live;
+    private final Set<String> unpatched;
     private final IntSupplier numbers;
     /** Live parts have their live wires, and new parts those that they will have after the swap. */
     private final Circuit circuit;
@@ -34,7 +35,8 @@ final class Workbench {
     private final Set<StoreId> claimed = new HashSet<>();
     private final Set<StoreId> filling = new HashSet<>();
 
-    Workbench(LiveState live, IntSupplier numbers) {
+    Workbench(LiveState live, Set<String> unpatched, IntSupplier numbers) {
+        this.unpatched = unpatched;
         this.live = live;
         this.numbers = numbers;
         this.circuit = live.circuit().copy();
@@ -126,6 +128,9 @@ final class Workbench {
 
     /** Live stores that the design could start from: its view's own, and those that nothing else is to use. */
     List<Store.Derived> counterparts(Design design, List<Wire> wires) {
+        if (unpatched.contains(design.view())) {
+            return List.of();
+        }
         return wires.stream()
                 .map(wire -> wire.input().stores().stream().map(this::original).toList())
                 .distinct()

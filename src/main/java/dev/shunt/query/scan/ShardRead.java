@@ -4,6 +4,7 @@ import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.RowFailure;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.query.operator.Cancellation;
@@ -32,16 +33,19 @@ public final class ShardRead implements RowCursor {
 
     /** All of a table or view. Throws the failure of any row that makes it, or a view that it reads, fail. */
     public static ShardRead of(String name, Snapshot snapshot) {
-        Catalog.Readable readable = snapshot.catalog().relations().get(name);
-        if (readable == null) {
+        Catalog.Readable listed = snapshot.catalog().relations().get(name);
+        if (listed == null) {
             throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name));
         }
+        Catalog.Readable readable =
+                snapshot.freeze().map(freeze -> freeze.redirect(name, listed)).orElse(listed);
         // A failure turns into NULLs further down, which can fail in turn. Checks are listed with causes first.
         snapshot.failures().stream()
                 .filter(failure -> readable.checks().contains(failure.check()))
                 .min(Comparator.comparingInt(failure -> readable.checks().indexOf(failure.check())))
                 .ifPresent(failure -> {
-                    throw explain(failure, name, snapshot.catalog());
+                    StoreId check = listed.checks().get(readable.checks().indexOf(failure.check()));
+                    throw explain(failure, check, name, snapshot.catalog());
                 });
         return new ShardRead(snapshot, readable.flows());
     }
@@ -88,10 +92,10 @@ public final class ShardRead implements RowCursor {
         return new ShardRead(snapshot, flows.stream().map(change).toList());
     }
 
-    private static SqlException explain(RowFailure failure, String name, Catalog catalog) {
+    private static SqlException explain(RowFailure failure, StoreId check, String name, Catalog catalog) {
         // Every view inherits the checks of those it reads, so the one at fault has the fewest.
         String origin = catalog.relations().entrySet().stream()
-                .filter(view -> view.getValue().checks().contains(failure.check()))
+                .filter(view -> view.getValue().checks().contains(check))
                 .min(Comparator.comparing((Map.Entry<String, Catalog.Readable> view) ->
                                 view.getValue().checks().size())
                         .thenComparing(view -> !view.getKey().equals(name))

@@ -1,6 +1,7 @@
 package dev.shunt.session.transaction;
 
 import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Freeze;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Flow;
@@ -9,6 +10,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.value.RowCursor;
 import java.util.List;
+import java.util.Optional;
 
 /** One statement's use of the snapshot that its transaction holds, and will close. */
 record BorrowedSnapshot(Snapshot snapshot) implements Snapshot {
@@ -25,6 +27,11 @@ record BorrowedSnapshot(Snapshot snapshot) implements Snapshot {
     @Override
     public Store store(StoreId id) {
         return snapshot.store(id);
+    }
+
+    @Override
+    public Optional<Freeze> freeze() {
+        return snapshot.freeze();
     }
 
     @Override

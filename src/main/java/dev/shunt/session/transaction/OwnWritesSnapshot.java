@@ -1,6 +1,7 @@
 package dev.shunt.session.transaction;
 
 import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Freeze;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Flow;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * A snapshot in which base tables show a transaction's uncommitted changes, and views do not.
@@ -74,6 +76,11 @@ final class OwnWritesSnapshot implements Snapshot {
     public Store store(StoreId id) {
         Store.Table store = storeByAlias.get(id);
         return store == null ? committed.store(id) : new Store.Table(id, store.keyColumns(), store.missingValues());
+    }
+
+    @Override
+    public Optional<Freeze> freeze() {
+        return committed.freeze();
     }
 
     @Override

@@ -2,8 +2,10 @@ package dev.shunt.simulation.audit;
 
 import dev.shunt.admin.Protocol.MigrationReport;
 import dev.shunt.admin.Protocol.Phase;
+import dev.shunt.database.CommitPoint;
 import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.Step;
+import dev.shunt.protocol.Publication;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Expected;
 import dev.shunt.simulation.model.Feature;
@@ -24,6 +26,11 @@ public final class MigrationAudit implements Observer {
     private final Set<Long> cancelled = new HashSet<>();
     private final Map<Long, Long> versionByMigration = new HashMap<>();
     private final List<Expected> versions = new ArrayList<>(List.of(Expected.NOTHING));
+    private final Set<Long> rolledBack = new HashSet<>();
+
+    /** For each version that a rebuild began from, the point that had been published by then. */
+    private final Map<Long, CommitPoint> publishedAtFreeze = new HashMap<>();
+
     private long versionReportedDone;
 
     MigrationAudit(World world) {
@@ -42,12 +49,25 @@ public final class MigrationAudit implements Observer {
     }
 
     public void reported(MigrationReport report) {
-        boolean swapped = versionByMigration.containsKey(report.id());
+        boolean swapped = versionByMigration.containsKey(report.id()) && !rolledBack.contains(report.id());
         world.check(report.phase() != Phase.DONE || swapped, "%s was never swapped in", report);
         world.check(report.phase() != Phase.ROLLED_BACK || !swapped, "%s was swapped in", report);
-        if (report.phase() == Phase.DONE && swapped) {
+        // A rebuild that is rolled back also ends in a swap, to the old definitions.
+        if (report.phase().hasEnded() && versionByMigration.containsKey(report.id())) {
             versionReportedDone = Math.max(versionReportedDone, versionByMigration.get(report.id()));
         }
+    }
+
+    /** Only a rebuild freezes views, and never at a point that some read may have passed. */
+    void frozen(Publication publication) {
+        publication
+                .freeze()
+                .ifPresent(freeze -> world.check(
+                        publishedAtFreeze.containsKey(publication.version())
+                                && freeze.point().covers(publishedAtFreeze.get(publication.version()))
+                                && publication.point().covers(freeze.point()),
+                        "%s has no right to its freeze",
+                        publication));
     }
 
     public Definition live() {
@@ -75,6 +95,11 @@ public final class MigrationAudit implements Observer {
             case Step.BeginMigration(Migration migration, var _) -> {
                 world.check(!tokens.containsValue(migration.token()), "%s began twice", migration.token());
                 tokens.put(migration.id(), migration.token());
+                if (migration.plan().rebuild().isPresent()) {
+                    publishedAtFreeze.put(
+                            commit.after().journal().live().number(),
+                            commit.after().published().point());
+                }
                 world.trace(
                         "migrating to",
                         requested.get(migration.token()),
@@ -82,21 +107,25 @@ public final class MigrationAudit implements Observer {
             }
             case Step.Swap(long migration) ->
                 swapped(migration, commit.after().journal().live().number());
-            case Step.RollBack step ->
+            case Step.RollBack step -> {
+                rolledBack.add(step.migration());
                 world.check(
                         cancelled.contains(step.migration())
                                 || definitionOf(step.migration()).has(Feature.FAILING),
                         "%s without cause",
                         step);
+            }
             default -> {}
         }
     }
 
     private void swapped(long migration, long version) {
-        world.check(!definitionOf(migration).has(Feature.FAILING), "a failing view went live");
+        Definition definition = rolledBack.contains(migration) ? live() : definitionOf(migration);
+        world.count(rolledBack.contains(migration) ? "swap: back from a rebuild" : "swap: forward");
+        world.check(!definition.has(Feature.FAILING), "a failing view went live");
         world.check(versionByMigration.put(migration, version) == null, "migration %d was swapped twice", migration);
         world.check(version == versions.size(), "version %d is out of turn", version);
-        versions.add(versions.getLast().followedBy(definitionOf(migration), version));
+        versions.add(versions.getLast().followedBy(definition, version));
     }
 
     private Definition definitionOf(long migration) {

@@ -1,6 +1,7 @@
 package dev.shunt.simulation.audit;
 
 import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Freeze;
 import dev.shunt.protocol.Publication;
 import dev.shunt.simulation.model.Tables;
 import dev.shunt.simulation.world.World;
@@ -10,7 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
-/** Every read equals one definition over exactly the writes up to its point, and no read goes back. */
+/** Every read equals one definition over exactly the writes up to its point, or to its freeze, and no read goes back. */
 public final class ReadAudit {
     /** What a read that starts now must show at least. */
     public record Floor(CommitPoint point, long version) {}
@@ -41,11 +42,15 @@ public final class ReadAudit {
                 publication);
         point = Collections.max(List.of(point, publication.point()));
         version = Math.max(version, publication.version());
+        migrations.frozen(publication);
     }
 
     public void scanned(Publication publication, String relation, List<List<Integer>> rows) {
         world.count("read: checked", relation, publication);
-        Optional<Tables> tables = writes.at(publication.point());
+        Optional<Freeze> freeze =
+                publication.freeze().filter(frozen -> frozen.views().contains(relation));
+        freeze.ifPresent(_ -> world.count("read: of a frozen view"));
+        Optional<Tables> tables = writes.at(freeze.map(Freeze::point).orElse(publication.point()));
         world.check(tables.isPresent(), "%s is not at the end of a transaction", publication);
         tables.ifPresent(base -> {
             List<List<Integer>> expected =

@@ -87,8 +87,7 @@ public final class ScanAudit implements Observer {
         startByGeneration.putIfAbsent(
                 state.generation().number(), state.checkpoint().id());
         Optional<Journal.Running> filling = state.journal().filling();
-        runningFills =
-                filling.map(running -> fillsOf(running.migration().plan())).orElse(Set.of());
+        runningFills = filling.map(running -> fillsOf(running.plan())).orElse(Set.of());
         if (!state.generation().equals(commit.before().generation()) && filling.isPresent()) {
             world.count(rowsSaved(runningFills) > 0 ? "fill: resumed from a checkpoint" : "fill: begun again");
         }

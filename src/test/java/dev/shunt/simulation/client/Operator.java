@@ -8,7 +8,6 @@ import dev.shunt.admin.Protocol.ApplyReply;
 import dev.shunt.admin.Protocol.ApplyRequest;
 import dev.shunt.admin.Protocol.History;
 import dev.shunt.admin.Protocol.MigrationReport;
-import dev.shunt.admin.Protocol.Phase;
 import dev.shunt.admin.Protocol.PlanRequest;
 import dev.shunt.admin.Protocol.Status;
 import dev.shunt.admin.Protocol.Watch;
@@ -41,11 +40,17 @@ public final class Operator {
     private final World world;
     private final MigrationAudit audit;
     private final Supplier<Door> anyDoor;
+    private boolean allowRebuild;
 
     public Operator(World world, MigrationAudit audit, Supplier<Door> anyDoor) {
         this.world = world;
         this.audit = audit;
         this.anyDoor = anyDoor;
+    }
+
+    /** From now on, views may go stale in changes that bring no options of their own. */
+    public void allowRebuilds() {
+        allowRebuild = true;
     }
 
     /** Creates the graph and loads its rows. */
@@ -64,7 +69,7 @@ public final class Operator {
     }
 
     public CompletableFuture<Optional<MigrationReport>> begin(Definition definition) {
-        return begin(definition, new PlanOptions(false, false, true, Optional.empty()));
+        return begin(definition, new PlanOptions(false, allowRebuild, true, Optional.empty()));
     }
 
     public CompletableFuture<Optional<MigrationReport>> begin(Definition definition, PlanOptions options) {
@@ -82,7 +87,7 @@ public final class Operator {
 
     public CompletableFuture<MigrationReport> follow(MigrationReport report) {
         audit.reported(report);
-        return report.phase() == Phase.DONE || report.phase() == Phase.ROLLED_BACK
+        return report.phase().hasEnded()
                 ? CompletableFuture.completedFuture(report)
                 : run(Protocol.WATCH, new Watch(report.id()), MigrationReport.class)
                         .thenCompose(this::follow);
