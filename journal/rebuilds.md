@@ -34,4 +34,5 @@ taken out, 71 of the simulation's 391 every-step cases and 40 of its 300 random 
    with it, so a roll-back cannot fail to plan.
 
 The price of the second is that a cancel takes as long as a rebuild, however early it comes, and that the journalled plan
-doubles (174 to 342 KB compressed for Larkspur). Roll-backs are rare, and the owner has accepted stale reads.
+doubles (174 to 342 KB compressed, for Larkspur's change 13). We expect roll-backs to be rare, and stale
+reads have been accepted anyway.

@@ -13,4 +13,11 @@ public record PlanOptions(
     public PlanOptions(boolean fullRefresh, boolean allowRebuild, boolean allowDataLoss, Optional<Budget> budget) {
         this(fullRefresh, allowRebuild, allowDataLoss, budget, 0);
     }
+
+    public boolean letsGoStale(String view) {
+        return allowRebuild
+                || budget.flatMap(Budget::mayGoStale)
+                        .filter(views -> views.contains(view))
+                        .isPresent();
+    }
 }

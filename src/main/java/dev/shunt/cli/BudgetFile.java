@@ -10,11 +10,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** A budget as it is written, in a {@code shunt.toml} or in flags of the same names. */
 record BudgetFile(
-        Optional<String> window, Optional<String> maxDisk, Optional<String> maxMemory, Optional<String> cpuShare) {
+        Optional<String> window,
+        Optional<String> maxDisk,
+        Optional<String> maxMemory,
+        Optional<String> cpuShare,
+        Optional<Set<String>> mayGoStale) {
     private static final String NAME = "shunt.toml";
 
     /** From the file in the graph's folder, or else the one next to that folder. */
@@ -30,7 +35,8 @@ record BudgetFile(
             return Toml.MAPPER.readValue(file.toFile(), BudgetFile.class).budget();
         } catch (JsonProcessingException e) {
             throw new IOException(
-                    "%s may set window, max-disk, max-memory and cpu-share: %s".formatted(file, e.getOriginalMessage()),
+                    "%s may set window, max-disk, max-memory, cpu-share and may-go-stale: %s"
+                            .formatted(file, e.getOriginalMessage()),
                     e);
         } catch (IllegalArgumentException e) {
             throw new IOException(file + ": " + e.getMessage(), e);
@@ -42,7 +48,8 @@ record BudgetFile(
                 window.map(Units::millis),
                 maxDisk.map(Units::bytes),
                 maxMemory.map(Units::bytes),
-                cpuShare.map(Units::share));
+                cpuShare.map(Units::share),
+                mayGoStale);
     }
 
     /** Loaded only if there is a file, as start-up is most of a command's time. */

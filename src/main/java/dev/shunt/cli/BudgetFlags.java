@@ -32,6 +32,6 @@ final class BudgetFlags {
     private Optional<String> cpuShare = Optional.empty();
 
     Budget budget() {
-        return new BudgetFile(window, disk, memory, cpuShare).budget();
+        return new BudgetFile(window, disk, memory, cpuShare, Optional.empty()).budget();
     }
 }

@@ -85,7 +85,7 @@ final class Admissions {
     CompletableFuture<Admission> admit(Journal journal, PlanRequest request) {
         Optional<Preview> previewed = lastPreview;
         lastPreview = Optional.empty();
-        if (!budgetOf(request).equals(Budget.UNLIMITED)) {
+        if (!budgetOf(request).isUnlimited()) {
             return judge(journal, request, Look.CLOSE);
         }
         return previewed
@@ -156,7 +156,7 @@ final class Admissions {
                         },
                         term.loop())
                 .thenComposeAsync(
-                        survey -> survey.complete() || candidate.budget.equals(Budget.UNLIMITED)
+                        survey -> survey.complete() || candidate.budget.isUnlimited()
                                 ? CompletableFuture.completedFuture(rule(candidate, survey.observations()))
                                 : rule(candidate, look, RETRY_DELAY),
                         background)
@@ -173,7 +173,7 @@ final class Admissions {
             forecast = CostModel.forecast(candidate.plan, candidate.scope, observed, candidate.speed, candidate.budget);
         } catch (RuntimeException failure) {
             // Expressions are run on made-up rows here. If that fails, it must not bar a change that has no budget.
-            if (!candidate.budget.equals(Budget.UNLIMITED)) {
+            if (!candidate.budget.isUnlimited()) {
                 throw failure;
             }
             LOG.warn("could not estimate a migration", failure);

@@ -26,9 +26,8 @@ public final class Planner {
                     stopping -> new Planning(live, graph, options, stopping, firstFreeNumber).plan(desired);
             Plan plan = planning.apply(Set.of());
             if (!plan.tables().isEmpty()) {
-                return options.allowRebuild()
-                        ? RebuildPlanning.instead(plan, live, planning).orElse(plan)
-                        : plan;
+                return RebuildPlanning.instead(plan, live, options::letsGoStale, planning)
+                        .orElse(plan);
             }
         }
         return new Plan(List.of(), live.dataflow(), live, firstFreeNumber, Map.of());

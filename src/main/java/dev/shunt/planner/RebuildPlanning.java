@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -34,11 +35,13 @@ final class RebuildPlanning {
 
     private final GraphVersion live;
     private final Plan green;
+    private final Predicate<String> mayGoStale;
     private final Map<StoreId, Store> liveStores;
     private final Upkeep upkeep;
     private final Map<String, List<String>> readers = new HashMap<>();
 
-    private RebuildPlanning(GraphVersion live, Plan green) {
+    private RebuildPlanning(GraphVersion live, Plan green, Predicate<String> mayGoStale) {
+        this.mayGoStale = mayGoStale;
         this.live = live;
         this.green = green;
         liveStores = live.dataflow().storesById();
@@ -55,10 +58,16 @@ final class RebuildPlanning {
      *
      * @param planning gives a plan that patches none of the given views, and retains nothing
      */
-    static Optional<Plan> instead(Plan green, GraphVersion live, Function<Set<String>, Plan> planning) {
-        var first = new RebuildPlanning(live, green);
+    static Optional<Plan> instead(
+            Plan green, GraphVersion live, Predicate<String> mayGoStale, Function<Set<String>, Plan> planning) {
+        if (live.views().keySet().stream().noneMatch(mayGoStale)) {
+            return Optional.empty();
+        }
+        var first = new RebuildPlanning(live, green, mayGoStale);
         Set<String> unpatched = first.withDescendants(first.candidates());
-        return unpatched.isEmpty() ? Optional.empty() : new RebuildPlanning(live, planning.apply(unpatched)).plan();
+        return unpatched.isEmpty()
+                ? Optional.empty()
+                : new RebuildPlanning(live, planning.apply(unpatched), mayGoStale).plan();
     }
 
     private Optional<Plan> plan() {
@@ -88,9 +97,9 @@ final class RebuildPlanning {
 
     /** A view that is computed on read from a base table would need a fork of that, and tables cannot be forked. */
     private boolean canFreeze(String view) {
-        return readBy(withDescendants(List.of(view))).stream()
-                .map(liveStores::get)
-                .allMatch(Store.Derived.class::isInstance);
+        Set<String> stopping = withDescendants(List.of(view));
+        return stopping.stream().allMatch(mayGoStale)
+                && readBy(stopping).stream().map(liveStores::get).allMatch(Store.Derived.class::isInstance);
     }
 
     private boolean savesAnyOf(Set<StoreId> stopped, String view) {

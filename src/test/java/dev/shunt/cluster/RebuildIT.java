@@ -130,10 +130,6 @@ class RebuildIT {
                         SQLException.class,
                         refusal -> assertThat(refusal.getSQLState()).isEqualTo("55000"));
         assertThat(rows(reader, "journal_lines").point).contains(said.get().point());
-        System.out.println("MEASURE " + seconds + " " + begun.estimate().seconds() + " "
-                + admin.history().migrations().stream()
-                        .map(m -> m.phase() + " " + m.elapsedMillis() + " " + m.work())
-                        .toList());
         return begun;
     }
 

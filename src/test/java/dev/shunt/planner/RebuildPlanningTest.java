@@ -2,12 +2,14 @@ package dev.shunt.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.admin.Budget;
 import dev.shunt.admin.ChangeClass;
 import dev.shunt.admin.PlanOptions;
 import dev.shunt.admin.TableChange;
 import dev.shunt.algebra.SourceFile;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** When a rebuild is chosen. That its answers are right is for the differential tests and the simulation. */
@@ -47,10 +49,29 @@ class RebuildPlanningTest {
         assertThat(plan.next().retainsPrior()).isTrue();
     }
 
+    @Test
+    void withoutTheFlagEveryViewThatWouldStopMustBeNamed() {
+        String busy = view("busy", "SELECT party FROM counts WHERE n > 9");
+
+        assertThat(classOfCounts(regroup(busy, naming()))).isEqualTo(ChangeClass.GREEN);
+        assertThat(classOfCounts(regroup(busy, naming("counts")))).isEqualTo(ChangeClass.GREEN);
+        assertThat(classOfCounts(regroup(busy, naming("counts", "busy")))).isEqualTo(ChangeClass.REBUILD);
+    }
+
+    private static PlanOptions naming(String... views) {
+        var budget = new Budget(
+                Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty(), Optional.of(Set.of(views)));
+        return new PlanOptions(false, false, false, Optional.of(budget));
+    }
+
     private static Plan regroup(String otherViews) {
+        return regroup(otherViews, ALLOWED);
+    }
+
+    private static Plan regroup(String otherViews, PlanOptions options) {
         var planner = new Planner();
         Plan live = planner.plan(GraphVersion.EMPTY, graph(BY_BUYER, otherViews), ALLOWED, 1);
-        return planner.plan(live.next(), graph(BY_SELLER, otherViews), ALLOWED, live.nextFreeNumber());
+        return planner.plan(live.next(), graph(BY_SELLER, otherViews), options, live.nextFreeNumber());
     }
 
     private static ChangeClass classOfCounts(Plan plan) {

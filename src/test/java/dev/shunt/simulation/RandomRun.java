@@ -23,10 +23,10 @@ final class RandomRun {
     private final World world;
     private final SimulatedCluster cluster;
     private final boolean allowRebuild;
-private boolean ending;
+    private boolean ending;
 
     private RandomRun(World world, boolean allowRebuild) {
-this.allowRebuild = allowRebuild;
+        this.allowRebuild = allowRebuild;
         this.world = world;
         cluster = new SimulatedCluster(world, Setup.draw(world));
         world.trace("setup", cluster.setup);
@@ -75,7 +75,8 @@ this.allowRebuild = allowRebuild;
     }
 
     private PlanOptions options() {
-        return new PlanOptions(world.chance(0.1), allowRebuild, true, Optional.empty(), world.pick(List.of(0, 2_000, 8_000)));
+        return new PlanOptions(
+                world.chance(0.1), allowRebuild, true, Optional.empty(), world.pick(List.of(0, 2_000, 8_000)));
     }
 
     /** Going back may find the old state retained, and swap it in with no scan and no checkpoint. */
