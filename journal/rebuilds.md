@@ -13,6 +13,10 @@ to 286, against 280 when nothing runs. The planner had patched `account_balances
 the old ledger had to stay fresh for it. The change is now planned a second time with no patches below the rebuilt views,
 which gives 280. These are counts of feeds; the time saved was not measured.
 
+**A trap.** Lookups [trace a key](lookups-in-join-views.md) through an index's feeds, trusting that both stand at one point.
+For a frozen view they do not, and rows would be missed, so its lookups are not traced. Reading the code found this; the
+rebuild tests read only whole views. `KeyTracerTest` now holds it.
+
 **Where it stops** (reasoned).
 
 1. At whichever epoch the shards first meet the dataflow, made known with the next checkpoint. Reads between the two would

@@ -1,6 +1,5 @@
 package dev.shunt.cluster;
 
-import java.util.SplittableRandom;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.testing.Postgres;
 import dev.shunt.workload.Loader;
@@ -12,6 +11,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
 /** The part of Larkspur that its change 13 touches or reads, with so many invoices that the change takes a while. */
@@ -57,14 +57,16 @@ final class TaxLedger {
 
     /** Each adds one row to {@code marks}, so a read can tell how many it has seen. */
     String nextTransaction() {
-var sql = new StringBuilder("BEGIN; INSERT INTO marks VALUES (%d);".formatted(transactions.size()));
-sql.append("DELETE FROM accessorial_charges WHERE id = %d;".formatted(random.nextLong(data.getLast().rows())));
-for (int i = 0; i < 10; i++) {
-long id = random.nextLong(data.getFirst().rows() * 6 / 5);
-sql.append("DELETE FROM invoices WHERE id = %d;".formatted(id));
-sql.append("INSERT INTO invoices VALUES (%d, 1, 1, '%s', '2026-%02d-15', 30, %d.25, 19);".formatted(id, i == 0 ? "void" : "issued", random.nextInt(1, 13), random.nextInt(9_000)));
-}
-transactions.add(sql.append("COMMIT").toString());
+        var sql = new StringBuilder("BEGIN; INSERT INTO marks VALUES (%d);".formatted(transactions.size()));
+        sql.append("DELETE FROM accessorial_charges WHERE id = %d;"
+                .formatted(random.nextLong(data.getLast().rows())));
+        for (int i = 0; i < 10; i++) {
+            long id = random.nextLong(data.getFirst().rows() * 6 / 5);
+            sql.append("DELETE FROM invoices WHERE id = %d;".formatted(id));
+            sql.append("INSERT INTO invoices VALUES (%d, 1, 1, '%s', '2026-%02d-15', 30, %d.25, 19);"
+                    .formatted(id, i == 0 ? "void" : "issued", random.nextInt(1, 13), random.nextInt(9_000)));
+        }
+        transactions.add(sql.append("COMMIT").toString());
         return transactions.getLast();
     }
 

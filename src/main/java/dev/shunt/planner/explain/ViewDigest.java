@@ -11,7 +11,8 @@ public record ViewDigest(Identity text, Identity rows, Identity columns, List<St
         return new ViewDigest(
                 textOf(view.definition()),
                 rowsOf(view),
-                Identity.of("columns").andInOrder(view.block().columns()), view.inputs());
+                Identity.of("columns").andInOrder(view.block().columns()),
+                view.inputs());
     }
 
     public static Identity rowsOf(NormalView view) {

@@ -24,9 +24,11 @@ public final class ShardRead implements RowCursor {
 
     private final Snapshot snapshot;
     private final List<Flow> flows;
+    private final boolean frozen;
     private RowCursor rows;
 
-    private ShardRead(Snapshot snapshot, List<Flow> flows) {
+    private ShardRead(Snapshot snapshot, List<Flow> flows, boolean frozen) {
+        this.frozen = frozen;
         this.snapshot = snapshot;
         this.flows = flows;
     }
@@ -47,7 +49,10 @@ public final class ShardRead implements RowCursor {
                     StoreId check = listed.checks().get(readable.checks().indexOf(failure.check()));
                     throw explain(failure, check, name, snapshot.catalog());
                 });
-        return new ShardRead(snapshot, readable.flows());
+        boolean frozen = snapshot.freeze()
+                .filter(freeze -> freeze.views().contains(name))
+                .isPresent();
+        return new ShardRead(snapshot, readable.flows(), frozen);
     }
 
     public ShardRead filter(Expression condition) {
@@ -73,8 +78,7 @@ public final class ShardRead implements RowCursor {
         Cancellation.check();
         if (rows == null) {
             List<Request> requests = flows.stream()
-                    .flatMap(flow ->
-                            KeyTracer.prefixes(flow, snapshot).stream().map(prefix -> new Request(flow, prefix)))
+                    .flatMap(flow -> prefixes(flow).stream().map(prefix -> new Request(flow, prefix)))
                     .toList();
             rows = new ChainedCursor<>(requests, request -> snapshot.scan(request.flow(), request.keyPrefix()));
         }
@@ -88,8 +92,13 @@ public final class ShardRead implements RowCursor {
         }
     }
 
+    /** The stores above a frozen view have moved on, so they cannot say where its rows are. */
+    private List<List<Object>> prefixes(Flow flow) {
+        return frozen ? KeyPrefixes.of(flow, snapshot::store) : KeyTracer.prefixes(flow, snapshot);
+    }
+
     private ShardRead map(UnaryOperator<Flow> change) {
-        return new ShardRead(snapshot, flows.stream().map(change).toList());
+        return new ShardRead(snapshot, flows.stream().map(change).toList(), frozen);
     }
 
     private static SqlException explain(RowFailure failure, StoreId check, String name, Catalog catalog) {

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.PlanOptions;
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Freeze;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
+import dev.shunt.planner.Rebuild;
 import dev.shunt.query.QueryRunner;
 import dev.shunt.sql.BoundStatement;
 import dev.shunt.sql.StatementBinder;
@@ -19,6 +22,7 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,6 +37,7 @@ class KeyTracerTest {
             """;
 
     private final List<Object> prefixesAsked = new ArrayList<>();
+    private Optional<Freeze> freeze = Optional.empty();
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -71,6 +76,32 @@ class KeyTracerTest {
         }
     }
 
+    @Test
+    void findTheRowsOfAFrozenViewThatItsInputsHaveSinceLost() {
+        String sql = TABLES
+                + "CREATE MATERIALIZED VIEW v AS SELECT id, n FROM sales JOIN (SELECT shop, count(*) AS n FROM sales GROUP BY shop) s USING (shop)";
+        var options = new PlanOptions(false, true, false, Optional.empty());
+        Plan live = new Planner().plan(GraphVersion.EMPTY, List.of(new SourceFile("graph.sql", sql)), options, 1);
+        var edited = new SourceFile(
+                "graph.sql", sql.replace("SELECT shop,", "SELECT item AS shop,").replace("BY shop", "BY item"));
+        Plan plan = new Planner().plan(live.next(), List.of(edited), options, live.nextFreeNumber());
+        Rebuild rebuild = plan.rebuild().orElseThrow();
+        Catalog catalog = live.next().catalog();
+        try (EngineRig rig = EngineRig.inMemory(2, 4, 1)) {
+            rig.fill(live.transition(), 1_000);
+            rig.write(live.next().dataflow(), rows(catalog));
+            List<List<String>> before = query(rig, catalog, "SELECT * FROM v WHERE id = 7");
+            rig.write(
+                    plan.transition(),
+                    List.of(EngineRig.delete(catalog.tables().get("sales").store(), 7L)));
+
+            freeze = Optional.of(new Freeze(CommitPoint.START, rebuild.views(), rebuild.images(), 0));
+            assertThat(query(rig, catalog, "SELECT * FROM v WHERE id = 7"))
+                    .hasSize(1)
+                    .isEqualTo(before);
+        }
+    }
+
     /** Some sales have no shop or an unknown one, and some shops have no sales. */
     private static List<RowChange> rows(Catalog catalog) {
         var rows = new ArrayList<RowChange>();
@@ -85,7 +116,7 @@ class KeyTracerTest {
     }
 
     private List<List<String>> query(EngineRig rig, Catalog catalog, String sql) {
-        try (Snapshot snapshot = rig.snapshot(catalog)) {
+        try (Snapshot snapshot = rig.snapshot(catalog, freeze)) {
             var query = (BoundStatement.Query) StatementBinder.bind(sql, catalog, List.of());
             return MemorySnapshot.text(new QueryRunner().run(query.rows(), List.of(), watched(snapshot)));
         }
