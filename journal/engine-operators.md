@@ -16,7 +16,7 @@ pair. Untouched rows are read lazily, so a semi join reads one partner and a hot
 
 **MIN and MAX** keep their twelve most extreme values in the group's record, and the rest in an overflow space. A plain
 multiset costs a get and a put for every row; `lane_daily` has about nine rows a group at 20M rows, so most groups never
-overflow. Twelve was not tuned.
+overflow. Twelve was not tuned. At 100M rows they do, so the overflow is now [packed](spooled-fills.md).
 
 **Measured** with all engines in one JVM over real storage (5 nodes, 30 shards, no sockets), on a machine that was busy
 with other work. So these are CPU times of the compute threads, and compared variants ran side by side.
