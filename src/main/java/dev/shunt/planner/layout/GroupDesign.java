@@ -181,13 +181,13 @@ public final class GroupDesign implements Design {
 
     private List<Wire> fromFinerGroups(Cell cell) {
         Atom.Group finer = cell.route().getFirst();
-        Wire keys = blueprint
-                .taps(Rows.of(finer))
-                .getFirst()
-                .where(filterOver(finer))
-                .wire(keysOver(List.of(finer)));
+        Tap groups = blueprint.taps(Rows.of(finer)).getFirst();
+        GroupDesign source = blueprint.groups(finer);
+        Cell wanted = cell.finer();
+        Pivot pivot = source.positions.containsKey(wanted.id()) ? Pivot.none(wanted) : Pivot.of(wanted, finer);
+        Wire keys = groups.where(filterOver(finer)).where(pivot.filter()).wire(keysOver(List.of(finer)));
         var values = new ArrayList<>(keys.columns());
-        values.add(StoredColumns.read(blueprint.groups(finer).held(cell.finer())));
+        values.add(StoredColumns.read(source.held(pivot.cell())));
         return List.of(keys.withColumns(values));
     }
 

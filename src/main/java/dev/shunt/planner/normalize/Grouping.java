@@ -118,6 +118,7 @@ final class Grouping {
         }
         return (kind == Kind.SUM ? simplerSum(argument) : Optional.<Term>empty())
                 .or(() -> addedUp(kind, argument))
+                .or(() -> kind == Kind.SUM ? addedUpWhere(argument) : Optional.empty())
                 .orElseGet(() -> leaf(kind, argument, group.finer().stream().toList()));
     }
 
@@ -167,6 +168,40 @@ final class Grouping {
             return Optional.of(unlessEmpty(same));
         }
         return kind == inner.kind() && kind != Kind.COUNT ? Optional.of(same) : Optional.empty();
+    }
+
+    /** A total of the finer groups whose keys pass a test, as in a pivot, is a total of the rows that pass it. */
+    private Optional<Term> addedUpWhere(Term argument) {
+        if (group.finer().isEmpty()
+                || !(argument instanceof Term.Call choice)
+                || choice.function() != Function.CASE
+                || choice.arguments().size() != 3
+                || !Terms.isNull(choice.argument(2))
+                || !Terms.leaves(choice.argument(0)).stream().allMatch(this::isFinerKey)
+                || !(choice.argument(1) instanceof Term.Leaf leaf)
+                || !(leaf.attribute() instanceof Measure inner)
+                || !inner.levels().isEmpty()) {
+            return Optional.empty();
+        }
+        Term test = beneath(choice.argument(0));
+        return switch (inner.kind()) {
+            case SUM -> Optional.of(addedUp(inner, Terms.when(test, inner.argument())));
+            case COUNT ->
+                Optional.of(Terms.when(
+                        Aggregation.positive(addedUp(inner, test)),
+                        addedUp(inner, Terms.and(List.of(test, inner.argument())))));
+            case TOTAL, MIN, MAX -> Optional.empty();
+        };
+    }
+
+    private boolean isFinerKey(Term.Leaf leaf) {
+        return leaf.attribute() instanceof Attribute.Passed passed
+                && group.finer().orElseThrow().keys().contains(passed.term());
+    }
+
+    private Term addedUp(Measure inner, Term argument) {
+        var measure = new Measure(inner.kind(), Logic.normalize(argument), List.of(), inner.route());
+        return Instance.of(group).leaf(measure.addedUpFrom(group.finer().orElseThrow()));
     }
 
     /** Gives one form to the several ways of writing a count or a sum of some of the rows. */
