@@ -115,15 +115,15 @@ class SuspectDiskTest {
                 rig.write(40, 1_000);
                 rig.assertHealthy(0, 1, 2);
                 rig.stop(follower);
-
+                Disks.wipe(rig.diskOf(follower).resolve("damaged"));
                 for (Path file : Disks.files(rig.diskOf(follower), pattern)) {
                     Files.writeString(file, "not what was written, and too long for a torn header");
                 }
 
                 rig.start(follower);
                 rig.assertHealthy(0, 1, 2);
+                assertThat(rig.diskOf(follower).resolve("damaged")).as(pattern).isNotEmptyDirectory();
             }
-            assertThat(rig.diskOf(follower).resolve("damaged")).isNotEmptyDirectory();
         }
     }
 

@@ -10,24 +10,23 @@ import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Optional;
 
 /** One change of each class, made to the plain graph. */
 enum Change {
-    METADATA(Feature.DOUBLED_COUNT, "by_customer", ChangeClass.METADATA, Optional.empty()),
-    IN_PLACE(Feature.LARGEST_AMOUNT, "by_customer", ChangeClass.BACKFILL, Optional.of("orders")),
-    ROLL_UP(Feature.COARSE_SPREAD, "spread", ChangeClass.BACKFILL, Optional.of("spread")),
-    FORK(Feature.HIGHER_FLOOR, "by_customer", ChangeClass.BACKFILL, Optional.of("orders")),
-    GREEN(Feature.OTHER_KEY, "by_customer", ChangeClass.GREEN, Optional.of("orders")),
-    REBUILD(Feature.OTHER_KEY, "by_customer", ChangeClass.REBUILD, Optional.of("orders")),
-    FAILING(Feature.FAILING, "shares", ChangeClass.BACKFILL, Optional.of("orders"));
+    METADATA(Feature.DOUBLED_COUNT, "by_customer", ChangeClass.METADATA, List.of()),
+    IN_PLACE(Feature.LARGEST_AMOUNT, "by_customer", ChangeClass.BACKFILL, List.of("orders")),
+    ROLL_UP(Feature.COARSE_SPREAD, "spread", ChangeClass.BACKFILL, List.of("spread")),
+    FORK(Feature.HIGHER_FLOOR, "by_customer", ChangeClass.BACKFILL, List.of("orders")),
+    GREEN(Feature.OTHER_KEY, "by_customer", ChangeClass.GREEN, List.of("orders")),
+    REBUILD(Feature.OTHER_KEY, "by_customer", ChangeClass.REBUILD, List.of("orders")),
+    FAILING(Feature.FAILING, "shares", ChangeClass.BACKFILL, List.of("orders", "spread"));
 
     private final Feature feature;
     private final String view;
     private final ChangeClass changeClass;
-    private final Optional<String> readsFrom;
+    private final List<String> readsFrom;
 
-    Change(Feature feature, String view, ChangeClass changeClass, Optional<String> readsFrom) {
+    Change(Feature feature, String view, ChangeClass changeClass, List<String> readsFrom) {
         this.feature = feature;
         this.view = view;
         this.changeClass = changeClass;
@@ -63,7 +62,7 @@ enum Change {
                 .filteredOn(table -> table.name().equals(view))
                 .singleElement()
                 .returns(changeClass, TableChange::changeClass)
-                .returns(readsFrom, table -> table.readsFrom().stream().findFirst());
+                .returns(readsFrom, TableChange::readsFrom);
         assertThat(plan.transition().stores().stream()
                         .anyMatch(store -> store instanceof Store.Derived derived
                                 && derived.forkOf().isPresent()))
