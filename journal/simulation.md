@@ -67,3 +67,19 @@ raised the second to 12 seeds. The fences are caught by audits of the fence itse
 |---|---|
 | 100,000 seeds, 659 s on six threads | One failure, and the audit's own: it took a late duplicate's answer about an old checkpoint for the one that had counted. It now judges a checkpoint when that is recorded |
 | With retained versions added; stopped after the first failure, at seed 55,549 | The last bug above |
+| 100,000 seeds after that fix, 661 s | All pass |
+
+How many of those last seeds reached some of the rarer branches:
+
+| Branch | Seeds |
+|---|--:|
+| A disk came back empty, old or damaged | 30,580 |
+| A successor committed its predecessor's entry | 21,984 |
+| A fill resumed from a checkpoint | 19,890 |
+| A deposed leader applied a later entry | 18,694 |
+| A node was added; a node was removed | 12,629; 5,386 |
+| A stale checkpoint; swap; rollback was fenced | 5,394; 4,310; 2,081 |
+| A half-sent write was abandoned | 1,147 |
+| A generation's start was void | 105 |
+| A swap was void | 48 |
+| A stale start of a generation; placement was fenced | 15; 12 |
