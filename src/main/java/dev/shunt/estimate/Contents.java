@@ -67,7 +67,11 @@ final class Contents {
             stores.put(store.id(), sample.groups());
         } else {
             Sample rows = given.stream().reduce(Sample.EMPTY, Sample::plus);
-            stores.put(store.id(), store instanceof Store.Ranking ranking ? ranked(ranking, rows) : rows);
+            stores.put(
+                    store.id(),
+                    store instanceof Store.Ranking ranking
+                            ? ranked(ranking, rows)
+                            : new KeyCounts(rows, store.keyColumns()).withoutCopies());
         }
     }
 

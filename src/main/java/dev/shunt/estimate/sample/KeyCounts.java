@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 
 /** How the rows of a sample fall on the values of some columns, and how many values the sample has missed. */
 public final class KeyCounts {
@@ -68,6 +69,32 @@ public final class KeyCounts {
                 .mapToDouble(bucket -> bucket.weight)
                 .max()
                 .orElse(0);
+    }
+
+    /**
+     * The sample with equal rows counted once, as an index holds them. Only the rows of common keys are merged, since the
+     * sample shows too few of any other to tell.
+     */
+    public Sample withoutCopies() {
+        var rows = new ArrayList<Sample.Row>();
+        for (Bucket bucket : buckets.values()) {
+            if (knows(bucket)) {
+                int width = bucket.rows.getFirst().values().length;
+                var copies = new KeyCounts(
+                        new Sample(bucket.rows),
+                        IntStream.range(0, width).boxed().toList());
+                ToDoubleFunction<Bucket> entries = copies.keysOfBucket();
+                copies.buckets
+                        .values()
+                        .forEach(equal -> rows.add(new Sample.Row(
+                                equal.rows.getFirst().values(),
+                                Math.min(equal.weight, entries.applyAsDouble(equal)),
+                                equal.rows.getFirst().run())));
+            } else {
+                rows.addAll(bucket.rows);
+            }
+        }
+        return new Sample(rows);
     }
 
     /** The number of keys, seen or not. */

@@ -39,7 +39,7 @@ public record Sample(List<Row> rows) {
             int first = rows.size();
             try (RowScan scan = layout.scan(run.asState(), RowScan.Range.within(Keys.EMPTY))) {
                 while (scan.next()) {
-                    rows.add(new Row(scan.row(), run.weight() * scan.count(), run.weight() == 1 ? rows.size() : first));
+                    rows.add(new Row(scan.row(), run.weight(), run.weight() == 1 ? rows.size() : first));
                 }
             }
         }
