@@ -36,9 +36,6 @@ public record Stage(Fleet fleet, Recorder recorder, Random random) {
                 return;
             }
             fault.inflict(this);
-            if (!isHealthy() && !Pause.until(10, this::isHealthy)) {
-                return;
-            }
         }
         Pause.seconds(3);
     }
