@@ -24,7 +24,7 @@ final class Checkpointer {
     private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
 
     /** A failover replays this much work and what is done during one save, and must leave room in the 10 s. */
-    private static final Duration WORK_AT_RISK = Duration.ofSeconds(2);
+    private static final Duration WORK_AT_RISK = Duration.ofSeconds(1);
 
     private static final Duration LONGEST_GAP = Duration.ofSeconds(5);
     private static final Duration FRESH_FOR = Duration.ofMillis(200);
@@ -49,8 +49,9 @@ final class Checkpointer {
         recordedAt = cutAt.minus(FRESH_FOR);
     }
 
-    void worked(Duration took, double pressure) {
-        unsavedWork = unsavedWork.plus(took);
+    /** Fills wait until after a replay, so only about half of an epoch that scanned would hold up the frontier. */
+    void worked(Duration took, boolean scanned, double pressure) {
+        unsavedWork = unsavedWork.plus(scanned ? took.dividedBy(2) : took);
         unsavedEpochs++;
         pressureAfterEpoch = pressure;
     }

@@ -176,6 +176,7 @@ final class EpochDriver {
         busy = false;
         checkpoints.worked(
                 took,
+                fillRows > 0,
                 reports.stream().mapToDouble(EpochReport::unsavedPressure).max().orElse(0));
 
         List<EpochOutcome> outcomes = reports.stream().map(EpochReport::outcome).toList();

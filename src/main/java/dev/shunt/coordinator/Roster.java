@@ -12,7 +12,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,10 +33,11 @@ final class Roster {
     /** Longer than a restart or a long pause, after which copying everything would have been a waste. */
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
+    private static final Duration GRACE_IN_FAILOVER = Duration.ofMillis(200);
+
     private final Term term;
     private final Duration startedAt;
     private final SortedMap<NodeId, Report> up = new TreeMap<>();
-    private final Set<NodeId> failedProbe = new HashSet<>();
     private final Map<NodeId, Duration> lastHeard = new HashMap<>();
     private final Map<NodeId, Holdings> holdings = new HashMap<>();
 
@@ -65,7 +65,6 @@ final class Roster {
     }
 
     void lost(NodeId node, Throwable why) {
-        failedProbe.add(node);
         if (up.remove(node) != null) {
             LOG.warn("{} does not answer: {}", node, why.getMessage());
         }
@@ -104,13 +103,11 @@ final class Roster {
 
     /** One node missing from a cluster that has run before is most likely the coordinator that has just died. */
     boolean isSettled() {
-        List<NodeId> missing = term.shape().nodes().stream()
+        long missing = term.shape().nodes().stream()
                 .filter(node -> !up.containsKey(node))
-                .toList();
-        boolean failover = missing.size() == 1
-                && failedProbe.containsAll(missing)
-                && term.state().generation().number() > 0;
-        return missing.isEmpty() || failover || term.loop().since(startedAt).compareTo(GRACE) > 0;
+                .count();
+        Duration grace = missing == 1 && term.state().generation().number() > 0 ? GRACE_IN_FAILOVER : GRACE;
+        return missing == 0 || term.loop().since(startedAt).compareTo(grace) > 0;
     }
 
     /** Whether every node that is up has said what it holds of the recorded checkpoint. */
