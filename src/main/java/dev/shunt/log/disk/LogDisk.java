@@ -83,12 +83,17 @@ public final class LogDisk {
                 .flatMap(segment -> segment.entries().stream())
                 .reduce(base, (earlier, later) -> later.index() > earlier.index() ? later : earlier);
 
+        boolean voteLost = ballot.isEmpty() && Files.exists(intact());
         boolean lost = dropped.stream().anyMatch(segment -> segment.heldEntriesAfter(last.index()))
                 || damaged.stream().anyMatch(file -> Snapshots.lastIndexOf(file) > last.index())
-                || (ballot.isEmpty() && Files.exists(intact()));
+                || voteLost;
         if (lost) {
             LOG.warn("The log in {} has lost entries or votes, which only the other seats can make good", folder);
             markNotIntact();
+        }
+        if (voteLost && Files.exists(ballot())) {
+            // A copy, because the file itself shows that this disk has been used.
+            damaged.add(Files.copy(ballot(), folder.resolve("raft-meta"), REPLACE_EXISTING));
         }
         if (!damaged.isEmpty() || dropped.stream().anyMatch(segment -> lost || segment.damaged())) {
             dropped.forEach(segment -> damaged.add(segment.path()));

@@ -1,7 +1,9 @@
 package dev.shunt.simulation.audit;
 
+import dev.shunt.admin.ChangeClass;
 import dev.shunt.admin.Protocol.MigrationReport;
 import dev.shunt.admin.Protocol.Phase;
+import dev.shunt.admin.TableChange;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.Step;
@@ -17,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** A request starts one migration, which goes live unless it was cancelled or fails, and is reported as it ended. */
 public final class MigrationAudit implements Observer {
@@ -30,6 +33,9 @@ public final class MigrationAudit implements Observer {
 
     /** For each version that a rebuild began from, the point that had been published by then. */
     private final Map<Long, CommitPoint> publishedAtFreeze = new HashMap<>();
+
+    private final Set<Long> rebuilds = new HashSet<>();
+    private final Map<Long, Set<String>> stoppedByVersion = new HashMap<>();
 
     private long versionReportedDone;
 
@@ -64,6 +70,7 @@ public final class MigrationAudit implements Observer {
                 .freeze()
                 .ifPresent(freeze -> world.check(
                         publishedAtFreeze.containsKey(publication.version())
+                                && stoppedByVersion.get(publication.version()).containsAll(freeze.views())
                                 && freeze.point().covers(publishedAtFreeze.get(publication.version()))
                                 && publication.point().covers(freeze.point()),
                         "%s has no right to its freeze",
@@ -96,6 +103,13 @@ public final class MigrationAudit implements Observer {
                 world.check(!tokens.containsValue(migration.token()), "%s began twice", migration.token());
                 tokens.put(migration.id(), migration.token());
                 if (migration.plan().rebuild().isPresent()) {
+                    rebuilds.add(migration.id());
+                    stoppedByVersion.put(
+                            commit.after().journal().live().number(),
+                            migration.plan().tables().stream()
+                                    .filter(table -> table.changeClass() == ChangeClass.REBUILD)
+                                    .map(TableChange::name)
+                                    .collect(Collectors.toSet()));
                     publishedAtFreeze.put(
                             commit.after().journal().live().number(),
                             commit.after().published().point());
@@ -108,6 +122,7 @@ public final class MigrationAudit implements Observer {
             case Step.Swap(long migration) ->
                 swapped(migration, commit.after().journal().live().number());
             case Step.RollBack step -> {
+                world.check(!versionByMigration.containsKey(step.migration()), "%s came after the swap", step);
                 rolledBack.add(step.migration());
                 world.check(
                         cancelled.contains(step.migration())
@@ -120,6 +135,10 @@ public final class MigrationAudit implements Observer {
     }
 
     private void swapped(long migration, long version) {
+        world.check(
+                !rolledBack.contains(migration) || rebuilds.contains(migration),
+                "migration %d was swapped in after its rollback",
+                migration);
         Definition definition = rolledBack.contains(migration) ? live() : definitionOf(migration);
         world.count(rolledBack.contains(migration) ? "swap: back from a rebuild" : "swap: forward");
         world.check(!definition.has(Feature.FAILING), "a failing view went live");
