@@ -1,5 +1,6 @@
 package dev.shunt.audit.faults;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -8,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** One node's files. */
 final class Disk {
@@ -103,12 +105,17 @@ final class Disk {
     }
 
     private List<Path> files(Predicate<String> name) {
-        try (var files = Files.walk(data())) {
-            return files.filter(file -> name.test(file.getFileName().toString()))
-                    .sorted()
-                    .toList();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return below(data().toFile())
+                .filter(file -> name.test(file.getName()))
+                .map(File::toPath)
+                .sorted()
+                .toList();
+    }
+
+    /** Unlike {@code Files.walk}, this does not fail when a running node deletes a file meanwhile. */
+    private static Stream<File> below(File folder) {
+        return Stream.ofNullable(folder.listFiles())
+                .flatMap(Stream::of)
+                .flatMap(file -> Stream.concat(Stream.of(file), below(file)));
     }
 }

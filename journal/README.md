@@ -1,0 +1,56 @@
+# Journal
+
+One file for each key decision: the problem, the options with their numbers, what failed, and why we chose.
+[spikes/](spikes) keeps the source of the experiments that came before the project; it is not part of the build.
+
+## Where we stand
+- [The baseline](baseline.md)
+- [What a second workload found](a-second-workload.md)
+- [Auditing the promises from outside](promise-audit.md)
+- [The referee under faults: every run](fault-runs.md)
+- [Simulating the cluster](simulation.md)
+- [Fuzzing against PostgreSQL](fuzzing-against-postgresql.md)
+- [How the benchmark knows its answers are right](benchmark-checks.md)
+
+## What we build on
+- [Which library replicates the log](replication-library.md)
+- [What keeps state on disk](state-store.md)
+- [Why the incremental operators are our own](flink-as-the-engine.md)
+- [Why the parser is our own](sql-parser.md)
+- [State becomes visible more often than it becomes durable](write-amplification.md)
+
+## The cluster
+- [Shard replicas have no Raft groups of their own](one-log-and-no-shard-groups.md)
+- [Ratis over our own transport](ratis-over-the-transport.md)
+- [One connection, with a lane for each endpoint](transport-lanes.md)
+- [A seat that comes back with an empty, old or damaged disk](suspect-starts.md)
+- [A failover on a busy cluster](failover-under-load.md)
+- [Nodes join and leave by changing one word in the ledger](membership.md)
+
+## Migrations
+- [A migration is a change of dataflow, and replay uses only the newest](declarative-dataflow.md)
+- [Knowing state by what it holds](normal-form.md)
+- [Join order and keys without statistics](store-layout.md)
+- [Getting new state from old](patches-and-roll-ups.md)
+- [Proving that one filter implies another](proving-filters.md)
+- [Fills: a cursor in the shard's state, upstream first](fill-cursors.md)
+- [A fill's tallies wait in a spool, and a large MIN or MAX is packed](spooled-fills.md)
+- [Revert without recomputing](retaining-the-prior-version.md)
+- [Estimates come from samples taken on demand](estimates.md)
+- [A rebuild stops stores at a logged point, and is undone by filling them again](rebuilds.md)
+- [The command line's start-up counts toward time to live](command-start-up.md)
+
+## The engine and its state
+- [Operators: updates stay pairs, joins keep no state, extremes are mostly inline](engine-operators.md)
+- [The exchange: a round for each level, and bytes even within a node](engine-exchange.md)
+- [What a shard's leader keeps in memory](storage-memory.md)
+- [RocksDB as a store that only ingests](storage-rocksdb.md)
+- [Evaluating expressions with closures](expression-evaluator.md)
+
+## SQL and clients
+- [Giving PostgreSQL's answers, digit for digit](expressions-match-postgres.md)
+- [Turning subqueries into joins](subqueries.md)
+- [Ad-hoc queries run on one node, and never spill](ad-hoc-queries.md)
+- [A lookup in a join view traces its key upstream](lookups-in-join-views.md)
+- [How ingest statements are bound](ingest-statements.md)
+- [Transactions without locks](transactions-without-locks.md)
