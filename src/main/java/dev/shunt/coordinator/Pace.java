@@ -5,8 +5,11 @@ import java.time.Duration;
 
 /** Sizes epochs by how long the last ones took, so that a write appears soon however costly the graph is. */
 final class Pace {
-    /** A write waits for at most the running epoch and two more. */
-    private static final Duration EPOCH_TARGET = Duration.ofMillis(1500);
+    /** Two such epochs may be waiting when a node fails, and add to the failover both as they wait and as they replay. */
+    private static final Duration EPOCH_TARGET = Duration.ofSeconds(1);
+
+    /** A fill lengthens its epochs on purpose, and is the one to give way. */
+    private static final Duration EPOCH_TARGET_WITH_FILL = Duration.ofMillis(1500);
 
     private static final long LEAST_EPOCH_ROWS = 5_000;
     private static final long FIRST_EPOCH_ROWS = 100_000;
@@ -45,7 +48,8 @@ final class Pace {
     }
 
     void observe(Duration took, long rowsWritten, boolean scanned) {
-        double headroom = (double) EPOCH_TARGET.toNanos() / Math.max(1, took.toNanos());
+        Duration target = scanned ? EPOCH_TARGET_WITH_FILL : EPOCH_TARGET;
+        double headroom = (double) target.toNanos() / Math.max(1, took.toNanos());
         if (headroom < 1 && !scanned) {
             resize(Math.min(epochRows, rowsWritten * headroom));
         } else if (2 * rowsWritten >= epochRows) {
