@@ -18,7 +18,8 @@ which commutes. So the order of two blind writes to one key from different nodes
 
 ## Runs
 
-All were on one 32-core machine with a load average of mostly 25 to 55, with 30,000 rows to start and 50 to 160 commits a second.
+All were on one 32-core machine with a load average of mostly 25 to 55 (3 to 80 from run 14 on), with 30,000 rows to start
+and 30 to 220 commits a second. Runs 14 to 19 were at commit 197103a, by a second checker, and cover every fault between them.
 The last column is the longest that a node without a fault of its own took to acknowledge a write, and to show one.
 
 | # | Seed | Nodes | Faults | Writes acknowledged | Answers compared | Result | Longest, s |
@@ -36,6 +37,12 @@ The last column is the longest that a node without a fault of its own took to ac
 | 11 | 8 | 3 | `remote`, with a password; one kill by hand | 2,221 | 1,954 | Passed | 2.2, 3.3 |
 | 12 | 1 | 3 | `PromisesIT`, all on two cores | | | Passed in 166 s | |
 | 13 | 9 | 3 | cut from the coordinator, freeze, old and damaged disks, purged log, brief and overlapping faults, no majority, kill of all | 24,383 | 18,888 | Passed | 3.3, 3.7 |
+| 14 | 101 | 3 | one disk full, all full, wiped, old and damaged disks; broke off in the purged log | 16,859 | 13,045 | **The audit crashed** (f) | 2.8, 2.9 |
+| 15 | 102 | 4 | node gone for good, 75 s freeze, kill of the coordinator, cut off, brief and overlapping faults | 50,638 | 37,859 | Passed | 3.4, 3.6 |
+| 16 | 103 | 3 | four partitions, 30 s freeze of the coordinator | 24,352 | 17,453 | Passed | 4.8, 3.5 |
+| 17 | 101 | 3 | the rest of 14: purged log, old disk in a majority, no majority, kill of all | 3,773 | 3,456 | Passed | 3.5, 4.2 |
+| 18 | 104 | 6 | a host of two nodes lost, kill and freeze of a follower | 17,201 | 13,837 | Passed | 3.6, 3.7 |
+| 19 | 101 | 3 | the six faults that 14 had got through, this time with the last reads | 8,330 | 7,412 | Passed | 2.9, 3.0 |
 
 **(a) The launcher** took the option after `--memory=1536m` for a size, and the JVM refused to start. Fixed.
 
@@ -60,6 +67,20 @@ for one with rows. No assertion or seed was changed.
 that had started the audit ended. The kernel sends SIGHUP and SIGCONT to an orphaned process group that has a stopped member,
 which fits, but the exit code was not recorded. It is now. Run 8 is the same schedule, detached from the shell.
 
+**(f) The audit listed a running node's files,** and threw when the node deleted one meanwhile. It now skips those. The
+record had no end, so we judged a copy with the end and the unfinished fault added by hand. Its one finding was that the
+last reads were missing, which leaves durability unshown. Runs 17 and 19 split the same schedule, with the same seed.
+
+## Changed tests, checked by someone who did not change them
+
+| Change | As strict as before? |
+|---|---|
+| `53100` is accepted only during a full disk (307d608) | Stricter. Runs 14 and 19 met it 2 and 6 times, all within the fault. |
+| `Change` compares all that a view reads from (307d608) | Yes, the whole list again. |
+| `SuspectDiskTest` wants files set aside after each kind of damage (307d608) | Yes, and it **failed**. A damaged ballot was noticed and repaired, but not kept. Repair now keeps a copy (d4fd67e), and the unchanged case passes. |
+| `CostModelTest` measures fan-out over a whole fill (68455c2) | Yes. It keeps the factor of 2, covers every epoch, and fails when the engine is made to ignore surcharges. |
+| The simulation's audits allow frozen reads (35a7e6b) | **No.** They accepted a rollback after the swap, a swap after any rollback, and any list of frozen views. d4fd67e refuses all three. All 454 simulation tests passed with those checks, so the gap had hidden nothing in them. |
+
 ## What this does not show
 
 - **The first cancels missed.** The command starts more slowly than these migrations end: none of 33 hit in runs 2 to 4. Half
@@ -68,6 +89,8 @@ which fits, but the exit code was not recorded. It is now. Run 8 is the same sch
   that no work is redone, which a client cannot see.
 - A frozen coordinator does not always hold a step. `history` counted 3 refused in run 4, 10 in run 10, and none in runs 3,
   8, 9 and 13. The audit checks the answers, and only reports the count.
+- The audit runs no rebuild and sets no budget, so promise 4 has not been checked from outside under faults. The simulation
+  takes from the plan which views may stop; only `RebuildIT` and the planner's tests name them.
 - No unflushed write was ever dropped: that takes a power cut. The data was small, so repairs took seconds.
 - Under overlapping faults no node owes service, and one acknowledged nothing for 38 s in run 5 and 42 s in run 13. In the
   latter, faults followed each other within seconds throughout, and it served 4 s after the last.
