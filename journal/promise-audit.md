@@ -94,3 +94,13 @@ last reads were missing, which leaves durability unshown. Runs 17 and 19 split t
 - No unflushed write was ever dropped: that takes a power cut. The data was small, so repairs took seconds.
 - Under overlapping faults no node owes service, and one acknowledged nothing for 38 s in run 5 and 42 s in run 13. In the
   latter, faults followed each other within seconds throughout, and it served 4 s after the last.
+
+## After the last change to pacing (`75e2c4a`)
+
+| Seed | Nodes | Faults | Answers | Outcome |
+|--:|--:|---|--:|---|
+| 202 | 6 on 3 hosts | Freezes, every kind of partition, the storm, a lost host | 69,528 | No violation; healthy nodes waited 5.0 s at most |
+| 201 | 3 | Kills, a freeze, and every fault of a disk | 38,645 | No wrong answer, but **"the log was not purged"** |
+
+The complaint was the harness's. An earlier fault had made a node set segments aside as damaged, and the harness counted
+those as part of its log, so the purge could never be seen. It now leaves them out; someone else checked that it is as strict.

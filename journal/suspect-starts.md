@@ -46,5 +46,5 @@ from seeds 2 and 3, on a busy machine, until a hundred more writes had been ackn
 A leader paused for 70 s rejoined. The tests fail if one witness is enough, if votes ignore the floor, or if a log that
 elected itself is kept.
 
-**Not covered.** Power loss was not tested. From reading Ratis: if the only seat crashes in the moment when a move to
+**Not covered.** These tests drop no unflushed writes; [fault-runs.md](fault-runs.md) has the power cuts. From reading Ratis: if the only seat crashes in the moment when a move to
 three is logged but not finished, the new seats may refuse to vote, and the log would stay down.

@@ -68,9 +68,11 @@ final class Disk {
         Shell.run("mv", copy.toString(), data().toString());
     }
 
-    /** The files of the log's entries, which are named after their first index. */
+    /** The files of the log's entries, named after their first index. Those set aside as damaged are never purged. */
     List<Path> logSegments() {
-        return files(name -> name.startsWith("log_"));
+        return files(name -> name.startsWith("log_")).stream()
+                .filter(file -> !file.getParent().endsWith("damaged"))
+                .toList();
     }
 
     List<Path> shardFiles() {

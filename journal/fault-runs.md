@@ -1,0 +1,38 @@
+# The referee under faults: every run
+
+All on Larkspur, with one fault for each change. Unless noted: 200,000 rows, 2,000 changes/s, and all nodes with the
+referee on one machine of 8 cores. Lag is the longest that an acknowledged write took to appear.
+The runs of the promise audit are in [promise-audit.md](promise-audit.md).
+
+| Commit | Nodes | Seeds | Wrong | Short | Lag, s |
+|---|--:|---|--:|--:|---|
+| `19883f7` | 3 | 977530 | 0 | 0 | 4.5 |
+| `19883f7` | 5 | 977567 | 0 | 0 | 4.9 |
+| `19883f7`, 2M rows, 5,000/s | 3 | 977505 | 0 | 0 | 8.1 |
+| A little before it, on a crowded machine of 32 cores | 3 | 757183 | 0 | 0 | 6.5 |
+| `29b7a23` | 40 | 764280 | 0 | 0 | 8.5 |
+| `29b7a23`, 5M rows, 15,000/s | 5 | 764157 | | | stopped: a wrong estimate had throttled the first build |
+| `831065b`, 5M rows, 15,000/s | 5 | 89600 | **1** | 0 | **15.9** |
+| `6915f3e`, 5M rows, 15,000/s | 5 | 89600, 89603 | **1, 1** | 0 | **10.2, 10.2** |
+| `197103a`, 5M rows, 15,000/s | 5 | 89600, 89603 | **1**, 0 | 0 | **10.3**, 8.7 |
+| `197103a` | 3 | 340290, 340433, 340364 | 0 | 0 | 4.7, 4.5, 4.3 |
+| `197103a` | 5 | 340335, 340520, 340331 | 0 | 0 | 5.1, 5.0, 5.0 |
+| `197103a` | 40 | 340516 | 0 | 0 | 7.1 |
+| `5ebf90d`, on 32 cores | 40 | 906036 | 0 | 0 | 4.5 |
+| `75e2c4a` | 3 | 32282, 46018, 45867 | 0 | 0 | 4.0, 4.3, 4.3 |
+| `75e2c4a` | 5 | 32438, 46148, 45995 | 0 | 0 | 5.1, 5.1, 4.5 |
+| `75e2c4a`, 5M rows, 15,000/s | 5 | 89600 twice, 89603 twice | 0 | 0, 0, 0, **1** | 8.9, 8.6, 7.5, 8.4 |
+
+Every wrong finding was the lag, never a row; [failover-under-load.md](failover-under-load.md) has the cause and the
+fixes. One more batch was stopped within a minute, because it had been started from a stale jar.
+
+## On separate machines
+
+- **Power cuts**, which drop unflushed writes: five machines under `scripts/audit remote`, with cuts of one machine and
+  of all five, and a one-way partition. Seed 1 had 15,149 acknowledged writes and seed 2 (`197103a`) had 24,368, with no
+  violation. A cut closes no connection, so after a cut of all five the clients waited out their 100 s timeout. In seed 1
+  the later faults fell into that wait and met no writes; seed 2 was spaced so that each met some.
+- **40 nodes on 5 machines**, 10M rows at 5,000 changes/s. The coordinator's machine was destroyed as change 04 was filling.
+  The change was live after 7.5 s, the worst lag was 4.0 s, and 846 tables equalled PostgreSQL's. Replicas and the seat
+  were made again after 60 s. The referee had not been told of a fault, so it called one lost read and a 3.0 s pause in
+  writes short.
