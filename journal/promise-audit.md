@@ -104,3 +104,4 @@ last reads were missing, which leaves durability unshown. Runs 17 and 19 split t
 
 The complaint was the harness's. An earlier fault had made a node set segments aside as damaged, and the harness counted
 those as part of its log, so the purge could never be seen. It now leaves them out; someone else checked that it is as strict.
+The same seed and schedule then passed: 20,290 answers, and healthy nodes waited 4.7 s at most.
