@@ -43,6 +43,7 @@ The last column is the longest that a node without a fault of its own took to ac
 | 17 | 101 | 3 | the rest of 14: purged log, old disk in a majority, no majority, kill of all | 3,773 | 3,456 | Passed | 3.5, 4.2 |
 | 18 | 104 | 6 | a host of two nodes lost, kill and freeze of a follower | 17,201 | 13,837 | Passed | 3.6, 3.7 |
 | 19 | 101 | 3 | the six faults that 14 had got through, this time with the last reads | 8,330 | 7,412 | Passed | 2.9, 3.0 |
+| 20 | 105 | 3 | at 5ebf90d, after the fixes below: damaged log, purged log, kill of the coordinator | 4,144 | 3,543 | Passed | 3.6, 3.9 |
 
 **(a) The launcher** took the option after `--memory=1536m` for a size, and the JVM refused to start. Fixed.
 
