@@ -20,6 +20,12 @@ public interface Protocol {
     String HISTORY = "history";
     /** Takes a {@link Watch}, rolls that migration back unless it has ended, and gives its {@link MigrationReport}. */
     String CANCEL = "cancel";
+
+    /**
+     * Takes a {@link Watch}, swaps that migration in if it is held, and gives an {@link ApplyReply}. While the report
+     * in that is FILLING or HELD, nothing was done yet.
+     */
+    String PROMOTE = "promote";
     /** Takes {@code {}} and gives the {@link Sources} that revert is to apply. */
     String PRIOR = "prior";
 
@@ -92,7 +98,10 @@ public interface Protocol {
 
     record Watch(long migration) {}
 
-    /** {@code detail} says why it was rolled back. The times are the coordinator's, and only for show. */
+    /**
+     * {@code detail} says why it was rolled back. The times are the coordinator's, and only for show; the elapsed time
+     * stops when a version is held.
+     */
     record MigrationReport(
             long id,
             String author,
@@ -119,6 +128,8 @@ public interface Protocol {
     /** DONE means that the new version is readable, and fresh, from every node. */
     enum Phase {
         FILLING,
+        /** The new version is fresh and readable in the schema "held", and waits to be promoted or cancelled. */
+        HELD,
         SWAPPING,
         DONE,
         /** The views that a rebuild stopped are being brought back up to date, under their old definitions. */
@@ -127,6 +138,11 @@ public interface Protocol {
 
         public boolean hasEnded() {
             return this == DONE || this == ROLLED_BACK;
+        }
+
+        /** Whether nothing more will happen by itself. */
+        public boolean isAtRest() {
+            return hasEnded() || this == HELD;
         }
     }
 

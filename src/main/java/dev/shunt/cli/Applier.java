@@ -62,7 +62,7 @@ final class Applier {
         }
         MigrationReport outcome = client.follow(reply.migration().get(), report -> showProgress(report, cluster));
         cluster.result(outcome, () -> Reports.migration(outcome));
-        return outcome.phase() == Protocol.Phase.DONE ? Exit.DONE : Exit.ROLLED_BACK;
+        return outcome.phase() == Protocol.Phase.ROLLED_BACK ? Exit.ROLLED_BACK : Exit.DONE;
     }
 
     private static boolean confirmed(Protocol.PlanReply plan, ClusterOptions cluster) {

@@ -31,6 +31,7 @@ public final class Main {
             ApplyCommand.class,
             StatusCommand.class,
             HistoryCommand.class,
+            PromoteCommand.class,
             CancelCommand.class,
             RevertCommand.class,
             AddNodeCommand.class,

@@ -25,6 +25,12 @@ final class PlanFlags {
     private boolean fullRefresh;
 
     @Option(
+            names = "--hold",
+            description =
+                    "Stop before the swap, and keep the new version fresh in the schema held, for diff and promote.")
+    private boolean hold;
+
+    @Option(
             names = "--retain",
             paramLabel = "DURATION",
             description =
@@ -36,6 +42,6 @@ final class PlanFlags {
         Optional<Budget> budget = Optional.of(limits.budget().orElse(standing));
         long retainMillis = retain.equals("0") ? 0 : Units.millis(retain);
         return new Protocol.PlanRequest(
-                sources, new PlanOptions(fullRefresh, allowRebuild, allowDataLoss, budget, retainMillis));
+                sources, new PlanOptions(fullRefresh, allowRebuild, allowDataLoss, budget, retainMillis, hold));
     }
 }

@@ -65,6 +65,7 @@ final class Reports {
     static String migration(MigrationReport report) {
         String state = switch (report.phase()) {
             case FILLING -> "is filling after";
+            case HELD -> "is held for diff, promote or cancel, and was ready in";
             case SWAPPING -> "is swapping after";
             case DONE -> "was live in";
             case ROLLING_BACK -> "is rolling back after";

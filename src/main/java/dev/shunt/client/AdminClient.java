@@ -55,10 +55,10 @@ public final class AdminClient implements AutoCloseable {
         return reply.mustFollow().map(last -> apply(request.following(last))).orElse(reply);
     }
 
-    /** Returns once the migration is live or rolled back. */
+    /** Returns once the migration is live, held or rolled back. */
     public MigrationReport follow(MigrationReport migration, Consumer<MigrationReport> progress) {
         MigrationReport report = migration;
-        while (!report.phase().hasEnded()) {
+        while (!report.phase().isAtRest()) {
             progress.accept(report);
             report = call(Protocol.WATCH, new Protocol.Watch(report.id()), MigrationReport.class, QUICK);
         }
@@ -67,7 +67,18 @@ public final class AdminClient implements AutoCloseable {
 
     /** Returns once the migration has ended, one way or the other. */
     public MigrationReport cancel(long migration) {
-        return follow(call(Protocol.CANCEL, new Protocol.Watch(migration), MigrationReport.class, QUICK), _ -> {});
+        MigrationReport report =
+                follow(call(Protocol.CANCEL, new Protocol.Watch(migration), MigrationReport.class, QUICK), _ -> {});
+        return report.phase().hasEnded() ? report : cancel(migration);
+    }
+
+    /** Waits until the migration is held, and returns once it has ended or with the reason why it cannot go live. */
+    public ApplyReply promote(long migration) {
+        ApplyReply reply;
+        do {
+            reply = call(Protocol.PROMOTE, new Protocol.Watch(migration), ApplyReply.class, QUICK);
+        } while (reply.migration().filter(report -> !report.phase().hasEnded()).isPresent());
+        return reply;
     }
 
     public Protocol.Status status() {

@@ -38,6 +38,8 @@ final class Administration {
                 migrations.watch(Json.read(json, Protocol.Watch.class).migration());
             case Protocol.CANCEL ->
                 migrations.cancel(Json.read(json, Protocol.Watch.class).migration());
+            case Protocol.PROMOTE ->
+                migrations.promote(Json.read(json, Protocol.Watch.class).migration());
             case Protocol.ADD_NODE -> membership.add(Json.read(json, Protocol.NewNode.class));
             case Protocol.DRAIN ->
                 membership.drain(Json.read(json, Protocol.Drain.class).node());

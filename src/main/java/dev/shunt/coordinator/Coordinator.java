@@ -86,8 +86,8 @@ final class Coordinator {
         return reads.find(request);
     }
 
-    CompletableFuture<byte[]> layout(long version) {
-        return layouts.encoded(version);
+    CompletableFuture<byte[]> layout(ToCoordinator.FetchLayout request) {
+        return layouts.encoded(request);
     }
 
     CompletableFuture<String> administer(ToCoordinator.Command command) {

@@ -48,7 +48,7 @@ public final class CoordinatorService implements Ledger.Leadership {
                 (_, request) -> loop.submit(() -> current().frontier(request)));
         transport.serve(
                 ToCoordinator.LAYOUT,
-                (_, request) -> loop.submit(() -> current().layout(request.version())));
+                (_, request) -> loop.submit(() -> current().layout(request)));
         transport.serve(
                 ToCoordinator.ADMINISTER,
                 (_, command) -> loop.submit(() -> current().administer(command)).thenApply(Answer::new));

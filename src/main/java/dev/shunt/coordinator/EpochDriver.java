@@ -56,6 +56,9 @@ final class EpochDriver {
 
     private boolean caughtUp;
 
+    /** The held migration that the last epoch could serve. */
+    private Optional<Long> served = Optional.empty();
+
     /** Which dataflow is in force: that of a version, or the transition of a migration from it or back to it. */
     private record Stage(long version, boolean retainsPrior, Optional<Long> migration, boolean undoing) {
         static Stage of(Journal journal) {
@@ -99,7 +102,8 @@ final class EpochDriver {
             checkpoints.cut(epoch, point, this::ready);
             return;
         }
-        boolean redefined = !stage.equals(Optional.of(Stage.of(term.state().journal())));
+        Journal journal = term.state().journal();
+        boolean redefined = !stage.equals(Optional.of(Stage.of(journal))) || !served.equals(heldBy(journal));
         boolean filling = wantsToFill() && fills.orElseThrow().isDue(term.loop().now());
         boolean written = !point.covers(term.ledger().committed());
         boolean due = urgent
@@ -124,6 +128,7 @@ final class EpochDriver {
         startedAt = term.loop().now();
         epoch = epoch.next();
         Optional<byte[]> dataflow = enter(work.journal());
+        served = heldBy(work.journal());
         FillBudget piece = wantsToFill() ? fills.orElseThrow().take(startedAt) : FillBudget.of(0);
         Map<NodeId, ChangeBlock> changes = route(work.writes());
         crew.order(
@@ -191,7 +196,8 @@ final class EpochDriver {
                     point,
                     work.journal().live().number(),
                     failures,
-                    work.journal().freeze());
+                    work.journal().freeze(),
+                    served);
             crew.record(new Step.Publish(publication, term.loop().wallMillis()), () -> {});
         }
     }
@@ -224,7 +230,9 @@ final class EpochDriver {
                 && point.covers(judgedFrom)
                 && outcomes.stream().allMatch(EpochOutcome::filled);
         filled |= justFilled;
-        Optional<String> obstacle = justFilled ? migration.obstacle(failures) : Optional.empty();
+        // What was judged once is not judged again after a failover, or that alone could end a hold.
+        Optional<String> obstacle =
+                justFilled && !running.progress().finished() ? migration.obstacle(failures) : Optional.empty();
         obstacle.ifPresent(reason -> crew.attempt(
                 new Step.RollBack(migration.id(), reason, term.loop().wallMillis())));
         for (EpochOutcome outcome : outcomes) {
@@ -235,6 +243,10 @@ final class EpochDriver {
                     outcome.rowsScannedByFill(),
                     outcome.rowsWrittenByStore()));
         }
+    }
+
+    private static Optional<Long> heldBy(Journal journal) {
+        return journal.held().map(Migration::id);
     }
 
     private static List<RowFailure> oneForEachCheck(List<EpochOutcome> outcomes) {

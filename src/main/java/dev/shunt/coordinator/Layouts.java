@@ -1,7 +1,9 @@
 package dev.shunt.coordinator;
 
 import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.Migration;
 import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.SideBySide;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.transport.Codec;
 import dev.shunt.value.SqlException;
@@ -9,21 +11,40 @@ import dev.shunt.value.SqlState;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /** Encodes a version's catalog and dataflow once, for all the gateways that ask. */
 final class Layouts {
     private final Term term;
     private final Executor background;
     private final Map<Long, CompletableFuture<byte[]>> encoded = new HashMap<>();
+    private final Map<Long, CompletableFuture<byte[]>> heldBeside = new HashMap<>();
 
     Layouts(Term term, Executor background) {
         this.term = term;
         this.background = background;
     }
 
-    CompletableFuture<byte[]> encoded(long version) {
+    CompletableFuture<byte[]> encoded(ToCoordinator.FetchLayout request) {
+        Journal journal = term.state().journal();
+        Optional<Migration> held =
+                journal.held().filter(migration -> request.held().equals(Optional.of(migration.id())));
+        if (held.isEmpty()) {
+            return encoded(request.version());
+        }
+        heldBeside.keySet().retainAll(Set.of(held.get().id()));
+        return heldBeside.computeIfAbsent(
+                held.get().id(),
+                _ -> encode(() -> {
+                    var both = SideBySide.of(journal.live(), held.get().plan());
+                    return new ToCoordinator.Layout(request.version(), both.catalog(), both.dataflow());
+                }));
+    }
+
+    private CompletableFuture<byte[]> encoded(long version) {
         // The version that a rolled back rebuild replaced is in the journal no more, though a read may yet name it.
         if (encoded.containsKey(version)) {
             return encoded.get(version);
@@ -36,10 +57,10 @@ final class Layouts {
                         SqlState.SERIALIZATION_FAILURE, "version " + version + " of the graph is gone"));
         encoded.keySet().removeIf(kept -> kept < journal.live().number() - 1);
         return encoded.computeIfAbsent(
-                version,
-                _ -> CompletableFuture.supplyAsync(
-                        () -> Codec.encodeCompressed(
-                                new ToCoordinator.Layout(version, graph.catalog(), graph.dataflow())),
-                        background));
+                version, _ -> encode(() -> new ToCoordinator.Layout(version, graph.catalog(), graph.dataflow())));
+    }
+
+    private CompletableFuture<byte[]> encode(Supplier<ToCoordinator.Layout> layout) {
+        return CompletableFuture.supplyAsync(() -> Codec.encodeCompressed(layout.get()), background);
     }
 }

@@ -3,6 +3,7 @@ package dev.shunt.coordinator;
 import dev.shunt.admin.Protocol.ApplyReply;
 import dev.shunt.admin.Protocol.ApplyRequest;
 import dev.shunt.admin.Protocol.MigrationReport;
+import dev.shunt.admin.Protocol.Phase;
 import dev.shunt.admin.Protocol.PlanReply;
 import dev.shunt.admin.Protocol.PlanRequest;
 import dev.shunt.admin.Protocol.Problem;
@@ -64,6 +65,7 @@ final class Migrations {
                                 request.token(),
                                 request.author(),
                                 request.revert(),
+                                request.plan().options().hold(),
                                 plan,
                                 forecast.estimate(),
                                 forecast.pacing(),
@@ -88,9 +90,32 @@ final class Migrations {
                 .thenComposeAsync(_ -> watch(migration), term.loop());
     }
 
+    /** The step is the same swap as any other, so it is void if the migration was cancelled or promoted meanwhile. */
+    CompletableFuture<ApplyReply> promote(long migration) {
+        Optional<Migration> held = term.state()
+                .journal()
+                .running()
+                .filter(running -> running.migration().id() == migration && running.phase() == Phase.HELD)
+                .map(Journal.Running::migration);
+        if (held.isEmpty()) {
+            return watch(migration).thenApply(ApplyReply::of);
+        }
+        return held.get()
+                .obstacle(term.state().published().failures())
+                .map(obstacle -> CompletableFuture.completedFuture(refusal(
+                        "Migration %d stays held, as %s. Mend that row and promote it again, or drop it with shunt cancel.",
+                        migration, obstacle)))
+                .orElseGet(() -> term.append(new Step.Swap(migration))
+                        .thenComposeAsync(_ -> watch(migration), term.loop())
+                        .thenApply(ApplyReply::of));
+    }
+
     void review() {
         Optional<Journal.Running> running = term.state().journal().running();
-        if (!swapping && running.filter(Journal.Running::readyToSwap).isPresent()) {
+        if (!swapping
+                && running.filter(current ->
+                                current.readyToSwap() && !current.migration().hold())
+                        .isPresent()) {
             swapping = true;
             term.afterwards(term.append(new Step.Swap(running.get().migration().id())), () -> swapping = false);
         }
@@ -137,16 +162,7 @@ final class Migrations {
             return ended.map(ApplyReply::of);
         }
         if (journal.running().isPresent()) {
-            Migration running = journal.running().get().migration();
-            boolean same = running.token().equals(request.token())
-                    || Set.copyOf(running.plan().next().sources())
-                            .equals(Set.copyOf(request.plan().sources()));
-            return Optional.of(
-                    same
-                            ? ApplyReply.of(report(running.id()))
-                            : refusal(
-                                    "Migration %d by %s is running. Nothing was changed. Wait for it, or stop it with shunt cancel.",
-                                    running.id(), running.author()));
+            return Optional.of(attach(request, journal.running().get()));
         }
         if (!request.after().equals(Optional.of(journal.lastMigration()))) {
             return Optional.of(ApplyReply.askAgainAfter(journal.lastMigration()));
@@ -156,6 +172,25 @@ final class Migrations {
                 .map(expected -> refusal(
                         "The plan was made for version %d, and version %d is live now. Nothing was changed. Plan again.",
                         expected, journal.live().number()));
+    }
+
+    /** A request to hold must not end up live, and one to go live must not wait for a promotion that may never come. */
+    private ApplyReply attach(ApplyRequest request, Journal.Running current) {
+        Migration running = current.migration();
+        boolean awaitsPromotion = running.hold() && !current.swapped();
+        if (running.token().equals(request.token())
+                || (awaitsPromotion == request.plan().options().hold()
+                        && Set.copyOf(running.plan().next().sources())
+                                .equals(Set.copyOf(request.plan().sources())))) {
+            return ApplyReply.of(report(running.id()));
+        }
+        return refusal(
+                "Migration %d by %s is running%s",
+                running.id(),
+                running.author(),
+                awaitsPromotion
+                        ? ", with --hold. Nothing was changed. Make it live with shunt promote, or drop it with shunt cancel."
+                        : ". Nothing was changed. Wait for it, or stop it with shunt cancel.");
     }
 
     private MigrationReport report(long migration) {

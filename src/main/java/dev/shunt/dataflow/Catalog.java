@@ -11,6 +11,7 @@ import java.util.function.UnaryOperator;
 /** The names of one version of the graph, and how to read and write each over that version's dataflow. */
 public record Catalog(Map<String, Writable> tables, Map<String, Readable> relations) implements Schema {
     public static final Catalog EMPTY = new Catalog(Map.of(), Map.of());
+    public static final String HELD_SCHEMA = "held";
 
     /** {@code slots} gives each column's slot in the store. A write leaves NULL in the slots of dropped columns. */
     public record Writable(TableDefinition definition, Store.Table store, List<Integer> slots) {}
@@ -28,6 +29,11 @@ public record Catalog(Map<String, Writable> tables, Map<String, Readable> relati
                     flows.stream().map(flow -> flow.over(stores)).toList(),
                     checks.stream().map(stores).toList());
         }
+    }
+
+    /** The name under which a table or view of a held version is read. */
+    public static String held(String name) {
+        return HELD_SCHEMA + "." + name;
     }
 
     @Override

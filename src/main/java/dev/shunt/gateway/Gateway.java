@@ -94,7 +94,7 @@ public final class Gateway implements Database, Worker.Readers {
         EpochId floor = pins.beginAsking();
         try {
             Frontier frontier = coordinator.ask(ToCoordinator.FRONTIER, request);
-            LayoutCache.Version version = layouts.get(frontier.publication().version());
+            LayoutCache.Version version = layouts.get(ToCoordinator.FetchLayout.of(frontier.publication()));
             return new ClusterSnapshot(transport, frontier, version, pins);
         } finally {
             pins.endAsking(floor);

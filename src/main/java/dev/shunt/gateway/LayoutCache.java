@@ -3,19 +3,22 @@ package dev.shunt.gateway;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToCoordinator;
+import dev.shunt.protocol.ToCoordinator.FetchLayout;
 import dev.shunt.transport.Codec;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The newest version of the graph that this node has fetched. */
 final class LayoutCache {
-    record Version(long number, Catalog catalog, Map<StoreId, Store> stores) {}
+    record Version(FetchLayout name, Catalog catalog, Map<StoreId, Store> stores) {}
 
     private final CoordinatorLink coordinator;
     private final AtomicBoolean prefetching = new AtomicBoolean();
-    private volatile Version newest = new Version(0, Catalog.EMPTY, Map.of());
+    private volatile Version newest = new Version(FetchLayout.of(Publication.NONE), Catalog.EMPTY, Map.of());
 
     LayoutCache(CoordinatorLink coordinator) {
         this.coordinator = coordinator;
@@ -25,28 +28,28 @@ final class LayoutCache {
         return newest;
     }
 
-    Version get(long number) {
+    Version get(FetchLayout name) {
         Version known = newest;
-        return known.number == number ? known : fetch(number);
+        return known.name.equals(name) ? known : fetch(name);
     }
 
     /** Spares the first statement after a swap the wait. If it fails, that statement fetches the version itself. */
     void prefetch(long number) {
-        if (number > newest.number && prefetching.compareAndSet(false, true)) {
-            var _ = CompletableFuture.runAsync(() -> fetch(number), Thread.ofVirtual()::start)
+        if (number > newest.name.version() && prefetching.compareAndSet(false, true)) {
+            var _ = CompletableFuture.runAsync(
+                            () -> fetch(new FetchLayout(number, Optional.empty())), Thread.ofVirtual()::start)
                     .whenComplete((_, _) -> prefetching.set(false));
         }
     }
 
-    private synchronized Version fetch(long number) {
-        if (newest.number == number) {
+    private synchronized Version fetch(FetchLayout name) {
+        if (newest.name.equals(name)) {
             return newest;
         }
-        var layout = Codec.decodeCompressed(
-                coordinator.ask(ToCoordinator.LAYOUT, new ToCoordinator.FetchLayout(number)),
-                ToCoordinator.Layout.class);
-        var version = new Version(number, layout.catalog(), layout.dataflow().storesById());
-        if (number > newest.number) {
+        var layout = Codec.decodeCompressed(coordinator.ask(ToCoordinator.LAYOUT, name), ToCoordinator.Layout.class);
+        var version = new Version(name, layout.catalog(), layout.dataflow().storesById());
+        // Holds come and go under one version, so of those the last that was asked for is kept.
+        if (name.version() >= newest.name.version()) {
             newest = version;
         }
         return version;

@@ -60,7 +60,7 @@ public record ClusterState(
             return Optional.empty();
         }
         return Optional.of(new ClusterState(
-                shape, placement, generation, checkpoint, next, journal.published(next.version(), step.atMillis())));
+                shape, placement, generation, checkpoint, next, journal.published(next, step.atMillis())));
     }
 
     ClusterState journalled(Journal next) {

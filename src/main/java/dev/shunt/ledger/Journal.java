@@ -8,6 +8,7 @@ import dev.shunt.database.Freeze;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
+import dev.shunt.protocol.Publication;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +21,10 @@ import java.util.Optional;
  *             `-- roll back --> ROLLED_BACK
  * </pre>
  *
- * A rebuild cannot just be dropped, as its views have stopped. Rolling it back leads to ROLLING_BACK, in which its
+ * A migration that was asked to hold goes from FILLING to HELD, once an epoch that can serve both versions has been
+ * published. It stays there until a person swaps it in or rolls it back.
+ *
+ * <p>A rebuild cannot just be dropped, as its views have stopped. Rolling it back leads to ROLLING_BACK, in which its
  * restoration is filled, swapped and published in the same way, and only then to ROLLED_BACK.
  */
 public record Journal(
@@ -41,7 +45,8 @@ public record Journal(
             boolean swapped,
             FillProgress progress,
             int refusedSteps,
-            Optional<Standstill> standstill) {
+            Optional<Standstill> standstill,
+            Optional<Long> heldAtMillis) {
         /** The plan that is being carried out: the migration's own, or the way back from it. */
         public Plan plan() {
             return isUndoing() ? migration.plan().rebuild().orElseThrow().restoration() : migration.plan();
@@ -56,18 +61,32 @@ public record Journal(
         }
 
         private Running with(FillProgress later) {
-            return new Running(migration, swapped, later, refusedSteps, standstill);
+            return new Running(migration, swapped, later, refusedSteps, standstill, heldAtMillis);
+        }
+
+        private Running heldAt(long atMillis) {
+            return new Running(migration, swapped, progress, refusedSteps, standstill, Optional.of(atMillis));
+        }
+
+        public Phase phase() {
+            if (isUndoing()) {
+                return Phase.ROLLING_BACK;
+            }
+            if (swapped) {
+                return Phase.SWAPPING;
+            }
+            return heldAtMillis.isPresent() ? Phase.HELD : Phase.FILLING;
         }
 
         /** Scan pacing is not in the log, so only a checkpoint can show that the fills are done for good. */
         public boolean readyToSwap() {
-            return !swapped && (progress.finished() || !migration.needsFilling());
+            return migration.hold()
+                    ? phase() == Phase.HELD
+                    : !swapped && (progress.finished() || !migration.needsFilling());
         }
 
         public MigrationReport report(long nowMillis) {
-            return undoneBecause()
-                    .map(reason -> report(Phase.ROLLING_BACK, reason, nowMillis))
-                    .orElseGet(() -> report(swapped ? Phase.SWAPPING : Phase.FILLING, "", nowMillis));
+            return report(phase(), undoneBecause().orElse(""), nowMillis);
         }
 
         private MigrationReport report(Phase phase, String detail, long nowMillis) {
@@ -94,17 +113,24 @@ public record Journal(
                     work,
                     migration.estimate(),
                     migration.startedAtMillis(),
-                    nowMillis - migration.startedAtMillis(),
+                    heldAtMillis.orElse(nowMillis) - migration.startedAtMillis(),
                     refusedSteps);
         }
     }
 
     public record Ended(String token, MigrationReport report) {}
 
-    /** The migration whose hidden state the shards are building, if any. */
+    /** The migration whose hidden state the shards are building or holding, if any. */
     public Optional<Running> filling() {
-        return running.filter(
-                current -> !current.swapped() && current.migration().needsFilling());
+        return running.filter(current -> !current.swapped()
+                && (current.migration().hold() || current.migration().needsFilling()));
+    }
+
+    /** The migration whose new version every epoch from now on can serve beside the live one, in a replay too. */
+    public Optional<Migration> held() {
+        return filling()
+                .filter(current -> current.migration.hold() && current.progress.finished())
+                .map(Running::migration);
     }
 
     /** A revert whose outcome was unknown is run again, so a second one must stay where the first has led. */
@@ -143,7 +169,7 @@ public record Journal(
                 .plan()
                 .rebuild()
                 .map(_ -> new Standstill(committed, migration.startedAtMillis(), Optional.empty()));
-        var started = new Running(migration, false, FillProgress.none(migration.id()), 0, standstill);
+        var started = new Running(migration, false, FillProgress.none(migration.id()), 0, standstill, Optional.empty());
         return Optional.of(new Journal(
                 live,
                 prior,
@@ -169,7 +195,12 @@ public record Journal(
                         current.isUndoing() ? prior : Optional.of(live),
                         current.isUndoing() ? reverted : current.migration.revert(),
                         Optional.of(new Running(
-                                current.migration, true, current.progress, current.refusedSteps, current.standstill)),
+                                current.migration,
+                                true,
+                                current.progress,
+                                current.refusedSteps,
+                                current.standstill,
+                                current.heldAtMillis)),
                         history,
                         lastMigration,
                         firstFreeNumber));
@@ -185,10 +216,20 @@ public record Journal(
                                 false,
                                 current.progress.turnedBack(),
                                 current.refusedSteps,
-                                current.standstill.map(standstill -> standstill.undone(step)))));
+                                current.standstill.map(standstill -> standstill.undone(step)),
+                                current.heldAtMillis)));
     }
 
-    Journal published(long version, long atMillis) {
+    Journal published(Publication publication, long atMillis) {
+        return publication
+                .held()
+                .flatMap(this::beforeSwap)
+                .filter(current -> current.heldAtMillis.isEmpty())
+                .map(current -> with(current.heldAt(atMillis)))
+                .orElseGet(() -> readable(publication.version(), atMillis));
+    }
+
+    private Journal readable(long version, long atMillis) {
         return running.filter(current -> current.swapped && version == live.number())
                 .map(current -> end(
                         current,
@@ -215,7 +256,8 @@ public record Journal(
                     current.swapped,
                     current.progress,
                     current.refusedSteps + count,
-                    current.standstill));
+                    current.standstill,
+                    current.heldAtMillis));
         }
         if (history.isEmpty()) {
             return this;

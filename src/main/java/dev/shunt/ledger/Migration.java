@@ -8,12 +8,13 @@ import dev.shunt.planner.Plan;
 import java.util.List;
 import java.util.Optional;
 
-/** A plan that was admitted. {@code token} comes from the request that started it. */
+/** A plan that was admitted. {@code token} comes from the request that started it. With {@code hold}, only a promotion swaps it in. */
 public record Migration(
         long id,
         String token,
         String author,
         boolean revert,
+        boolean hold,
         Plan plan,
         Estimate estimate,
         Pacing pacing,

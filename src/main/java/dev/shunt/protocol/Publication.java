@@ -6,9 +6,18 @@ import dev.shunt.dataflow.RowFailure;
 import java.util.List;
 import java.util.Optional;
 
-/** An epoch that all shards have finished, and that reads may use: the frontier. */
+/**
+ * An epoch that all shards have finished, and that reads may use: the frontier.
+ *
+ * @param held the migration whose new version can be read in this epoch too
+ */
 public record Publication(
-        EpochId epoch, CommitPoint point, long version, List<RowFailure> failures, Optional<Freeze> freeze) {
+        EpochId epoch,
+        CommitPoint point,
+        long version,
+        List<RowFailure> failures,
+        Optional<Freeze> freeze,
+        Optional<Long> held) {
     public static final Publication NONE =
-            new Publication(EpochId.NONE, CommitPoint.START, 0, List.of(), Optional.empty());
+            new Publication(EpochId.NONE, CommitPoint.START, 0, List.of(), Optional.empty(), Optional.empty());
 }

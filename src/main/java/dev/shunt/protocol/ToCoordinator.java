@@ -6,6 +6,7 @@ import dev.shunt.dataflow.Dataflow;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Endpoint;
 import java.util.List;
+import java.util.Optional;
 
 /** Requests from gateways. A node that is not the coordinator answers with CLUSTER_UNAVAILABLE, or NotTaken. */
 public interface ToCoordinator {
@@ -22,7 +23,12 @@ public interface ToCoordinator {
     /** {@code leaders} says, by shard, which node has the published state. */
     record Frontier(Publication publication, List<NodeId> leaders) {}
 
-    record FetchLayout(long version) {}
+    /** With {@code held}, the layout also has that migration's new version, unless it is held no more. */
+    record FetchLayout(long version, Optional<Long> held) {
+        public static FetchLayout of(Publication publication) {
+            return new FetchLayout(publication.version(), publication.held());
+        }
+    }
 
     record Layout(long version, Catalog catalog, Dataflow dataflow) {}
 

@@ -52,7 +52,7 @@ public final class EventDrivenGateway implements Worker.Readers {
     private final Transport transport;
     private final CoordinatorLink coordinator;
     private final Pins pins = new Pins();
-    private final Map<Long, Catalog> catalogs = new HashMap<>();
+    private final Map<ToCoordinator.FetchLayout, Catalog> catalogs = new HashMap<>();
     private final SortedSet<Long> open = new TreeSet<>();
     private long lastSequence;
 
@@ -91,8 +91,8 @@ public final class EventDrivenGateway implements Worker.Readers {
     public CompletableFuture<Pinned> pin(FindFrontier request) {
         EpochId floor = pins.beginAsking();
         return ask(ToCoordinator.FRONTIER, request)
-                .thenCompose(
-                        frontier -> catalog(frontier.publication().version()).thenApply(catalog -> {
+                .thenCompose(frontier -> catalog(ToCoordinator.FetchLayout.of(frontier.publication()))
+                        .thenApply(catalog -> {
                             pins.pin(frontier.publication().epoch());
                             return new Pinned(frontier, catalog);
                         }))
@@ -149,11 +149,11 @@ public final class EventDrivenGateway implements Worker.Readers {
                 });
     }
 
-    private CompletableFuture<Catalog> catalog(long version) {
+    private CompletableFuture<Catalog> catalog(ToCoordinator.FetchLayout version) {
         if (catalogs.containsKey(version)) {
             return CompletableFuture.completedFuture(catalogs.get(version));
         }
-        return ask(ToCoordinator.LAYOUT, new ToCoordinator.FetchLayout(version))
+        return ask(ToCoordinator.LAYOUT, version)
                 .thenApply(bytes -> catalogs.computeIfAbsent(
                         version,
                         _ -> Codec.decodeCompressed(bytes, ToCoordinator.Layout.class)

@@ -111,7 +111,9 @@ class LedgerTest {
         apply(
                 TERM,
                 new Step.Publish(
-                        new Publication(new EpochId(1, 1), CommitPoint.START, 1, List.of(), Optional.empty()), 0));
+                        new Publication(
+                                new EpochId(1, 1), CommitPoint.START, 1, List.of(), Optional.empty(), Optional.empty()),
+                        0));
         begin(ORDERS + TOTALS);
         assertThat(apply(TERM, new Step.Swap(2)).applied()).isFalse();
 
@@ -200,7 +202,10 @@ class LedgerTest {
     private Verdict publish(EpochId epoch, long point) {
         return apply(
                 TERM,
-                new Step.Publish(new Publication(epoch, new CommitPoint(point), 0, List.of(), Optional.empty()), 0));
+                new Step.Publish(
+                        new Publication(
+                                epoch, new CommitPoint(point), 0, List.of(), Optional.empty(), Optional.empty()),
+                        0));
     }
 
     private Verdict checkpoint(CheckpointId id, boolean filled) {
@@ -238,7 +243,15 @@ class LedgerTest {
                 .plan(journal.live(), List.of(new SourceFile("graph.sql", sql)), options, journal.firstFreeNumber());
         return new Step.BeginMigration(
                 new Migration(
-                        journal.lastMigration() + 1, "token", "ann", false, plan, Estimate.OF_METADATA, Pacing.FREE, 0),
+                        journal.lastMigration() + 1,
+                        "token",
+                        "ann",
+                        false,
+                        false,
+                        plan,
+                        Estimate.OF_METADATA,
+                        Pacing.FREE,
+                        0),
                 journal.firstFreeNumber());
     }
 
@@ -250,7 +263,12 @@ class LedgerTest {
                 TERM,
                 new Step.Publish(
                         new Publication(
-                                new EpochId(1, version), CommitPoint.START, version, List.of(), Optional.empty()),
+                                new EpochId(1, version),
+                                CommitPoint.START,
+                                version,
+                                List.of(),
+                                Optional.empty(),
+                                Optional.empty()),
                         0));
     }
 

@@ -13,13 +13,22 @@ class RandomFaultsTest {
 
     @Test
     void everyPromiseHoldsThroughAStormAndTheClusterMendsItselfAfterIt() {
+        storm(SEEDS, false);
+    }
+
+    @Test
+    void aHeldVersionIsRightAndStaysHeldThroughAStorm() {
+        storm(Math.ceilDiv(SEEDS, 5), true);
+    }
+
+    private static void storm(long count, boolean holds) {
         var failures = new ConcurrentSkipListMap<Long, Throwable>();
         var seedsThatReached = new ConcurrentSkipListMap<String, Long>();
         try (ExecutorService pool = Executors.newFixedThreadPool(THREADS)) {
-            LongStream.range(FIRST, FIRST + SEEDS)
+            LongStream.range(FIRST, FIRST + count)
                     .forEach(seed -> pool.execute(() -> {
                         try {
-                            RandomRun.of(seed)
+                            RandomRun.of(seed, holds)
                                     .counts()
                                     .keySet()
                                     .forEach(what -> seedsThatReached.merge(what, 1L, Long::sum));
@@ -35,7 +44,7 @@ class RandomFaultsTest {
         if (!failures.isEmpty()) {
             throw new AssertionError(
                     "%d of %d seeds failed. Replay the first with -Dsimulation.first=%d -Dsimulation.seeds=1 -Dsimulation.trace=true"
-                            .formatted(failures.size(), SEEDS, failures.firstKey()),
+                            .formatted(failures.size(), count, failures.firstKey()),
                     failures.firstEntry().getValue());
         }
     }

@@ -23,9 +23,11 @@ final class RandomRun {
     private final World world;
     private final SimulatedCluster cluster;
     private final boolean allowRebuild;
+    private final boolean holds;
     private boolean ending;
 
-    private RandomRun(World world, boolean allowRebuild) {
+    private RandomRun(World world, boolean allowRebuild, boolean holds) {
+        this.holds = holds;
         this.allowRebuild = allowRebuild;
         this.world = world;
         cluster = new SimulatedCluster(world, Setup.draw(world));
@@ -33,8 +35,13 @@ final class RandomRun {
     }
 
     static World of(long seed) {
+        return of(seed, false);
+    }
+
+    /** With {@code holds}, most migrations are held for a while, and then promoted or cancelled. */
+    static World of(long seed, boolean holds) {
         var world = new World(seed);
-        new RandomRun(world, seed % 2 == 0).run();
+        new RandomRun(world, seed % 2 == 0, holds).run();
         return world;
     }
 
@@ -76,7 +83,8 @@ final class RandomRun {
 
     private PlanOptions options() {
         return new PlanOptions(
-                world.chance(0.1), allowRebuild, true, Optional.empty(), world.pick(List.of(0, 2_000, 8_000)));
+                        world.chance(0.1), allowRebuild, true, Optional.empty(), world.pick(List.of(0, 2_000, 8_000)))
+                .holding(holds && world.chance(0.8));
     }
 
     /** Going back may find the old state retained, and swap it in with no scan and no checkpoint. */
@@ -94,7 +102,15 @@ final class RandomRun {
     private CompletableFuture<MigrationReport> finish(MigrationReport begun) {
         return world.chance(0.2)
                 ? CompletableFuture.supplyAsync(begun::id, within(ofSeconds(2))).thenCompose(cluster.operator::cancel)
-                : cluster.operator.follow(begun);
+                : cluster.operator.follow(begun).thenCompose(this::decide);
+    }
+
+    private CompletableFuture<MigrationReport> decide(MigrationReport report) {
+        if (report.phase().hasEnded()) {
+            return CompletableFuture.completedFuture(report);
+        }
+        return CompletableFuture.supplyAsync(report::id, within(ofSeconds(6)))
+                .thenCompose(world.chance(0.7) ? cluster.operator::promote : cluster.operator::cancel);
     }
 
     private Executor within(Duration atMost) {

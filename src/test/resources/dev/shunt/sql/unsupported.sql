@@ -14,7 +14,7 @@ SELECT a FROM t »FOR UPDATE -- FOR UPDATE
 SELECT a »INTO copy FROM t -- SELECT INTO
 SELECT a FROM t »TABLESAMPLE SYSTEM (1) -- TABLESAMPLE
 SELECT * FROM »generate_series(1, 2) -- generate_series()
-SELECT * FROM »pg_catalog.pg_class -- schema "pg_catalog"
+DELETE FROM »pg_catalog.pg_class -- schema "pg_catalog"
 SELECT »ARRAY[1] -- ARRAY
 SELECT 1 »= ANY ('{1}') -- array
 SELECT '{}'::»jsonb -- type "jsonb"

@@ -94,13 +94,17 @@ final class FromParser {
     From table() {
         // No table has children, so ONLY changes nothing.
         tokens.accept("only");
-        boolean qualified = tokens.acceptSchema();
-        Name name = tokens.name();
+        Optional<Name> schema = tokens.schema();
+        Name bare = tokens.name();
+        Name name = schema.filter(given -> !given.text().equals("public"))
+                .map(other -> new Name(other.offset(), other.text() + "." + bare.text()))
+                .orElse(bare);
+        boolean qualified = schema.isPresent();
         if (tokens.sees("(")) {
             throw SourceError.unsupported(name.offset(), "the function " + name.text() + "() in FROM");
         }
         queries.noteInput(name, qualified);
-        Optional<From.Alias> alias = alias();
+        Optional<From.Alias> alias = alias().or(() -> schema.map(_ -> new From.Alias(bare, List.of())));
         tokens.refuse("tablesample");
         return new From.Table(name, qualified, alias);
     }

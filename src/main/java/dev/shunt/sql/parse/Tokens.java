@@ -117,16 +117,21 @@ final class Tokens {
         return new Name(token.start(), token.text());
     }
 
-    /** Takes the schema before a table's name, and says whether there was one. */
-    boolean acceptSchema() {
+    /** Takes the schema before a name, if there is one. */
+    Optional<Name> schema() {
         if (!peek(1).is(".")) {
-            return false;
+            return Optional.empty();
         }
         Name schema = name();
-        if (!schema.text().equals("public")) {
-            throw SourceError.unsupported(schema.offset(), "schema \"" + schema.text() + "\"");
-        }
-        return accept(".");
+        expect(".");
+        return Optional.of(schema);
+    }
+
+    /** Takes the schema before a name that can only be in "public". */
+    void acceptSchema() {
+        schema().filter(schema -> !schema.text().equals("public")).ifPresent(other -> {
+            throw SourceError.unsupported(other.offset(), "schema \"" + other.text() + "\"");
+        });
     }
 
     /** Names in parentheses, or none if no parenthesis comes next. */

@@ -5,7 +5,7 @@ import java.util.Optional;
 
 /** One item of a FROM clause. */
 public sealed interface From {
-    /** With "public." before it, the name is {@code qualified} and cannot mean a WITH query. */
+    /** A {@code qualified} name cannot mean a WITH query. Any schema but "public" is part of the name, before a dot. */
     record Table(Name name, boolean qualified, Optional<Alias> alias) implements From {}
 
     record Derived(Query query, boolean lateral, Alias alias) implements From {}

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -37,6 +38,9 @@ public final class MigrationAudit implements Observer {
     private final Set<Long> rebuilds = new HashSet<>();
     private final Map<Long, Set<String>> stoppedByVersion = new HashMap<>();
 
+    private final Set<Long> awaitingPromotion = new HashSet<>();
+    private final Map<Long, Expected> heldVersions = new HashMap<>();
+    private long reportedHeld;
     private long versionReportedDone;
 
     MigrationAudit(World world) {
@@ -54,7 +58,27 @@ public final class MigrationAudit implements Observer {
         cancelled.add(migration);
     }
 
+    public void promoting(long migration) {
+        awaitingPromotion.remove(migration);
+    }
+
+    /** The migration that has been reported as held, if nobody has asked for its end. */
+    Optional<Long> surelyHeld() {
+        return Optional.of(reportedHeld).filter(this::isUndisturbed);
+    }
+
+    boolean isUndisturbed(long migration) {
+        return awaitingPromotion.contains(migration) && !cancelled.contains(migration);
+    }
+
+    Expected expectedOfHeld(long migration) {
+        return heldVersions.get(migration);
+    }
+
     public void reported(MigrationReport report) {
+        if (report.phase() == Phase.HELD) {
+            reportedHeld = Math.max(reportedHeld, report.id());
+        }
         boolean swapped = versionByMigration.containsKey(report.id()) && !rolledBack.contains(report.id());
         world.check(report.phase() != Phase.DONE || swapped, "%s was never swapped in", report);
         world.check(report.phase() != Phase.ROLLED_BACK || !swapped, "%s was swapped in", report);
@@ -102,6 +126,13 @@ public final class MigrationAudit implements Observer {
             case Step.BeginMigration(Migration migration, var _) -> {
                 world.check(!tokens.containsValue(migration.token()), "%s began twice", migration.token());
                 tokens.put(migration.id(), migration.token());
+                if (migration.hold()) {
+                    world.check(migration.plan().rebuild().isEmpty(), "a hold stops views");
+                    awaitingPromotion.add(migration.id());
+                    heldVersions.put(
+                            migration.id(),
+                            versions.getLast().followedBy(definitionOf(migration.id()), versions.size()));
+                }
                 if (migration.plan().rebuild().isPresent()) {
                     rebuilds.add(migration.id());
                     stoppedByVersion.put(
@@ -135,6 +166,10 @@ public final class MigrationAudit implements Observer {
     }
 
     private void swapped(long migration, long version) {
+        world.check(!awaitingPromotion.contains(migration), "migration %d went live without a promotion", migration);
+        if (heldVersions.containsKey(migration)) {
+            world.count("swap: promoted");
+        }
         world.check(
                 !rolledBack.contains(migration) || rebuilds.contains(migration),
                 "migration %d was swapped in after its rollback",

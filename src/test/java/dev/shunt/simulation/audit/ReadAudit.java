@@ -2,6 +2,7 @@ package dev.shunt.simulation.audit;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
+import dev.shunt.dataflow.Catalog;
 import dev.shunt.protocol.Publication;
 import dev.shunt.simulation.model.Tables;
 import dev.shunt.simulation.world.World;
@@ -14,7 +15,7 @@ import java.util.stream.Collectors;
 /** Every read equals one definition over exactly the writes up to its point, or to its freeze, and no read goes back. */
 public final class ReadAudit {
     /** What a read that starts now must show at least. */
-    public record Floor(CommitPoint point, long version) {}
+    public record Floor(CommitPoint point, long version, Optional<Long> held) {}
 
     private final World world;
     private final WriteAudit writes;
@@ -31,7 +32,8 @@ public final class ReadAudit {
     public Floor floor(boolean flush) {
         return new Floor(
                 flush ? Collections.max(List.of(point, writes.acknowledged())) : point,
-                Math.max(version, migrations.versionReportedDone()));
+                Math.max(version, migrations.versionReportedDone()),
+                migrations.surelyHeld());
     }
 
     public void pinned(Floor floor, Publication publication) {
@@ -43,6 +45,13 @@ public final class ReadAudit {
         point = Collections.max(List.of(point, publication.point()));
         version = Math.max(version, publication.version());
         migrations.frozen(publication);
+        floor.held
+                .filter(migrations::isUndisturbed)
+                .ifPresent(held -> world.check(
+                        publication.held().equals(floor.held),
+                        "%s lacks the version that migration %d holds",
+                        publication,
+                        held));
     }
 
     public void scanned(Publication publication, String relation, List<List<Integer>> rows) {
@@ -53,8 +62,7 @@ public final class ReadAudit {
         Optional<Tables> tables = writes.at(freeze.map(Freeze::point).orElse(publication.point()));
         world.check(tables.isPresent(), "%s is not at the end of a transaction", publication);
         tables.ifPresent(base -> {
-            List<List<Integer>> expected =
-                    migrations.expected(publication.version()).rows(relation, base);
+            List<List<Integer>> expected = expectedRows(publication, relation, base);
             world.check(
                     multiset(rows).equals(multiset(expected)),
                     "%s at %s%n   was %s%n   not %s",
@@ -63,6 +71,17 @@ public final class ReadAudit {
                     rows,
                     expected);
         });
+    }
+
+    private List<List<Integer>> expectedRows(Publication publication, String relation, Tables base) {
+        String heldSchema = Catalog.held("");
+        if (!relation.startsWith(heldSchema)) {
+            return migrations.expected(publication.version()).rows(relation, base);
+        }
+        world.count("read: of a held version");
+        return migrations
+                .expectedOfHeld(publication.held().orElseThrow())
+                .rows(relation.substring(heldSchema.length()), base);
     }
 
     private static Map<List<Integer>, Long> multiset(List<List<Integer>> rows) {

@@ -87,7 +87,7 @@ public final class Operator {
 
     public CompletableFuture<MigrationReport> follow(MigrationReport report) {
         audit.reported(report);
-        return report.phase().hasEnded()
+        return report.phase().isAtRest()
                 ? CompletableFuture.completedFuture(report)
                 : run(Protocol.WATCH, new Watch(report.id()), MigrationReport.class)
                         .thenCompose(this::follow);
@@ -95,7 +95,20 @@ public final class Operator {
 
     public CompletableFuture<MigrationReport> cancel(long migration) {
         audit.cancelling(migration);
-        return run(Protocol.CANCEL, new Watch(migration), MigrationReport.class).thenCompose(this::follow);
+        return run(Protocol.CANCEL, new Watch(migration), MigrationReport.class)
+                .thenCompose(this::follow)
+                .thenCompose(report ->
+                        report.phase().hasEnded() ? CompletableFuture.completedFuture(report) : cancel(migration));
+    }
+
+    /** Returns once the migration has ended. */
+    public CompletableFuture<MigrationReport> promote(long migration) {
+        audit.promoting(migration);
+        return run(Protocol.PROMOTE, new Watch(migration), ApplyReply.class).thenCompose(reply -> {
+            world.check(reply.problem().isEmpty(), "a promotion was refused: %s", reply);
+            MigrationReport report = reply.migration().orElseThrow();
+            return report.phase().hasEnded() ? follow(report) : promote(migration);
+        });
     }
 
     public CompletableFuture<Protocol.AddReply> addNode(String endpoint, String host) {
