@@ -99,8 +99,10 @@ public interface Protocol {
     record Watch(long migration) {}
 
     /**
-     * {@code detail} says why it was rolled back. The times are the coordinator's, and only for show; the elapsed time
-     * stops when a version is held.
+     * The times are the coordinator's, and only for show. The counts stop when a version is held.
+     *
+     * @param detail why it was rolled back
+     * @param diskBytes what the fullest node has saved for the stores that it writes
      */
     record MigrationReport(
             long id,
@@ -112,6 +114,7 @@ public interface Protocol {
             Estimate estimate,
             long startedAtMillis,
             long elapsedMillis,
+            long diskBytes,
             int refusedSteps) {
         /** A migration that is late still finishes. */
         @JsonProperty(access = JsonProperty.Access.READ_ONLY)
@@ -121,7 +124,17 @@ public interface Protocol {
 
         public MigrationReport withRefusedSteps(int count) {
             return new MigrationReport(
-                    id, author, phase, detail, tables, work, estimate, startedAtMillis, elapsedMillis, count);
+                    id,
+                    author,
+                    phase,
+                    detail,
+                    tables,
+                    work,
+                    estimate,
+                    startedAtMillis,
+                    elapsedMillis,
+                    diskBytes,
+                    count);
         }
     }
 

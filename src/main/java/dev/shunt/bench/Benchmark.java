@@ -1,11 +1,14 @@
 package dev.shunt.bench;
 
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.bench.measure.DiskWatch;
 import dev.shunt.bench.measure.MachineWatch;
 import dev.shunt.bench.measure.Observer;
 import dev.shunt.bench.measure.Window;
 import dev.shunt.bench.peer.Contents;
 import dev.shunt.bench.peer.Peer;
 import dev.shunt.bench.peer.Recomputer;
+import dev.shunt.bench.report.Cost;
 import dev.shunt.bench.report.Report;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
@@ -30,7 +33,8 @@ import java.util.function.Consumer;
 /** One run: first {@link #measure} on a cluster, and then the peers, when they can have the machine to themselves. */
 public final class Benchmark {
     /** Traffic runs unmeasured for {@code settle}, and then for {@code hold} before the first change. */
-    public record Settings(String workloadName, long seed, int rate, Duration settle, Duration hold) {}
+    public record Settings(
+            String workloadName, long seed, int rate, Duration settle, Duration hold, boolean fullRefresh) {}
 
     private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration PAUSE_AFTER_CHANGE = Duration.ofSeconds(1);
@@ -42,6 +46,7 @@ public final class Benchmark {
     private final Launcher launcher;
     private final Consumer<String> progress;
     private final Traffic traffic;
+    private final List<Cost> costs = new ArrayList<>();
 
     public Benchmark(Workload workload, Settings settings, ClusterUrl url, Path launcher, Consumer<String> progress) {
         this.workload = workload;
@@ -59,7 +64,7 @@ public final class Benchmark {
         var observer = new Observer();
         try (var machine = new MachineWatch(localNodes);
                 var readers = new Routines(this::connect)) {
-            Report.Load load = load();
+            Report.Load load = load(machine.disk());
             Window steady;
             Window changing;
             MachineWatch.CpuSeconds cpuBefore;
@@ -75,7 +80,7 @@ public final class Benchmark {
                 Thread.sleep(settings.hold);
                 steady = Window.since(start);
                 cpuAfter = machine.cpu();
-                times = applyChanges(List.of(writers, readers));
+                times = applyChanges(List.of(writers, readers), machine.disk());
                 changing = Window.since(steady.endNanos());
             }
             observer.awaitAllWrites();
@@ -84,6 +89,7 @@ public final class Benchmark {
                     load,
                     workload.changes().stream().map(Workload.Change::name).toList(),
                     List.of(times),
+                    List.copyOf(costs),
                     observer.phase(steady),
                     observer.phase(changing),
                     machine.usage(cpuBefore, cpuAfter, steady),
@@ -122,9 +128,9 @@ public final class Benchmark {
         }
     }
 
-    private Report.Load load() throws IOException, InterruptedException, SQLException {
+    private Report.Load load(DiskWatch disk) throws IOException, InterruptedException, SQLException {
         progress.accept("Loading %,d rows.".formatted(workload.rows()));
-        launcher.apply(Marks.addTo(workload.baseTables(), workload), false);
+        launcher.apply(Marks.addTo(workload.baseTables(), workload), List.of());
         long start = System.nanoTime();
         int loaders = Math.min(MOST_LOADERS, Runtime.getRuntime().availableProcessors());
         Loader.load(this::connect, workload.tables(), loaders, Loader::copy);
@@ -135,18 +141,45 @@ public final class Benchmark {
         double seconds = Window.since(start).seconds();
         progress.accept("Building the views.");
         return new Report.Load(
-                seconds, workload.rows() / seconds, launcher.apply(Marks.addTo(workload.graph(), workload), false));
+                seconds, workload.rows() / seconds, apply("first build", workload.graph(), List.of(), disk));
     }
 
-    private Report.Times applyChanges(List<Routines> background) throws IOException, InterruptedException {
+    private Report.Times applyChanges(List<Routines> background, DiskWatch disk)
+            throws IOException, InterruptedException {
         var seconds = new ArrayList<Double>();
         for (Workload.Change change : workload.changes()) {
             background.forEach(Routines::check);
-            seconds.add(launcher.apply(Marks.addTo(change.graph(), workload), change.mayCatchUp()));
+            seconds.add(apply(change.name(), change.graph(), flagsOf(change), disk));
             progress.accept(String.format(Locale.ROOT, "%s is live after %.2f s.", change.name(), seconds.getLast()));
             Thread.sleep(PAUSE_AFTER_CHANGE);
         }
         return Report.Times.of("Shunt", seconds);
+    }
+
+    private List<String> flagsOf(Workload.Change change) {
+        var flags = new ArrayList<String>();
+        if (change.mayCatchUp()) {
+            flags.add("--allow-rebuild");
+        }
+        if (settings.fullRefresh) {
+            flags.add("--full-refresh");
+        }
+        return flags;
+    }
+
+    /** Gives the time to live, and notes the estimate and its outcome, unless there was nothing to do. */
+    private double apply(String name, List<SourceFile> graph, List<String> flags, DiskWatch disk)
+            throws IOException, InterruptedException {
+        try (var admin = new AdminClient(url)) {
+            long before = admin.status().liveVersion();
+            disk.mark();
+            double seconds = launcher.apply(Marks.addTo(graph, workload), flags);
+            Optional<Long> growth = disk.growthSinceMark();
+            if (admin.status().liveVersion() != before) {
+                costs.add(Cost.of(name, admin.history().migrations().getLast(), growth));
+            }
+            return seconds;
+        }
     }
 
     private Connection connect(int number) throws SQLException {

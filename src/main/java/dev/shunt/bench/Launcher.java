@@ -13,7 +13,7 @@ import java.util.List;
 /** Runs {@code shunt apply} as a user would, so that starting the command and planning count too. */
 record Launcher(Path script, ClusterUrl url) {
     /** Gives the seconds from the command's start to its exit. */
-    double apply(List<SourceFile> graph, boolean allowRebuild) throws IOException, InterruptedException {
+    double apply(List<SourceFile> graph, List<String> flags) throws IOException, InterruptedException {
         Path folder = Files.createTempDirectory("shunt-bench-graph");
         try {
             for (SourceFile file : graph) {
@@ -22,9 +22,7 @@ record Launcher(Path script, ClusterUrl url) {
             var command = new ProcessBuilder(
                             script.toString(), "apply", folder.toString(), "--yes", "--url", url.toString())
                     .redirectErrorStream(true);
-            if (allowRebuild) {
-                command.command().add("--allow-rebuild");
-            }
+            command.command().addAll(flags);
             url.password().ifPresent(password -> command.environment().put("PGPASSWORD", password));
             return time(command);
         } finally {

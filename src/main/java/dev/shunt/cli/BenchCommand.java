@@ -50,6 +50,9 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "--changes", paramLabel = "COUNT", description = "Apply only this many of the changes.")
     private Integer changes;
 
+    @Option(names = "--full-refresh", description = "Apply the changes with that flag, which makes them longer.")
+    private boolean fullRefresh;
+
     @Option(names = "--settle", paramLabel = "SECONDS", description = "Traffic before anything is measured.")
     private int settle = 15;
 
@@ -103,7 +106,8 @@ final class BenchCommand implements Callable<Integer> {
                 chosenSeed,
                 rate,
                 Duration.ofSeconds(settle),
-                Duration.ofSeconds(hold));
+                Duration.ofSeconds(hold),
+                fullRefresh);
         LocalLayout layout = LocalLayout.fresh(nodes, port, Optional.ofNullable(shards));
         var benchmark = new Benchmark(
                 workload, settings, url == null ? layout.url() : url, Main.launcher(), System.err::println);

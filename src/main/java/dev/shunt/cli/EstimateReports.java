@@ -46,10 +46,11 @@ final class EstimateReports {
         Estimate estimate = report.estimate();
         return String.format(
                 Locale.ROOT,
-                "Estimated: %.1f s, %,d read, %,d written.%s",
+                "Estimated: %.1f s, %,d read, %,d written, up to %s.%s",
                 estimate.seconds(),
                 estimate.rowsRead(),
                 estimate.rowsWritten(),
+                Units.size(estimate.diskBytes()),
                 report.late()
                         ? String.format(Locale.ROOT, " Late: the bound was %.1f s.", estimate.upperSeconds())
                         : "");

@@ -5,6 +5,7 @@ import dev.shunt.admin.Protocol.MigrationReport;
 import dev.shunt.admin.Protocol.PlanReply;
 import dev.shunt.admin.Protocol.Status;
 import dev.shunt.admin.TableChange;
+import dev.shunt.admin.Units;
 import dev.shunt.topology.Standing;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -73,7 +74,7 @@ final class Reports {
         };
         return String.format(
                 Locale.ROOT,
-                "Migration %d %s %.1f s: %s; %,d rows read, %,d written%s. %s%s",
+                "Migration %d %s %.1f s: %s; %,d rows read, %,d written, %s of disk%s. %s%s",
                 report.id(),
                 state,
                 report.elapsedMillis() / 1000.0,
@@ -82,6 +83,7 @@ final class Reports {
                 report.work().stream()
                         .mapToLong(Protocol.TableWork::rowsWritten)
                         .sum(),
+                Units.size(report.diskBytes()),
                 report.refusedSteps() == 0
                         ? ""
                         : "; " + report.refusedSteps() + " steps of a deposed coordinator refused",

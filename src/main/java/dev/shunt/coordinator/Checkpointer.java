@@ -10,7 +10,6 @@ import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
@@ -89,7 +88,7 @@ final class Checkpointer {
         CheckpointId parent = term.state().checkpoint().id();
         // The ledger may already be in a successor's generation, whose files must not be forged.
         var id = new CheckpointId(after.generation(), parent.number() + 1);
-        var step = new Step.RecordCheckpoint(new Checkpoint(id, point), progress);
+        Optional<FillProgress> filled = progress;
         saving = true;
         cutAt = term.loop().now();
         unsavedWork = Duration.ZERO;
@@ -104,23 +103,23 @@ final class Checkpointer {
                     crew.order(
                             ToWorker.SAVED,
                             (_, fence) -> new ToWorker.AwaitCheckpoint(fence, id),
-                            replies -> record(step, replies));
+                            replies -> record(new Checkpoint(id, point), filled, ToWorker.Saved.together(replies)));
                 });
     }
 
-    private void record(Step.RecordCheckpoint step, List<ToWorker.Saved> replies) {
-        var holders = new TreeMap<ShardId, SortedSet<NodeId>>();
-        replies.forEach(reply -> holders.putAll(reply.holders()));
+    private void record(Checkpoint checkpoint, Optional<FillProgress> filled, ToWorker.Saved saved) {
+        Map<ShardId, SortedSet<NodeId>> holders = saved.holders();
         // The log is trimmed behind a checkpoint, so from then on these copies are all there is.
         if (holders.size() < term.shape().shardCount()
                 || !holders.values().stream().allMatch(term.shape()::isDurable)) {
             crew.fail("too few copies of a checkpoint were flushed");
             return;
         }
+        var step =
+                new Step.RecordCheckpoint(checkpoint, filled.map(fills -> fills.savedIn(saved.migrationBytesByNode())));
         crew.record(step, () -> {
-            LOG.debug(
-                    "{} took {} ms", step.checkpoint(), term.loop().since(cutAt).toMillis());
-            roster.saved(step.checkpoint().id(), holders);
+            LOG.debug("{} took {} ms", checkpoint, term.loop().since(cutAt).toMillis());
+            roster.saved(checkpoint.id(), holders);
             saving = false;
             pressureAfterEpoch = 0;
             recordedAt = term.loop().now();

@@ -241,7 +241,8 @@ final class EpochDriver {
                     running.isUndoing(),
                     justFilled && obstacle.isEmpty(),
                     outcome.rowsScannedByFill(),
-                    outcome.rowsWrittenByStore()));
+                    outcome.rowsWrittenByStore(),
+                    Map.of()));
         }
     }
 

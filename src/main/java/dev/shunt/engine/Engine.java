@@ -11,6 +11,7 @@ import dev.shunt.topology.ShardId;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -95,6 +96,11 @@ public final class Engine {
             shards.put(id, new Shard(id, shardCount, states.get(id)));
         }
         return shards.get(id);
+    }
+
+    /** The spaces of a led shard that a migration writes. Call it between epochs, after the first. */
+    public Set<Integer> migratingSpaces(ShardId shard) {
+        return shards.get(shard).migratingSpaces();
     }
 
     /** Takes what a peer gave its outbox. Messages may come on any thread, early, late, twice or out of order. */

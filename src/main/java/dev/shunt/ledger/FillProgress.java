@@ -1,5 +1,6 @@
 package dev.shunt.ledger;
 
+import dev.shunt.topology.NodeId;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -8,15 +9,17 @@ import java.util.TreeMap;
  *
  * @param undoing whether the fills are those that bring back what a rebuild stopped
  * @param finished every fill has reached its end on every shard
+ * @param diskBytesByNode what the checkpoints have put on each disk for the stores that the migration writes
  */
 public record FillProgress(
         long migration,
         boolean undoing,
         boolean finished,
         Map<Integer, Long> rowsScannedByFill,
-        Map<Integer, Long> rowsWrittenByStore) {
+        Map<Integer, Long> rowsWrittenByStore,
+        Map<NodeId, Long> diskBytesByNode) {
     public static FillProgress none(long migration) {
-        return new FillProgress(migration, false, false, Map.of(), Map.of());
+        return new FillProgress(migration, false, false, Map.of(), Map.of(), Map.of());
     }
 
     /** A checkpoint from before a roll-back may be recorded after it, and must not count toward the way back. */
@@ -25,7 +28,19 @@ public record FillProgress(
     }
 
     FillProgress turnedBack() {
-        return new FillProgress(migration, true, false, rowsScannedByFill, rowsWrittenByStore);
+        return new FillProgress(migration, true, false, rowsScannedByFill, rowsWrittenByStore, diskBytesByNode);
+    }
+
+    public FillProgress savedIn(Map<NodeId, Long> diskBytes) {
+        return new FillProgress(migration, undoing, finished, rowsScannedByFill, rowsWrittenByStore, diskBytes);
+    }
+
+    /** On the fullest node. */
+    public long diskBytes() {
+        return diskBytesByNode.values().stream()
+                .mapToLong(Long::longValue)
+                .max()
+                .orElse(0);
     }
 
     public FillProgress then(FillProgress later) {
@@ -34,10 +49,11 @@ public record FillProgress(
                 undoing,
                 finished || later.finished,
                 sum(rowsScannedByFill, later.rowsScannedByFill),
-                sum(rowsWrittenByStore, later.rowsWrittenByStore));
+                sum(rowsWrittenByStore, later.rowsWrittenByStore),
+                sum(diskBytesByNode, later.diskBytesByNode));
     }
 
-    private static Map<Integer, Long> sum(Map<Integer, Long> first, Map<Integer, Long> second) {
+    private static <K extends Comparable<K>> Map<K, Long> sum(Map<K, Long> first, Map<K, Long> second) {
         var sum = new TreeMap<>(first);
         second.forEach((key, rows) -> sum.merge(key, rows, Long::sum));
         return sum;

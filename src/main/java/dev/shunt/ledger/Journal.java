@@ -114,6 +114,7 @@ public record Journal(
                     migration.estimate(),
                     migration.startedAtMillis(),
                     heldAtMillis.orElse(nowMillis) - migration.startedAtMillis(),
+                    progress.diskBytes(),
                     refusedSteps);
         }
     }
@@ -182,7 +183,7 @@ public record Journal(
 
     Journal progressed(FillProgress progress) {
         return beforeSwap(progress.migration())
-                .filter(current -> current.progress.isOfSameFills(progress))
+                .filter(current -> current.phase() != Phase.HELD && current.progress.isOfSameFills(progress))
                 .map(current -> with(current.with(current.progress.then(progress))))
                 .orElse(this);
     }

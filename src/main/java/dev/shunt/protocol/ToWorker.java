@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
+import java.util.TreeMap;
 
 /** Orders from the coordinator, and what workers and gateways ask of a shard's leader. */
 public interface ToWorker {
@@ -98,7 +99,24 @@ public interface ToWorker {
 
     record AwaitCheckpoint(Fence fence, CheckpointId checkpoint) {}
 
-    record Saved(Map<ShardId, SortedSet<NodeId>> holders) {}
+    /** {@code migrationBytes} is the part of each shard's file that holds what a migration writes. */
+    record Saved(Map<ShardId, SortedSet<NodeId>> holders, Map<ShardId, Long> migrationBytes) {
+        public static Saved together(List<Saved> parts) {
+            var all = new Saved(new TreeMap<>(), new TreeMap<>());
+            for (Saved part : parts) {
+                all.holders.putAll(part.holders);
+                all.migrationBytes.putAll(part.migrationBytes);
+            }
+            return all;
+        }
+
+        public Map<NodeId, Long> migrationBytesByNode() {
+            var bytes = new TreeMap<NodeId, Long>();
+            holders.forEach(
+                    (shard, nodes) -> nodes.forEach(node -> bytes.merge(node, migrationBytes.get(shard), Long::sum)));
+            return bytes;
+        }
+    }
 
     record Discard(Fence fence, ShardId shard) {}
 

@@ -21,7 +21,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -113,7 +112,7 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<SortedSet<NodeId>> save(
+    public CompletableFuture<Save> save(
             ShardId shard, CheckpointId parent, CheckpointId checkpoint, Set<NodeId> followers) {
         return saves.save(shard, parent, checkpoint, followers);
     }

@@ -60,7 +60,7 @@ final class Saves {
         transport.serve(STAGE, (from, stage) -> resources.submit(() -> follow(from, stage)));
     }
 
-    CompletableFuture<SortedSet<NodeId>> save(
+    CompletableFuture<ShardReplicas.Save> save(
             ShardId shard, CheckpointId parent, CheckpointId checkpoint, Set<NodeId> followers) {
         Cut cut;
         try {
@@ -73,25 +73,25 @@ final class Saves {
         return resources.submit(() -> {
             try (Scratch.Place own = resources.scratch().newPlace();
                     Scratch.Place offered = resources.scratch().newPlace()) {
-                Path written = write(cut, own.path());
+                Path written = Files.createDirectory(own.path()).resolve("checkpoint");
+                Map<Integer, Long> bytesBySpace = write(cut, written);
                 StagedFile file = new StagedFile(checkpoint, parent, Disk.checksum(written));
                 // The offer is a link of its own, as the staged file may be installed while a slow follower reads.
                 Files.createLink(file.in(Files.createDirectory(offered.path())), written);
                 Files.move(written, file.in(own.path()));
-                return stageEverywhere(new Stage(shard, file, server.offer(offered)), own.path(), others);
+                var stage = new Stage(shard, file, server.offer(offered));
+                return new ShardReplicas.Save(stageEverywhere(stage, own.path(), others), bytesBySpace);
             }
         });
     }
 
-    private Path write(Cut cut, Path folder) throws IOException, InterruptedException {
-        Path file = Files.createDirectory(folder).resolve("checkpoint");
+    private Map<Integer, Long> write(Cut cut, Path file) throws InterruptedException {
         writers.acquire();
         try {
-            cut.write(resources.rocks(), file);
+            return cut.write(resources.rocks(), file);
         } finally {
             writers.release();
         }
-        return file;
     }
 
     private SortedSet<NodeId> stageEverywhere(Stage stage, Path ownFolder, Set<NodeId> followers)

@@ -4,6 +4,7 @@ import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.ShardState;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
@@ -33,11 +34,8 @@ public interface ShardReplicas {
      * Cuts a checkpoint of a led shard at its last seal, before returning. Then, while work goes on, stages it here and
      * on the followers. A follower that lacks the parent stages it too, for the repair that is under way. There is one
      * save at a time for each state, and {@code parent} is the one before, which the log has recorded.
-     *
-     * @return the nodes, this one included, that now hold it; a follower that fails or falls silent is left out
      */
-    CompletableFuture<SortedSet<NodeId>> save(
-            ShardId shard, CheckpointId parent, CheckpointId checkpoint, Set<NodeId> followers);
+    CompletableFuture<Save> save(ShardId shard, CheckpointId parent, CheckpointId checkpoint, Set<NodeId> followers);
 
     /**
      * Replaces this node's replica with a copy of another's, keeping the staged files, which carry it onward. The old
@@ -51,6 +49,18 @@ public interface ShardReplicas {
     CompletableFuture<Void> discard(ShardId shard);
 
     Pressure pressure();
+
+    /**
+     * @param holders the nodes, this one included, that now hold it; a follower that fails or falls silent is left out
+     * @param bytesBySpace each space's part of the file
+     */
+    record Save(SortedSet<NodeId> holders, Map<Integer, Long> bytesBySpace) {
+        public long bytesOf(Set<Integer> spaces) {
+            return spaces.stream()
+                    .mapToLong(space -> bytesBySpace.getOrDefault(space, 0L))
+                    .sum();
+        }
+    }
 
     /**
      * Shares of the memory that is allowed for each purpose; 1 is the limit.

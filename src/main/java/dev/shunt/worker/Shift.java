@@ -25,11 +25,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** This node's part in one generation. Orders must come in sequence, so a late or doubled one changes nothing. */
@@ -133,17 +133,19 @@ final class Shift {
     CompletableFuture<Void> cut(ToWorker.CutCheckpoint order) {
         checkIdle(order.after().equals(sealed) && order.parent().equals(lastCut));
         lastCut = order.checkpoint();
-        saving = Futures.all(led.stream()
-                        .map(shard -> replicas.save(
-                                        shard,
-                                        order.parent(),
-                                        order.checkpoint(),
-                                        order.followers().get(shard))
-                                .thenApply(holders -> Map.entry(shard, holders)))
-                        .toList())
-                .thenApply(saved ->
-                        new Saved(saved.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue))));
+        saving = Futures.all(led.stream().map(shard -> save(shard, order)).toList())
+                .thenApply(Saved::together);
         return CompletableFuture.completedFuture(null);
+    }
+
+    private CompletableFuture<Saved> save(ShardId shard, ToWorker.CutCheckpoint order) {
+        Set<Integer> migrating = engine.migratingSpaces(shard);
+        return replicas.save(
+                        shard,
+                        order.parent(),
+                        order.checkpoint(),
+                        order.followers().get(shard))
+                .thenApply(save -> new Saved(Map.of(shard, save.holders()), Map.of(shard, save.bytesOf(migrating))));
     }
 
     CompletableFuture<Saved> saved(CheckpointId checkpoint) {

@@ -3,6 +3,7 @@ package dev.shunt.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.Json;
+import dev.shunt.bench.report.Cost;
 import dev.shunt.bench.report.Report;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Postgres;
@@ -31,6 +32,11 @@ class BenchIT {
             Report report = Json.read(result.out(), Report.class);
             assertThat(report.changes()).containsExactly("01-rename", "02-large-orders");
             assertThat(report.times()).extracting(Report.Times::system).containsExactly("Shunt", "PostgreSQL");
+            assertThat(report.costs())
+                    .extracting(Cost::change)
+                    .containsExactly("first build", "01-rename", "02-large-orders");
+            assertThat(report.costs()).allMatch(cost -> cost.diskBytes() <= cost.boundDiskBytes());
+            assertThat(report.costs().getFirst().diskBytes()).isPositive();
             assertThat(report.answers().wrong()).isEmpty();
             assertThat(report.answers().tablesVerified()).isEqualTo(3);
             assertThat(report.answers().invariantsChecked()).isPositive();

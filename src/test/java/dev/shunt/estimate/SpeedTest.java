@@ -52,6 +52,7 @@ class SpeedTest {
                 estimate,
                 0,
                 1000L * seconds,
+                0,
                 0);
     }
 }

@@ -174,7 +174,7 @@ class LedgerTest {
                 TERM,
                 new Step.RecordCheckpoint(
                         new Checkpoint(ledger.state().nextCheckpoint(), CommitPoint.START),
-                        Optional.of(new FillProgress(2, true, true, Map.of(), Map.of()))));
+                        Optional.of(new FillProgress(2, true, true, Map.of(), Map.of(), Map.of()))));
         assertThat(apply(TERM, new Step.Swap(2)).applied()).isTrue();
         assertThat(ledger.state().journal().live().sources())
                 .isEqualTo(before.live().sources());
@@ -214,7 +214,12 @@ class LedgerTest {
                 new Step.RecordCheckpoint(
                         new Checkpoint(id, CommitPoint.START),
                         Optional.of(new FillProgress(
-                                ledger.state().journal().lastMigration(), false, filled, Map.of(), Map.of()))));
+                                ledger.state().journal().lastMigration(),
+                                false,
+                                filled,
+                                Map.of(),
+                                Map.of(),
+                                Map.of()))));
     }
 
     private void startGeneration() {

@@ -116,7 +116,8 @@ class CrashTest {
             while (!System.out.checkError()) {
                 CheckpointId next = new CheckpointId(Long.parseLong(arguments[3]), recorded.number() + 1);
                 change(state, (int) next.number());
-                assertThat(leader.save(SHARD, recorded, next, Set.of(B)).join()).containsExactly(A, B);
+                assertThat(leader.save(SHARD, recorded, next, Set.of(B)).join().holders())
+                        .containsExactly(A, B);
                 recorded = next;
                 System.out.println(recorded.number());
                 leader.install(recorded).join();

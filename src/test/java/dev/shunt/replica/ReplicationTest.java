@@ -193,7 +193,8 @@ class ReplicationTest {
             rig.state.seal().close();
             CheckpointId checkpoint = rig.next();
             assertThat(leader.save(SHARD, CheckpointId.ORIGIN, checkpoint, Set.of(B))
-                            .join())
+                            .join()
+                            .holders())
                     .containsExactly(A, B);
             leader.install(checkpoint).join();
             follower.discard(SHARD).join();

@@ -80,7 +80,7 @@ final class Rig implements AutoCloseable {
     /** Seals, and saves from the first node, but records nothing. */
     SortedSet<NodeId> save(NodeId... followers) {
         state.seal().close();
-        return node(A).save(SHARD, recorded, next(), Set.of(followers)).join();
+        return node(A).save(SHARD, recorded, next(), Set.of(followers)).join().holders();
     }
 
     void recordAndInstall() {

@@ -2,19 +2,13 @@ package dev.shunt.bench.measure;
 
 import dev.shunt.bench.report.Report;
 import dev.shunt.node.NodeFolder;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** What the nodes of this machine, if there are any, take from it. */
 public final class MachineWatch implements AutoCloseable {
@@ -24,16 +18,17 @@ public final class MachineWatch implements AutoCloseable {
     private static final String PEAK_RESIDENT = "VmHWM:";
 
     private final List<ProcessHandle> processes = new ArrayList<>();
-    private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor();
-    private final AtomicLong peakDiskBytes = new AtomicLong();
+    private final DiskWatch disk;
 
     public MachineWatch(List<NodeFolder> nodes) throws IOException {
         for (NodeFolder node : nodes) {
             node.process().ifPresent(processes::add);
         }
-        Runnable sample = () -> peakDiskBytes.accumulateAndGet(
-                nodes.stream().mapToLong(node -> bytes(node.path().toFile())).sum(), Math::max);
-        var _ = sampler.scheduleWithFixedDelay(sample, 0, 1, TimeUnit.SECONDS);
+        disk = new DiskWatch(nodes);
+    }
+
+    public DiskWatch disk() {
+        return disk;
     }
 
     public CpuSeconds cpu() {
@@ -54,12 +49,12 @@ public final class MachineWatch implements AutoCloseable {
                 (after.nodes - before.nodes) / window.seconds(),
                 (after.driver - before.driver) / window.seconds(),
                 resident,
-                peakDiskBytes.get()));
+                disk.peakOfAll()));
     }
 
     @Override
     public void close() {
-        sampler.close();
+        disk.close();
     }
 
     private static double cpuSeconds(ProcessHandle process) {
@@ -75,13 +70,5 @@ public final class MachineWatch implements AutoCloseable {
                         .filter(line -> line.startsWith(PEAK_RESIDENT))
                         .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
                         .sum();
-    }
-
-    /** Files vanish meanwhile, which {@link File} takes for a size of 0. */
-    private static long bytes(File file) {
-        File[] children = file.listFiles();
-        return children == null
-                ? file.length()
-                : Arrays.stream(children).mapToLong(MachineWatch::bytes).sum();
     }
 }

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 /**
  * All that a run found. It is also what {@code --json} prints.
  *
+ * @param costs of the first build and of each change
  * @param steady the traffic before the first change
  * @param changing the traffic from the first change until just after the last
  * @param usage known only for nodes that the run started
@@ -17,6 +18,7 @@ public record Report(
         Load load,
         List<String> changes,
         List<Times> times,
+        List<Cost> costs,
         Phase steady,
         Phase changing,
         Optional<Usage> usage,
@@ -61,13 +63,13 @@ public record Report(
 
     public Report withPeer(Times peer) {
         List<Times> more = Stream.concat(times.stream(), Stream.of(peer)).toList();
-        return new Report(setup, load, changes, more, steady, changing, usage, answers);
+        return new Report(setup, load, changes, more, costs, steady, changing, usage, answers);
     }
 
     public Report withVerified(int tables, List<String> differences) {
         List<String> wrong =
                 Stream.concat(answers.wrong.stream(), differences.stream()).toList();
         var verified = new Answers(answers.invariantsChecked, answers.failedReads, tables, wrong);
-        return new Report(setup, load, changes, times, steady, changing, usage, verified);
+        return new Report(setup, load, changes, times, costs, steady, changing, usage, verified);
     }
 }

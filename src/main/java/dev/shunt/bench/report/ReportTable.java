@@ -4,6 +4,7 @@ import dev.shunt.admin.Units;
 import dev.shunt.bench.report.Report.Latency;
 import dev.shunt.bench.report.Report.Phase;
 import dev.shunt.bench.report.Report.Times;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
@@ -11,6 +12,9 @@ import java.util.function.ToDoubleFunction;
 /** A report as text for a terminal. */
 public final class ReportTable {
     private static final String LABEL = "%-34s";
+
+    /** A shorter migration is mostly a matter of when the next epoch and checkpoint happen to fall. */
+    private static final double LONG_SECONDS = 3;
 
     private final Report report;
     private final StringBuilder text = new StringBuilder();
@@ -25,6 +29,7 @@ public final class ReportTable {
         if (!report.changes().isEmpty()) {
             table.times();
         }
+        table.costs();
         table.traffic();
         report.usage().ifPresent(table::usage);
         table.answers();
@@ -59,6 +64,51 @@ public final class ReportTable {
         add(LABEL, label);
         report.times().forEach(times -> add("%12.2f", seconds.applyAsDouble(times)));
         add("%n");
+    }
+
+    private void costs() {
+        add("%n" + LABEL + "%27s%33s%n", "", "seconds", "MB on the fullest node");
+        add(
+                LABEL + "%9s%9s%9s%11s%11s%11s%n",
+                "Estimate and outcome",
+                "expected",
+                "bound",
+                "took",
+                "bound",
+                "took",
+                "all files");
+        for (Cost cost : report.costs()) {
+            add(
+                    LABEL + "%9.2f%9.2f%9.2f%11s%11s%11s%s%n",
+                    cost.change(),
+                    cost.estimatedSeconds(),
+                    cost.boundSeconds(),
+                    cost.seconds(),
+                    megabytes(cost.boundDiskBytes()),
+                    megabytes(cost.diskBytes()),
+                    cost.folderGrowthBytes().map(ReportTable::megabytes).orElse(""),
+                    isMiss(cost) ? "  MISS" : "");
+        }
+        List<Cost> longOnes = report.costs().stream()
+                .filter(cost -> cost.seconds() > LONG_SECONDS)
+                .toList();
+        add(
+                "Of %d that took over %.0f s, %d were within a factor of 2. Bounds passed: %d in time, %d in disk.%n",
+                longOnes.size(),
+                LONG_SECONDS,
+                longOnes.stream().filter(Cost::isWithinFactorOfTwo).count(),
+                report.costs().stream().filter(Cost::passedTimeBound).count(),
+                report.costs().stream().filter(Cost::passedDiskBound).count());
+    }
+
+    private static boolean isMiss(Cost cost) {
+        return cost.passedTimeBound()
+                || cost.passedDiskBound()
+                || (cost.seconds() > LONG_SECONDS && !cost.isWithinFactorOfTwo());
+    }
+
+    private static String megabytes(long bytes) {
+        return format("%.1f", (double) bytes / (1 << 20));
     }
 
     private void traffic() {

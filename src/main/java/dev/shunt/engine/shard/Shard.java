@@ -9,6 +9,7 @@ import dev.shunt.storage.ShardState;
 import dev.shunt.topology.ShardId;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -94,6 +95,14 @@ public final class Shard {
 
     Spool spool(StoreNode store, FillInlet inlet) {
         return new Spool(state, spaces, store.store().id(), inlet.fill());
+    }
+
+    /** The spaces that a migration writes: those of its forks, of the stores that it fills, and of their spools. */
+    public Set<Integer> migratingSpaces() {
+        Set<Integer> all = new HashSet<>();
+        migrating.values().forEach(all::addAll);
+        spooling.forEach(node -> all.addAll(spaces.spools(node.store())));
+        return all;
     }
 
     /** The entries written to each migrating store since the state was opened. */

@@ -138,7 +138,7 @@ final class Spaces {
         state.delete(DIRECTORY, bytes(entry));
     }
 
-    private List<Integer> spools(Store store) {
+    List<Integer> spools(Store store) {
         List<Integer> spaces = new ArrayList<>();
         if (store instanceof Store.Groups groups) {
             groups.feeds()

@@ -27,16 +27,18 @@ public final class CheckpointWriter implements AutoCloseable {
         }
     }
 
-    /** Adds the cursor's current entry. */
-    public void add(int layer, Cursor entry) {
+    /** Adds the cursor's current entry, and gives its size before compression. */
+    public int add(int layer, Cursor entry) {
         byte[] key = DiskKeys.blank(layer, entry.keyLength());
         entry.copyKey(key, DiskKeys.PREFIX_BYTES);
         try {
             if (entry.deleted()) {
                 writer.delete(key);
-            } else {
-                writer.put(key, entry.value());
+                return key.length;
             }
+            byte[] value = entry.value();
+            writer.put(key, value);
+            return key.length + value.length;
         } catch (RocksDBException e) {
             throw failure(e);
         }

@@ -30,15 +30,31 @@ public final class Cut {
         return parentEpoch;
     }
 
-    /** Writes the checkpoint's file, and flushes it. */
-    public void write(RocksEnvironment environment, Path file) {
+    /** Writes the checkpoint's file, flushes it, and gives each space's part of its size. */
+    public Map<Integer, Long> write(RocksEnvironment environment, Path file) {
+        Map<Integer, Long> bytesByLayer = new HashMap<>();
         try (CheckpointWriter writer = new CheckpointWriter(environment, file)) {
             writer.begin(manifest());
             for (int layer : view.images().keySet().intStream().sorted().toArray()) {
-                writeLayer(writer, layer, view.images().get(layer).savedThrough(parentEpoch));
+                bytesByLayer.put(
+                        layer,
+                        writeLayer(writer, layer, view.images().get(layer).savedThrough(parentEpoch)));
             }
             writer.finish();
         }
+        return apportion(file.toFile().length(), bytesByLayer);
+    }
+
+    /** The file is compressed by blocks, which layers share, so each gets a part in proportion to its entries' sizes. */
+    private Map<Integer, Long> apportion(long fileBytes, Map<Integer, Long> bytesByLayer) {
+        long all = bytesByLayer.values().stream().mapToLong(Long::longValue).sum();
+        double compression = (double) fileBytes / Math.max(1, all);
+        Map<Integer, Long> bytesBySpace = new HashMap<>();
+        view.layout()
+                .chains()
+                .forEach((space, chain) -> bytesBySpace.put(
+                        space, Math.round(compression * bytesByLayer.getOrDefault(chain.getFirst(), 0L))));
+        return bytesBySpace;
     }
 
     private Manifest manifest() {
@@ -52,13 +68,15 @@ public final class Cut {
         return new Manifest(id, view.layout(), ceilings);
     }
 
-    private static void writeLayer(CheckpointWriter writer, int layer, LayerImage overParent) {
+    private static long writeLayer(CheckpointWriter writer, int layer, LayerImage overParent) {
         byte[] ceiling = overParent.ceiling();
         Cursor changes = Run.cursor(overParent.runs());
+        long bytes = 0;
         while (changes.next()) {
             if (!changes.deleted() || (ceiling != null && changes.compareKey(ceiling) <= 0)) {
-                writer.add(layer, changes);
+                bytes += writer.add(layer, changes);
             }
         }
+        return bytes;
     }
 }

@@ -16,9 +16,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -89,7 +89,7 @@ public final class SimulatedReplicas implements ShardReplicas {
     }
 
     @Override
-    public CompletableFuture<SortedSet<NodeId>> save(
+    public CompletableFuture<Save> save(
             ShardId shard, CheckpointId parent, CheckpointId checkpoint, Set<NodeId> followers) {
         if (!statesOf(shard).getLast().isOpen()) {
             return CompletableFuture.failedFuture(new StorageException("the shard is not led"));
@@ -106,7 +106,7 @@ public final class SimulatedReplicas implements ShardReplicas {
             if (!holds) {
                 throw new StorageException("the leader no longer holds the parent");
             }
-            return holders;
+            return new Save(holders, Map.of());
         });
     }
 
