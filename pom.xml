@@ -10,6 +10,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <ratis.version>3.3.0</ratis.version>
     <jackson.version>2.23.0</jackson.version>
+    <!-- One JVM of tests for every four cores. Each test passes on two, and the rest keeps fault tests from being starved. -->
+    <forkCount>0.25C</forkCount>
   </properties>
 
   <dependencies>
@@ -143,6 +145,7 @@
         <version>3.5.4</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx4g</argLine>
+          <runOrder>alphabetical</runOrder>
         </configuration>
       </plugin>
       <plugin>
@@ -151,6 +154,7 @@
         <version>3.5.4</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx4g</argLine>
+          <runOrder>alphabetical</runOrder>
         </configuration>
         <executions>
           <execution>

@@ -4,8 +4,6 @@ import dev.shunt.admin.Json;
 import dev.shunt.admin.Protocol;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -13,7 +11,6 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -23,7 +20,6 @@ public final class LocalCluster implements AutoCloseable {
     public record Result(int exit, String out, String err) {}
 
     private static final Path LAUNCHER = Path.of("shunt").toAbsolutePath();
-    private static final int TRANSPORT_OFFSET = 300;
     private static final int ROOM_TO_GROW = 5;
 
     private final Path folder;
@@ -35,7 +31,7 @@ public final class LocalCluster implements AutoCloseable {
         this.folder = folder;
         this.nodes = nodes;
         this.options = options;
-        port = freePorts(nodes + ROOM_TO_GROW);
+        port = Ports.reserve(nodes + ROOM_TO_GROW);
     }
 
     /** Two shards and 2 GB a node, which suits a small machine. */
@@ -203,24 +199,5 @@ public final class LocalCluster implements AutoCloseable {
             throw new AssertionError("exit " + result.exit + ": " + result.err + result.out);
         }
         return result.out;
-    }
-
-    /** Below the range that the kernel hands out to outgoing connections. */
-    private static int freePorts(int count) {
-        while (true) {
-            int first = ThreadLocalRandom.current().nextInt(27_000, 32_000);
-            if (IntStream.range(first, first + count)
-                    .allMatch(port -> isFree(port) && isFree(port + TRANSPORT_OFFSET))) {
-                return first;
-            }
-        }
-    }
-
-    private static boolean isFree(int port) {
-        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return true;
-        } catch (IOException _) {
-            return false;
-        }
     }
 }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -36,9 +35,7 @@ public final class Postgres {
             run(List.of("chown", "postgres", folder.toString()));
         }
         runServerProgram("initdb", "-U", "postgres", "-A", "trust", "--locale=C", "-E", "UTF8", "-N");
-        try (var socket = new ServerSocket(0)) {
-            port = socket.getLocalPort();
-        }
+        port = Ports.reserve(1);
         String options = "-p %d -k %s %s".formatted(port, folder, SETTINGS);
         runServerProgram("pg_ctl", "-w", "-l", folder.resolve("log").toString(), "-o", options, "start");
         Runtime.getRuntime().addShutdownHook(new Thread(this::stop));

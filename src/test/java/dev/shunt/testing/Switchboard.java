@@ -15,7 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 
 /**
  * Relays all traffic between nodes, the log's included, so that a test can cut links. The nodes must bind {@link
@@ -47,25 +47,12 @@ public final class Switchboard implements AutoCloseable {
         }
     }
 
-    /** Peers whose transport ports are free, and below those that the kernel gives to outgoing connections. */
+    /** Peers on ports that are reserved for them. */
     public static List<Peer> freePeers(int count) {
-        var peers = new ArrayList<Peer>();
-        while (peers.size() < count) {
-            int port = ThreadLocalRandom.current().nextInt(22_000, 23_400);
-            var peer = new Peer(new NodeId(peers.size()), "host-" + peers.size(), ADDRESS, port);
-            if (peers.stream().noneMatch(other -> other.sqlPort() == port) && isFree(peer.transportPort())) {
-                peers.add(peer);
-            }
-        }
-        return List.copyOf(peers);
-    }
-
-    private static boolean isFree(int port) {
-        try (var _ = new ServerSocket(port)) {
-            return true;
-        } catch (IOException _) {
-            return false;
-        }
+        int first = Ports.reserve(count);
+        return IntStream.range(0, count)
+                .mapToObj(node -> new Peer(new NodeId(node), "host-" + node, ADDRESS, first + node))
+                .toList();
     }
 
     /** Nothing passes from one node to the other; the way back stays open. */

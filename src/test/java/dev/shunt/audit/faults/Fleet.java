@@ -6,7 +6,6 @@ import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,7 +27,7 @@ public final class Fleet implements AutoCloseable {
     public Fleet(Path folder, int nodes, int hosts) throws IOException {
         this.folder = Files.createDirectories(folder);
         this.hosts = hosts;
-        peers = peersWithFreePorts(nodes);
+        peers = Switchboard.freePeers(nodes);
         switchboard = new Switchboard(peers);
         processes = new Process[nodes];
         for (int node = 0; node < nodes; node++) {
@@ -137,26 +136,5 @@ public final class Fleet implements AutoCloseable {
         kill(nodes());
         switchboard.close();
         disks.forEach(Disk::unmount);
-    }
-
-    private static List<Peer> peersWithFreePorts(int nodes) {
-        while (true) {
-            List<Peer> peers = Switchboard.freePeers(nodes);
-            long distinct = peers.stream()
-                    .flatMapToInt(peer -> IntStream.of(peer.sqlPort(), peer.transportPort()))
-                    .distinct()
-                    .count();
-            if (distinct == 2L * nodes && peers.stream().allMatch(peer -> isFree(peer.sqlPort()))) {
-                return peers;
-            }
-        }
-    }
-
-    private static boolean isFree(int port) {
-        try (var _ = new ServerSocket(port)) {
-            return true;
-        } catch (IOException _) {
-            return false;
-        }
     }
 }
