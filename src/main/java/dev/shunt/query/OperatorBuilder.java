@@ -17,6 +17,7 @@ import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.query.operator.Ranker;
 import dev.shunt.query.operator.Sorter;
 import dev.shunt.query.scan.ShardRead;
+import dev.shunt.value.ChainedCursor;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.Type;
 import java.util.List;
@@ -76,11 +77,12 @@ final class OperatorBuilder {
     }
 
     private RowCursor setOperation(Relation.SetOperation operation) {
-        RowCursor left = build(operation.left());
-        RowCursor right = build(operation.right());
-        return operation.operator() == SetOperator.UNION && operation.all()
-                ? Cursors.concatenate(left, right)
-                : new HashSetOperation(operation, left, right, memory);
+        if (operation.operator() != SetOperator.UNION) {
+            return new HashSetOperation(operation, build(operation.left()), build(operation.right()), memory);
+        }
+        RowCursor both = new ChainedCursor<>(List.of(operation.left(), operation.right()), this::build);
+        // Without ALL, a union is both inputs except nothing.
+        return operation.all() ? both : new HashSetOperation(operation, both, Cursors.values(List.of()), memory);
     }
 
     private RowCursor sort(Relation.Sort sort) {

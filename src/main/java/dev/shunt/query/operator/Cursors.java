@@ -50,25 +50,6 @@ public final class Cursors {
                 List.of(input));
     }
 
-    public static RowCursor concatenate(RowCursor first, RowCursor second) {
-        return new RowCursor() {
-            private boolean firstEnded;
-
-            @Override
-            public Object[] next() {
-                Object[] row = firstEnded ? null : first.next();
-                firstEnded = row == null;
-                return firstEnded ? second.next() : row;
-            }
-
-            @Override
-            public void close() {
-                first.close();
-                second.close();
-            }
-        };
-    }
-
     /** The rows from position {@code start} up to, but without, {@code end}. No later row is read. */
     public static RowCursor slice(RowCursor input, long start, long end) {
         return new RowCursor() {

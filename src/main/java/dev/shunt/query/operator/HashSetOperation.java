@@ -7,7 +7,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** UNION, INTERSECT [ALL] and EXCEPT [ALL]. The right rows are counted, and the left ones stream past the counts. */
+/**
+ * UNION, INTERSECT [ALL] and EXCEPT [ALL]. The right rows are counted, and the left ones stream past the counts. A union
+ * comes with all its rows on the left.
+ */
 public final class HashSetOperation implements RowCursor {
     private static final class Tally {
         long unusedOnRight;
@@ -23,11 +26,9 @@ public final class HashSetOperation implements RowCursor {
 
     public HashSetOperation(
             Relation.SetOperation operation, RowCursor left, RowCursor right, MemoryAllowance allowance) {
-        boolean union = operation.operator() == SetOperator.UNION;
         this.operation = operation;
-        // A union is both inputs except nothing.
-        this.left = union ? Cursors.concatenate(left, right) : left;
-        this.right = union ? Cursors.values(List.of()) : right;
+        this.left = left;
+        this.right = right;
         this.memory = allowance.open(operation.operator().name());
     }
 
