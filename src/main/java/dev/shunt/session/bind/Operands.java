@@ -3,7 +3,7 @@ package dev.shunt.session.bind;
 import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.session.syntax.Lexer;
-import dev.shunt.session.syntax.Lexer.Token;
+import dev.shunt.sql.scan.TokenKind;
 import dev.shunt.value.Type;
 import dev.shunt.value.ValueText;
 import java.util.ArrayList;
@@ -42,17 +42,16 @@ final class Operands {
 
     /** Whether parsing the token as the column's type equals giving it its own type and then casting. */
     private boolean readsAsItsText(Type column) {
-        Token token = lexer.token();
         return switch (column.kind()) {
-            case SMALLINT, INT, BIGINT -> token == Token.STRING || token == Token.INTEGER;
-            case NUMERIC, DOUBLE -> token == Token.STRING || token == Token.INTEGER || token == Token.DECIMAL;
-            default -> token == Token.STRING;
+            case SMALLINT, INT, BIGINT -> lexer.atString() || lexer.atInteger();
+            case NUMERIC, DOUBLE -> lexer.atString() || lexer.atNumber();
+            default -> lexer.atString();
         };
     }
 
     private Expression operand(Type inferred) {
         boolean wrapped = lexer.accept('(');
-        Expression operand = lexer.token() == Token.PARAMETER ? parameter(inferred) : literal();
+        Expression operand = lexer.token() == TokenKind.PLACEHOLDER ? parameter(inferred) : literal();
         lexer.require(!wrapped || lexer.accept(')'));
         return operand;
     }
@@ -73,7 +72,7 @@ final class Operands {
     }
 
     private Expression literal() {
-        if (lexer.token() == Token.STRING) {
+        if (lexer.atString()) {
             return withCast(new Expression.Constant(lexer.take(), Type.UNKNOWN));
         } else if (lexer.accept("null")) {
             return withCast(new Expression.Constant(null, Type.UNKNOWN));
@@ -81,23 +80,18 @@ final class Operands {
             return new Expression.Constant(lexer.take().equals("true"), Type.BOOLEAN);
         } else if (lexer.at("date") || lexer.at("timestamp")) {
             Type type = typeName();
-            lexer.require(lexer.token() == Token.STRING);
+            lexer.require(lexer.atString());
             return Calls.cast(new Expression.Constant(lexer.take(), Type.UNKNOWN), type);
         }
         return number();
     }
 
     private Expression withCast(Expression literal) {
-        if (!lexer.at(':') || !lexer.touches(':')) {
-            return literal;
-        }
-        lexer.advance();
-        lexer.advance();
-        return Calls.cast(literal, typeName());
+        return lexer.accept("::") ? Calls.cast(literal, typeName()) : literal;
     }
 
     private Type typeName() {
-        lexer.require(lexer.token() == Token.WORD);
+        lexer.require(lexer.token() == TokenKind.WORD);
         String name = lexer.take();
         return Calls.typeNamed(name.equals("double") && lexer.accept("precision") ? "float8" : name, List.of())
                 .orElseThrow(lexer::unexpected);
@@ -105,8 +99,8 @@ final class Operands {
 
     private Expression number() {
         String sign = lexer.accept('-') ? "-" : "";
-        boolean whole = lexer.token() == Token.INTEGER;
-        lexer.require(whole || lexer.token() == Token.DECIMAL);
+        boolean whole = lexer.atInteger();
+        lexer.require(lexer.atNumber());
         String text = sign + lexer.take();
         if (!whole) {
             return new Expression.Constant(ValueText.parse(text, Type.NUMERIC), Type.NUMERIC);

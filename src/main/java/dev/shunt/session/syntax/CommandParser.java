@@ -1,5 +1,6 @@
 package dev.shunt.session.syntax;
 
+import dev.shunt.sql.scan.TokenKind;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.Locale;
@@ -54,7 +55,7 @@ public final class CommandParser {
         } else if (lexer.at("with")) {
             return afterCommonTables();
         }
-        lexer.require(lexer.token() == Lexer.Token.WORD);
+        lexer.require(lexer.token() == TokenKind.WORD);
         Command command = utility();
         lexer.require(lexer.atEnd());
         return command;
@@ -143,7 +144,7 @@ public final class CommandParser {
         if (lexer.atString()) {
             request = Optional.of(lexer.take());
         } else {
-            lexer.require(lexer.token() == Lexer.Token.PARAMETER && lexer.take().equals("1"));
+            lexer.require(lexer.token() == TokenKind.PLACEHOLDER && lexer.take().equals("1"));
         }
         lexer.require(!wrapped || lexer.accept(')'));
         return request;

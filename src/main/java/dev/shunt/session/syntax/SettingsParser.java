@@ -2,6 +2,7 @@ package dev.shunt.session.syntax;
 
 import dev.shunt.session.syntax.Command.Assignment;
 import dev.shunt.session.syntax.Command.Shown;
+import dev.shunt.sql.scan.TokenKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -96,7 +97,7 @@ final class SettingsParser {
         if (lexer.accept("pg_catalog")) {
             lexer.expect('.');
         }
-        if (lexer.token() != Lexer.Token.WORD) {
+        if (lexer.token() != TokenKind.WORD) {
             return Optional.empty();
         }
         String function = lexer.take();
@@ -126,7 +127,7 @@ final class SettingsParser {
 
     private String value() {
         String sign = lexer.accept('-') ? "-" : "";
-        lexer.require(lexer.token() != Lexer.Token.SYMBOL && lexer.token() != Lexer.Token.PARAMETER);
+        lexer.require(lexer.atName() || lexer.atString() || lexer.atNumber());
         return sign + lexer.take();
     }
 }

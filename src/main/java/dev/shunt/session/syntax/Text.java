@@ -23,7 +23,7 @@ public final class Text {
         return text;
     }
 
-    /** Decodes text with the backslash escapes that COPY and {@code E'...'} share. */
+    /** Decodes text with COPY's backslash escapes. */
     public static String unescape(byte[] bytes, int start, int end) {
         var plain = new byte[end - start];
         int size = 0;
@@ -46,34 +46,6 @@ public final class Text {
             plain[size++] = (byte) value;
         }
         return decode(plain, 0, size);
-    }
-
-    /** The value of what stands between the quotes of {@code E'...'}. */
-    static String unescapeLiteral(String body) {
-        var escapes = new StringBuilder();
-        for (int i = 0; i < body.length(); i++) {
-            char next = body.charAt(i);
-            if (next != '\\' && next != '\'') {
-                escapes.append(next);
-            } else if (Character.toLowerCase(body.charAt(++i)) == 'u') {
-                throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "Unicode escapes are not supported here");
-            } else {
-                escapes.append('\\').append(body.charAt(i));
-            }
-        }
-        byte[] bytes = escapes.toString().getBytes(UTF_8);
-        return unescape(bytes, 0, bytes.length);
-    }
-
-    /** Only ASCII letters are folded in a name without quotes. */
-    static String foldCase(String word) {
-        char[] letters = word.toCharArray();
-        for (int i = 0; i < letters.length; i++) {
-            if (letters[i] < 0x80) {
-                letters[i] = Character.toLowerCase(letters[i]);
-            }
-        }
-        return new String(letters);
     }
 
     private static int escaped(byte letter) {

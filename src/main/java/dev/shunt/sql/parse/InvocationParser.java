@@ -1,5 +1,6 @@
 package dev.shunt.sql.parse;
 
+import dev.shunt.sql.scan.TokenKind;
 import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.sql.syntax.Term;
@@ -75,7 +76,7 @@ final class InvocationParser {
         int offset = tokens.offset();
         String field = tokens.peek().isName()
                 ? tokens.name().text()
-                : tokens.next(Token.Kind.STRING).text();
+                : tokens.next(TokenKind.STRING).text();
         tokens.expect("from");
         return List.of(new Term.Text(offset, field), terms.term());
     }

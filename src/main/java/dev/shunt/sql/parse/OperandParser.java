@@ -1,6 +1,6 @@
 package dev.shunt.sql.parse;
 
-import dev.shunt.sql.parse.Token.Kind;
+import dev.shunt.sql.scan.TokenKind;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.sql.syntax.Term;
 import dev.shunt.sql.syntax.TypeName;
@@ -109,7 +109,7 @@ final class OperandParser {
         if (tokens.accept("*")) {
             return new Term.Star(offset, Optional.of(first));
         }
-        if (tokens.peek().kind() == Kind.WORD && tokens.peek(1).is("(")) {
+        if (tokens.peek().kind() == TokenKind.WORD && tokens.peek(1).is("(")) {
             throw SourceError.unsupported(offset, "a function of schema \"" + first + "\"");
         }
         return new Term.Reference(offset, Optional.of(first), tokens.label().text());

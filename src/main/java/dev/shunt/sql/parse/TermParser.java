@@ -1,5 +1,6 @@
 package dev.shunt.sql.parse;
 
+import dev.shunt.sql.scan.TokenKind;
 import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.Query;
 import dev.shunt.sql.syntax.SourceError;
@@ -59,7 +60,7 @@ final class TermParser {
             }
             return new Term.Operation(offset, sign, List.of(operand));
         }
-        if (tokens.peek().kind() == Token.Kind.OPERATOR
+        if (tokens.peek().kind() == TokenKind.OPERATOR
                 && Precedence.ofNext(tokens).orElseThrow() == Precedence.OTHER) {
             return new Term.Operation(offset, tokens.next().text(), List.of(tighterThan(Precedence.OTHER)));
         }

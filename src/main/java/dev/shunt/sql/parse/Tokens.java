@@ -1,6 +1,6 @@
 package dev.shunt.sql.parse;
 
-import dev.shunt.sql.parse.Token.Kind;
+import dev.shunt.sql.scan.TokenKind;
 import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.value.SqlState;
@@ -27,7 +27,7 @@ final class Tokens {
 
     Tokens(String text) {
         this.text = text;
-        this.tokens = Lexer.tokenize(text);
+        this.tokens = Token.allOf(text);
     }
 
     Token peek() {
@@ -43,7 +43,7 @@ final class Tokens {
     }
 
     boolean atEnd() {
-        return peek().kind() == Kind.END;
+        return peek().kind() == TokenKind.END;
     }
 
     Token next() {
@@ -53,7 +53,7 @@ final class Tokens {
         return tokens.get(at++);
     }
 
-    Token next(Kind kind) {
+    Token next(TokenKind kind) {
         if (peek().kind() != kind) {
             throw unexpected();
         }
@@ -113,7 +113,7 @@ final class Tokens {
 
     /** A name in a place where even a reserved word is allowed. */
     Name label() {
-        Token token = next(peek().kind() == Kind.WORD ? Kind.WORD : Kind.QUOTED_NAME);
+        Token token = next(peek().kind() == TokenKind.WORD ? TokenKind.WORD : TokenKind.QUOTED_NAME);
         return new Name(token.start(), token.text());
     }
 
@@ -189,7 +189,7 @@ final class Tokens {
             return false;
         }
         int open = opened;
-        for (int ahead = opened; opened > 1 && peek(ahead).kind() != Kind.END; ahead++) {
+        for (int ahead = opened; opened > 1 && peek(ahead).kind() != TokenKind.END; ahead++) {
             open += peek(ahead).is("(") ? 1 : peek(ahead).is(")") ? -1 : 0;
             if (open < opened) {
                 opened = open;

@@ -1,6 +1,6 @@
 package dev.shunt.sql.parse;
 
-import dev.shunt.sql.parse.Token.Kind;
+import dev.shunt.sql.scan.TokenKind;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.sql.syntax.Term;
 import dev.shunt.sql.syntax.TypeName;
@@ -61,7 +61,7 @@ final class TypeParser {
         if (!tokens.peek().text().matches("[0-9]{1,9}")) {
             throw tokens.unexpected();
         }
-        return sign * Integer.parseInt(tokens.next(Kind.NUMBER).text());
+        return sign * Integer.parseInt(tokens.next(TokenKind.NUMBER).text());
     }
 
     /** Whether a type and then a string come next, as in {@code DATE '2024-01-31'}. */
@@ -73,7 +73,7 @@ final class TypeParser {
             }
         }
         return tokens.peek().isName()
-                && tokens.peek(ahead).kind() == Kind.STRING
+                && tokens.peek(ahead).kind() == TokenKind.STRING
                 && !tokens.peek(ahead - 1).is(",")
                 && !tokens.peek(ahead - 1).is("(");
     }
@@ -89,7 +89,7 @@ final class TypeParser {
 
     static Term typedLiteral(Tokens tokens) {
         TypeName type = type(tokens);
-        Token literal = tokens.next(Kind.STRING);
+        Token literal = tokens.next(TokenKind.STRING);
         String text = literal.text();
         if (type.name().equals("interval") && tokens.seesAny(INTERVAL_FIELDS)) {
             String field = tokens.next().text();

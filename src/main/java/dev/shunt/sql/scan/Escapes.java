@@ -1,4 +1,4 @@
-package dev.shunt.sql.parse;
+package dev.shunt.sql.scan;
 
 import dev.shunt.sql.syntax.SourceError;
 import java.util.regex.Matcher;
