@@ -39,7 +39,7 @@ class MemoryBudgetIT {
     @Test
     void stateLargerThanMemoryIsKeptMigratedAndRestartedWithinTheBudget(@TempDir Path folder) throws Exception {
         long rows = (long) WRITERS * COPIES_PER_WRITER * ROWS_PER_COPY;
-        assertThat(rows * NOTE_LENGTH >> 20).isGreaterThan(BUDGET_MEGABYTES);
+        assertThat((rows * NOTE_LENGTH) >> 20).isGreaterThan(BUDGET_MEGABYTES);
         try (var cluster = LocalCluster.start(folder, 1, "--shards", "4", "--memory", BUDGET_MEGABYTES + "m");
                 var threads = Executors.newCachedThreadPool()) {
             cluster.apply(TABLE + VIEW.formatted(""));

@@ -40,7 +40,12 @@ class SeatKeeperTest {
             shape = shape.with(node, Standing.DRAINING);
         }
         for (String from : List.of(seats, expected)) {
-            assertThat(SeatKeeper.choose(shape, nodes(from), new NodeId(leader), nodes(usable), nodes(gone)::contains))
+            assertThat(SeatKeeper.choose(
+                            shape,
+                            nodes(from),
+                            new NodeId(leader),
+                            nodes(usable),
+                            node -> nodes(gone).contains(node)))
                     .isEqualTo(nodes(expected));
         }
     }

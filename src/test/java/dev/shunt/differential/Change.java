@@ -29,7 +29,7 @@ record Change(List<Edit> edits, Schema before, Schema after) {
 
     /** The way back, if the rows of the base tables can go it. */
     Optional<Change> reverted() {
-        return Optional.of(new Change(List.of(), after, before))
+        return Optional.of(new Change(List.of(), /* before= */ after, /* after= */ before))
                 .filter(_ -> before.tables().equals(after.tables()));
     }
 

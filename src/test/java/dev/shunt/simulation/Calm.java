@@ -1,6 +1,7 @@
 package dev.shunt.simulation;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 
 import dev.shunt.admin.Protocol.Status;
@@ -18,7 +19,7 @@ import java.util.function.Supplier;
 
 /** Ends all faults, after which the cluster must finish its work, mend itself and answer, with nobody's help. */
 final class Calm {
-    static final Duration PATIENCE = ofSeconds(120);
+    static final Duration PATIENCE = ofMinutes(2);
 
     /** Copies of old messages and stalled threads are all done with by then. */
     private static final Duration AFTERMATH = ofSeconds(5);

@@ -24,6 +24,8 @@ enum Change {
     private final Feature feature;
     private final String view;
     private final ChangeClass changeClass;
+
+    @SuppressWarnings("ImmutableEnumChecker") // Always made by List.of.
     private final List<String> readsFrom;
 
     Change(Feature feature, String view, ChangeClass changeClass, List<String> readsFrom) {

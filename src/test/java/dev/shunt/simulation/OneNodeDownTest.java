@@ -33,6 +33,7 @@ class OneNodeDownTest {
 
     @ParameterizedTest(name = "{0}, of {1} nodes, the coordinator: {2}")
     @MethodSource("outages")
+    @SuppressWarnings("EnumOrdinal") // It only gives each outage a seed of its own.
     void writesAndAMigrationGoOn(Outage outage, int nodes, boolean coordinator) {
         var rehearsal = new Rehearsal(outage.ordinal(), Setup.steady().withNodes(nodes), Definition.PLAIN);
         SimulatedCluster cluster = rehearsal.cluster;

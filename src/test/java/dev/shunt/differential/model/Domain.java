@@ -9,6 +9,7 @@ import java.util.List;
  * <p>Where equal values print differently, as 1.5 and 1.50 do, SQL leaves open which of them stands for a group. The
  * numeric domains keep track of that, so that text is compared exactly wherever it is determined.
  */
+@SuppressWarnings("ImmutableEnumChecker") // Its arrays are private, and only read.
 public enum Domain {
     INTEGER("i", List.of("INT", "INT", "BIGINT", "SMALLINT"), "0", "1", "2", "3", "4", "-1"),
     /** Always two decimals. */

@@ -41,7 +41,8 @@ public enum HarmlessEdit implements Edit {
             case REORDER_BRANCHES ->
                 site.combined()
                         .filter(it -> !it.operator().startsWith("EXCEPT"))
-                        .map(it -> site.with(new Query.Combined(it.right(), it.operator(), it.left())));
+                        .map(it -> site.with(
+                                new Query.Combined(/* left= */ it.right(), it.operator(), /* right= */ it.left())));
             case RENAME_VIEW -> Optional.of(schema.renaming(Map.of(name, dice.name("view"))));
             case EXCHANGE_VIEW_NAMES ->
                 dice.any(schema.views().stream().map(View::name).filter(other -> !other.equals(name)))

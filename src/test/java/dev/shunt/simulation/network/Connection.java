@@ -43,6 +43,7 @@ final class Connection {
     }
 
     /** False if the call has failed meanwhile. */
+    @SuppressWarnings("CollectionUndefinedEquality") // Identity is meant; an IdentityHashMap would not replay in order.
     boolean settle(CompletableFuture<?> reply) {
         return awaitingReply.remove(reply) != null;
     }

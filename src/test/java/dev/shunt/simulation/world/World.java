@@ -85,6 +85,7 @@ public final class World {
     }
 
     /** Ends the run after this event. It does not throw, as a future around the caller would swallow that. */
+    @SuppressWarnings("AnnotateFormatMethod") // The annotation would be a dependency for this one method.
     public void check(boolean promise, String otherwise, Object... arguments) {
         if (!promise && violation.isEmpty()) {
             violation = Optional.of(new AssertionError("at " + now() + ": " + otherwise.formatted(arguments)));
