@@ -17,6 +17,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -25,6 +26,7 @@ import org.postgresql.PGConnection;
 
 /** Writers push more into a node than it has memory for, as fast as they can. */
 @EnabledOnOs(value = OS.LINUX, disabledReason = "it reads the peak resident size from /proc")
+@Tag("long") // ShardCacheTest and WriteMemoryTest hold parts of the budget; only this holds the whole.
 class MemoryBudgetIT {
     private static final int BUDGET_MEGABYTES = 768;
     private static final int WRITERS = 4;

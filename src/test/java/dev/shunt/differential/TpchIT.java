@@ -18,11 +18,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
 
 /** All 22 TPC-H queries as views on three real nodes, while slices of every table come and go. */
+@Tag("long") // TpchTest has the queries, and RandomViewsIT the cluster.
 class TpchIT {
     /** A row's slice is its first key column modulo this. */
     private static final int SLICES = 11;

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Strikes real processes under load with each fault in turn, and checks every ledger after each. For a longer run, set
  * the properties {@code rounds}, {@code seed}, {@code seats} and {@code pauseMillis}.
  */
+@Tag("long") // RatisLogTest and PromisesIT strike the log too.
 class LogFaultsIT {
     @TempDir
     Path folder;

@@ -20,6 +20,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,6 +70,7 @@ class MembershipIT {
     }
 
     @Test
+    @Tag("long") // It waits out the real minute, which the simulation's storms skip.
     void aNodeThatIsGoneIsMadeAgainElsewhereAndCanBeDrainedDead() throws Exception {
         try (LocalCluster cluster = start(4);
                 var traffic = new Traffic(cluster)) {
