@@ -22,7 +22,8 @@ first cut back to what is sound, which makes a damaged disk just an old one.
 **The price.** With one of three seats dead, restarting a second stalls the log until the first returns. That is the
 case above as B sees it, so there is no safe way round; a dead seat should be moved early. Two empty disks of three, or
 a sole seat that has lost entries, never serve. Whoever accepts the loss can create the empty file `intact` in those
-logs' folders and restart them (not tested). Two disks that are both old without knowing it can still lose a write.
+logs' folders and restart them (not tested). If two disks are put back to old copies at once, a write that only they held is gone; of five
+seats, so is one whose third holder does not answer first. That is a majority of faults, which no protocol survives.
 
 **Wrong guesses.**
 - I first guarded only the votes. But a log from when there was one seat elects itself without sending any. Looking for
@@ -46,5 +47,24 @@ from seeds 2 and 3, on a busy machine, until a hundred more writes had been ackn
 A leader paused for 70 s rejoined. The tests fail if one witness is enough, if votes ignore the floor, or if a log that
 elected itself is kept.
 
-**Not covered.** These tests drop no unflushed writes; [fault-runs.md](fault-runs.md) has the power cuts. From reading Ratis: if the only seat crashes in the moment when a move to
-three is logged but not finished, the new seats may refuse to vote, and the log would stay down.
+## A cluster that began as one node
+Two faults were known from reading, and both were then reproduced in tests before they were fixed.
+
+**The founder's old disk served alone.** A copy from before the cluster grew says that there is one seat, and a sole seat
+needs no witness. Only something outside that disk can say otherwise.
+
+| Option | |
+|---|---|
+| Forbid a cluster of one to grow | Safe, but users expect to start small. Not built |
+| Listen for other nodes before leading | Built: 2 s at each restart of a sole seat. Alone it depends on the others being reachable |
+| Take the command line as a witness | Built: a sole seat waits for every node that `--peers` names, and gives seats only to those. Growing from one node costs one restart |
+
+What remains is a whole machine put back, command line and all, while every other node is out of reach. No program
+could tell that from a cluster of one.
+
+**A power cut while the seats grew from one to three left the log down for good.** The founder had logged the move and
+needed the new seats' votes, and Ratis does not vote until its own log says that it has a seat. The first fix closed
+Ratis to write the vote and opened it again. That took longer than an election, so the founder stood for 46 terms in
+vain. Now Ratis stays closed until a leader calls, and meanwhile `Member` votes by Raft's rules from the disk.
+
+**Not covered.** These tests drop no unflushed writes; [fault-runs.md](fault-runs.md) has the power cuts.

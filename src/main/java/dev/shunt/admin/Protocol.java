@@ -196,7 +196,14 @@ public interface Protocol {
     /** Holds a problem, or what the node must be started with. */
     record AddReply(Optional<Problem> problem, Optional<Invitation> invitation) {}
 
-    record Invitation(int node, String cluster, int shards, int founders, List<String> peers, List<String> hosts) {}
+    record Invitation(
+            int node,
+            String cluster,
+            int shards,
+            int founders,
+            List<String> peers,
+            List<String> hosts,
+            boolean founderMustRestart) {}
 
     record Drain(int node) {}
 

@@ -33,7 +33,7 @@ final class AddNodeCommand implements Callable<Integer> {
                 return cluster.fail(reply.problem().get());
             }
             Protocol.Invitation invitation = reply.invitation().orElseThrow();
-            cluster.result(invitation, () -> instructions(invitation));
+            cluster.result(invitation, () -> instructions(invitation) + instructionsForFounder(invitation));
             return Exit.DONE;
         }
     }
@@ -57,5 +57,16 @@ final class AddNodeCommand implements Callable<Integer> {
                         String.join(",", invitation.hosts()),
                         address,
                         loopback ? "" : " --password-file FILE");
+    }
+
+    private static String instructionsForFounder(Protocol.Invitation invitation) {
+        return !invitation.founderMustRestart()
+                ? ""
+                : """
+
+
+        It stays a joiner until node 0 has been restarted with these options, which node 0 must keep from then on:
+
+          --founders 1 --peers %s --hosts %s""".formatted(String.join(",", invitation.peers()), String.join(",", invitation.hosts()));
     }
 }

@@ -86,6 +86,10 @@ public final class LocalNodes {
                         });
             }
         }
+        if (layout.nodes() == 1) {
+            // A sole node shares the log only with nodes that its command line names.
+            down(layout);
+        }
         List<Integer> started = up(grown, memory);
         awaitSettled(grown);
         return started;

@@ -131,7 +131,10 @@ final class Membership {
      * so the others must be able to find it after a restart.
      */
     private boolean hasJoined(NodeId node) {
-        if (!replicas.hasPlacedOver(node) || !roster.usable().contains(node) || !roster.allKnowShape()) {
+        if (!replicas.hasPlacedOver(node)
+                || !roster.usable().contains(node)
+                || !roster.allKnowShape()
+                || !term.log().maySeat(node)) {
             return false;
         }
         ClusterShape next = term.shape().with(node, Standing.MEMBER);
@@ -185,14 +188,15 @@ final class Membership {
         });
     }
 
-    private static AddReply invite(ClusterShape shape, NodeId node) {
+    private AddReply invite(ClusterShape shape, NodeId node) {
         var invitation = new Protocol.Invitation(
                 node.number(),
                 shape.name(),
                 shape.shardCount(),
                 shape.founders(),
                 shape.peers().stream().map(Peer::endpoint).toList(),
-                shape.peers().stream().map(Peer::host).toList());
+                shape.peers().stream().map(Peer::host).toList(),
+                !term.log().maySeat(node));
         return new AddReply(Optional.empty(), Optional.of(invitation));
     }
 

@@ -3,6 +3,7 @@ package dev.shunt.log;
 import dev.shunt.log.disk.LogDisk;
 import dev.shunt.log.disk.SnapshotFile;
 import dev.shunt.log.raft.Budget;
+import dev.shunt.log.raft.Candidacy;
 import dev.shunt.log.raft.Host;
 import dev.shunt.log.raft.Names;
 import dev.shunt.log.raft.Seat;
@@ -40,6 +41,7 @@ final class Member {
     static final int TICK_MILLIS = 100;
     private static final Logger LOG = LoggerFactory.getLogger(Member.class);
     private static final int TICKS_BETWEEN_IDLE_SURVEYS = 10;
+    private static final int TICKS_OF_LISTENING = 20;
     private static final int TICKS_OF_NEGLECT = 30;
     private static final int TICKS_BETWEEN_COMPLAINTS = 300;
 
@@ -111,9 +113,9 @@ final class Member {
         review();
         if (++ticks % TICKS_BETWEEN_COMPLAINTS == 0 && seated && floor.isEmpty()) {
             LOG.warn(
-                    "This node cannot tell whether its log is complete until more of the seats {} answer with an intact"
+                    "This node cannot tell whether its log is complete until more of the nodes {} answer with an intact"
                             + " one. Its own is {}; it has heard from {}",
-                    seats(),
+                    seats().size() == 1 ? survey.expected() : seats(),
                     intact ? "intact" : "empty or damaged",
                     survey.reports().keySet());
         }
@@ -126,8 +128,7 @@ final class Member {
             return;
         }
         seating = Floor.newestSeating(own.get(), survey.reports());
-        // A sole seat needs nobody, but its disk may be from before the seats were moved.
-        if (!trusted && (survey.hasTriedEveryone() || !seating.all().equals(Set.of(self)))) {
+        if (!trusted && (!seating.all().equals(Set.of(self)) || isSurelySoleSeat())) {
             Floor.of(self, own.get(), survey.reports())
                     .ifPresent(next -> floor = Optional.of(floor.orElse(next).lowerOf(next)));
         }
@@ -137,7 +138,12 @@ final class Member {
                 trusted = true;
             }
             if (seat.isEmpty()) {
-                open();
+                // Ratis would only wait for a leader, and meanwhile refuse to vote.
+                if (calledByLeader() || own.get().seating().isFirmlyHeldBy(self)) {
+                    open();
+                }
+            } else if (!seat.get().votes() && !calledByLeader()) {
+                rest();
             } else if (!wanted && !own.get().leads() && survey.foundLeader()) {
                 LOG.info("This node no longer has a seat in the log");
                 rest();
@@ -149,9 +155,29 @@ final class Member {
         }
     }
 
-    byte[] vote(byte[] request) throws IOException {
+    /** Refuses a candidate whose log might lack something that this seat has forgotten. */
+    byte[] vote(Candidacy candidacy) throws IOException {
         review();
-        return requireSeat().vote(request, floor.orElseThrow());
+        Floor bound = floor.orElseThrow(() -> new IOException(self + " does not yet know what it has forgotten"));
+        if (!trusted && !candidacy.last().reaches(bound.position())) {
+            throw new IOException("%s votes only for a log that reaches %s".formatted(self, bound.position()));
+        }
+        return resting.isPresent()
+                ? voteAtRest(candidacy, resting.get(), bound)
+                : requireSeat().vote(candidacy);
+    }
+
+    /** Raft's rules, without Ratis: a leader that logged this node's new seat and then died needs this vote. */
+    private byte[] voteAtRest(Candidacy candidacy, LogDisk.Contents own, Floor bound) throws IOException {
+        long spent = Math.max(own.term(), bound.term());
+        long sought = candidacy.isTrial() ? candidacy.term() + 1 : candidacy.term();
+        boolean granted = sought > spent && candidacy.last().reaches(own.last());
+        if (!granted || candidacy.isTrial()) {
+            return candidacy.answer(granted, spent);
+        }
+        disk.castVote(sought, candidacy.candidate());
+        resting = Optional.of(new LogDisk.Contents(sought, own.last(), own.seats(), own.snapshot(), own.intact()));
+        return candidacy.answer(true, sought);
     }
 
     Wire.Appended follow(byte[] request) throws IOException {
@@ -184,6 +210,11 @@ final class Member {
             seat.get().close();
             seat = Optional.empty();
         }
+    }
+
+    /** Its disk may be from before the seats were moved, so it listens for other nodes, and asks all that it knows of. */
+    private boolean isSurelySoleSeat() {
+        return ticks >= TICKS_OF_LISTENING && survey.hasHeardEnoughToStandAlone();
     }
 
     private void supervise(Seat open) throws IOException {

@@ -4,10 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.shunt.log.disk.LogDisk;
 import dev.shunt.log.raft.Budget;
+import dev.shunt.log.raft.Candidacy;
 import dev.shunt.log.raft.Seat;
 import dev.shunt.log.raft.Wire;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
+import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,6 +28,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,7 +46,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private final Transport transport;
     private final boolean firstStart;
     private final Member member;
+    private final Set<NodeId> named;
     private final Set<NodeId> peers = ConcurrentHashMap.newKeySet();
+    private final Set<NodeId> expected = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("log").daemon().factory());
     /** For what must be answered even while the main thread waits for the disk. */
@@ -54,6 +59,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private volatile boolean closed;
 
     /**
+     * @param peers those on the command line, which an old copy of the disk cannot make this node forget
      * @param firstSeats the seats at the cluster's first start, the same ever after
      * @param firstStart lets one of those seats begin an empty log; must never be true for a disk that was wiped
      */
@@ -67,8 +73,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             long memoryBudgetBytes) {
         this.transport = transport;
         this.firstStart = firstStart;
-        peers.forEach(peer -> this.peers.add(peer.id()));
-        var survey = new Survey(transport, this.peers, this::executeAndReview);
+        named = peers.stream().map(Peer::id).collect(Collectors.toUnmodifiableSet());
+        named.forEach(this::expect);
+        var survey = new Survey(transport, this.peers, expected, this::executeAndReview);
         member = new Member(
                 transport,
                 new LogDisk(folder),
@@ -83,17 +90,21 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     public void start() {
         thread.execute(() -> orFail(() -> member.start(firstStart)));
         var _ = thread.scheduleWithFixedDelay(() -> orFail(member::tick), 0, Member.TICK_MILLIS, MILLISECONDS);
-        transport.serve(Wire.VOTE, (_, request) -> on(thread, () -> member.vote(request)));
-        transport.serve(Wire.APPEND, (_, request) -> on(thread, () -> member.follow(request)));
-        transport.serve(Wire.SNAPSHOT, (_, piece) -> on(thread, () -> member.receive(piece)));
-        transport.serve(Wire.KEEP_ALIVE, (_, request) -> on(sideThread, () -> keepAlive(request)));
-        transport.serve(
-                Wire.REPORT, (_, _) -> on(sideThread, () -> member.report().orElseThrow()));
+        serve(Wire.VOTE, thread, request -> member.vote(Candidacy.parse(request)));
+        serve(Wire.APPEND, thread, member::follow);
+        serve(Wire.SNAPSHOT, thread, member::receive);
+        serve(Wire.KEEP_ALIVE, sideThread, this::keepAlive);
+        serve(Wire.REPORT, sideThread, _ -> member.report().orElseThrow());
     }
 
     /** Another node to ask where the seats are. The transport must know it too. */
     public void addPeer(NodeId peer) {
         peers.add(peer);
+    }
+
+    /** A node that has been drained will never answer. */
+    public void removePeer(NodeId peer) {
+        expected.remove(peer);
     }
 
     @Override
@@ -128,6 +139,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     @Override
+    public boolean maySeat(NodeId node) {
+        return seats().size() > 1 || named.contains(node);
+    }
+
+    @Override
     public CompletableFuture<Void> reseat(SortedSet<NodeId> seats) {
         // Ratis takes a lock for this that it also holds while it waits for the disk.
         return on(thread, member::seat)
@@ -137,6 +153,20 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     /** For tests, which share a process among nodes. */
     void insteadOfHalting(Consumer<Throwable> action) {
         onFatal = action;
+    }
+
+    private void expect(NodeId node) {
+        if (!node.equals(transport.self())) {
+            peers.add(node);
+            expected.add(node);
+        }
+    }
+
+    private <Q, R> void serve(Endpoint<Q, R> endpoint, Executor executor, Service<Q, R> service) {
+        transport.serve(endpoint, (from, request) -> {
+            expect(from);
+            return on(executor, () -> service.answer(request));
+        });
     }
 
     private Void keepAlive(byte[] request) throws IOException {
@@ -197,5 +227,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         } finally {
             Runtime.getRuntime().halt(EXIT_STATUS);
         }
+    }
+
+    private interface Service<Q, R> {
+        R answer(Q request) throws IOException;
     }
 }

@@ -21,6 +21,12 @@ public interface ReplicatedLog {
     /** On the leader, the seats that are up to date and may vote. */
     SortedSet<NodeId> seatsCaughtUp();
 
+    /**
+     * A sole seat gives one only to a node that its command line names. Otherwise an old copy of its disk would know of
+     * nobody to ask, and would serve alone.
+     */
+    boolean maySeat(NodeId node);
+
     /** On the leader, moves the seats to these nodes, which catch up before they count. */
     CompletableFuture<Void> reseat(SortedSet<NodeId> seats);
 }

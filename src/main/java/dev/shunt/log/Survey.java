@@ -17,13 +17,16 @@ import java.util.concurrent.Executor;
 final class Survey {
     private final Transport transport;
     private final Set<NodeId> peers;
+    private final Set<NodeId> expected;
     private final Executor thread;
     private final Map<NodeId, Report> reports = new HashMap<>();
     private final Set<NodeId> beingAsked = new HashSet<>();
     private final Set<NodeId> tried = new HashSet<>();
     private final Set<NodeId> leaders = new HashSet<>();
 
-    Survey(Transport transport, Set<NodeId> peers, Executor thread) {
+    /** {@code expected} are the peers that something other than this disk has told of. Others may change both sets. */
+    Survey(Transport transport, Set<NodeId> peers, Set<NodeId> expected, Executor thread) {
+        this.expected = expected;
         this.transport = transport;
         this.peers = peers;
         this.thread = thread;
@@ -34,8 +37,12 @@ final class Survey {
         return Collections.unmodifiableMap(reports);
     }
 
-    boolean hasTriedEveryone() {
-        return tried.containsAll(peers);
+    Set<NodeId> expected() {
+        return Collections.unmodifiableSet(expected);
+    }
+
+    boolean hasHeardEnoughToStandAlone() {
+        return tried.containsAll(peers) && reports.keySet().containsAll(expected);
     }
 
     boolean foundLeader() {

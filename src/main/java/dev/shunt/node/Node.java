@@ -96,6 +96,7 @@ public final class Node {
         for (ClusterShape.Place place : shape.places()) {
             if (place.standing() == Standing.REMOVED) {
                 transport.removePeer(place.peer().id());
+                log.removePeer(place.peer().id());
             } else {
                 transport.addPeer(place.peer());
                 log.addPeer(place.peer().id());

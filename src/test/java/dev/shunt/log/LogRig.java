@@ -35,6 +35,7 @@ final class LogRig implements AutoCloseable {
     private final Map<Integer, Running> running = new TreeMap<>();
     private final Map<Integer, Long> acknowledged = new TreeMap<>();
     private long nextNumber;
+    volatile boolean losesMovesOfSeats;
 
     private record Running(NettyTransport transport, RatisLog log, Ledger ledger) {}
 
@@ -68,9 +69,25 @@ final class LogRig implements AutoCloseable {
     }
 
     void start(int node, boolean firstStart) {
+        start(node, firstStart, peers);
+    }
+
+    /** With the command line that it had as the only node. */
+    void startAsIfAlone(int node) {
+        start(node, false, List.of(peers.get(node)));
+    }
+
+    private void start(int node, boolean firstStart, List<Peer> named) {
         var transport = new NettyTransport(new NodeId(node), peers, Switchboard.BIND_ADDRESS, new UUID(1, 1));
         var ledger = new Ledger();
-        var log = new RatisLog(diskOf(node), transport, peers, firstSeats, firstStart, ledger, BUDGET_BYTES);
+        var log = new RatisLog(
+                diskOf(node),
+                new HeldSeating(transport, () -> losesMovesOfSeats),
+                named,
+                firstSeats,
+                firstStart,
+                ledger,
+                BUDGET_BYTES);
         log.insteadOfHalting(halts::add);
         running.put(node, new Running(transport, log, ledger));
         log.start();

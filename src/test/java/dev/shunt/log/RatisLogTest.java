@@ -12,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RatisLogTest {
@@ -135,6 +137,26 @@ class RatisLogTest {
             eventually(() -> assertThat(runsRatis((leader + 3) % 5) || runsRatis((leader + 4) % 5))
                     .isFalse());
             assertThat(rig.halts).isEmpty();
+        }
+    }
+
+    /** The founder then needs the votes of nodes whose logs do not say that they have seats. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMoveFromOneSeatToThreeOutlivesACrashJustAfterItWasLogged(boolean allCrash) throws Exception {
+        try (var rig = new LogRig(folder, 3, 1)) {
+            rig.writeLittle();
+            rig.losesMovesOfSeats = true;
+            var _ = rig.log(0).reseat(nodes(0, 1, 2));
+            eventually(() -> assertThat(rig.log(0).seats()).hasSize(3));
+            Thread.sleep(300);
+            int[] crashed = allCrash ? new int[] {0, 1, 2} : new int[] {0};
+            rig.stop(crashed);
+            rig.losesMovesOfSeats = false;
+
+            rig.start(crashed);
+            rig.writeLittle();
+            rig.assertHealthy(0, 1, 2);
         }
     }
 

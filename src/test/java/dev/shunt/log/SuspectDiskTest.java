@@ -167,4 +167,46 @@ class SuspectDiskTest {
             rig.assertHealthy(0, 1, 2);
         }
     }
+
+    @Test
+    void aDiskFromWhenThereWasOneSeatWaitsForTheOtherNodes() throws Exception {
+        try (var rig = new LogRig(folder, 3, 1)) {
+            growThenRestoreTheFounder(rig);
+            rig.stop(1, 2);
+
+            rig.start(0);
+            rig.assertNobodyServes();
+
+            rig.start(1, 2);
+            rig.writeLittle();
+            rig.assertHealthy(0, 1, 2);
+        }
+    }
+
+    @Test
+    void aFounderWhoseCommandLineIsAsOldAsItsDiskHearsOfTheOthersBeforeItLeads() throws Exception {
+        try (var rig = new LogRig(folder, 3, 1)) {
+            growThenRestoreTheFounder(rig);
+            rig.leader();
+
+            rig.network.isolate(new NodeId(0));
+            rig.startAsIfAlone(0);
+            Thread.sleep(500);
+            assertThat(rig.ledger(0).everLed()).isFalse();
+            rig.network.heal();
+
+            rig.writeLittle();
+            rig.assertHealthy(0, 1, 2);
+        }
+    }
+
+    private void growThenRestoreTheFounder(LogRig rig) throws IOException {
+        rig.writeLittle();
+        Disks.copy(rig.diskOf(0), oldCopy);
+        rig.log(0).reseat(nodes(0, 1, 2)).join();
+        rig.writeLittle();
+        rig.assertHealthy(0, 1, 2);
+        rig.stop(0);
+        Disks.copy(oldCopy, rig.diskOf(0));
+    }
 }

@@ -121,6 +121,12 @@ class MembershipIT {
             arguments.addAll(List.of("--memory", "1g"));
             Process node = cluster.startByHand(2, arguments);
             try {
+                eventually(() -> assertThat(status(cluster).nodes().getLast())
+                        .matches(joiner -> joiner.up() && joiner.replicas() == SHARDS && joiner.replicasBehind() == 0));
+                traffic.awaitProgress();
+                assertThat(status(cluster).nodes().getLast().standing()).isEqualTo(Standing.JOINING);
+                restartFounderAsTold(cluster, told);
+
                 eventually(() -> assertThat(status(cluster)).matches(Status::healthy));
                 assertThat(status(cluster).nodes())
                         .extracting(NodeStatus::replicas)
@@ -132,6 +138,23 @@ class MembershipIT {
                 node.destroyForcibly().waitFor();
             }
         }
+    }
+
+    private static void restartFounderAsTold(LocalCluster cluster, String told) throws IOException {
+        List<String> options =
+                List.of(told.strip().lines().toList().getLast().strip().split(" "));
+        var command = new ArrayList<>(cluster.commandOf(0));
+        command.remove("--first-start");
+        for (int at = 0; at < options.size(); at += 2) {
+            int old = command.indexOf(options.get(at));
+            if (old >= 0) {
+                command.subList(old, old + 2).clear();
+            }
+        }
+        command.addAll(options);
+        cluster.signal("KILL", 0);
+        eventually(() -> assertThat(isRunning(cluster, 0)).isFalse());
+        cluster.startByHand(0, command);
     }
 
     private LocalCluster start(int nodes) {

@@ -156,6 +156,12 @@ public final class LogDisk {
         syncedSegment = Optional.empty();
     }
 
+    /** Ratis must not be running, and must be in an earlier term. */
+    public void castVote(long term, String candidate) throws IOException {
+        Durable.createFolder(segments);
+        new Ballot(term, candidate).write(ballot());
+    }
+
     public void markIntact() throws IOException {
         if (!Files.exists(intact())) {
             Durable.write(intact(), new byte[0]);

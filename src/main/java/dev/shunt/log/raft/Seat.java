@@ -22,7 +22,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.SetConfigurationRequest;
@@ -30,7 +29,6 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.LifeCycle;
 import org.slf4j.Logger;
@@ -147,15 +145,14 @@ public final class Seat implements AutoCloseable {
         return caughtUp;
     }
 
-    /** Refuses a candidate whose log might lack something that this seat has forgotten. */
-    public byte[] vote(byte[] bytes, Floor floor) throws IOException {
-        RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(bytes);
-        Position candidate = Names.position(TermIndex.valueOf(request.getCandidateLastEntry()));
-        if (!host.trusted().getAsBoolean() && !candidate.reaches(floor.position())) {
-            throw new IOException("%s votes only for a log that reaches %s".formatted(self, floor.position()));
-        }
-        byte[] reply = server.requestVote(request).toByteArray();
-        if (!request.getPreVote()) {
+    /** Ratis does not vote until its own log or a leader has told it that it has a seat. */
+    public boolean votes() {
+        return division.getInfo().getLifeCycleState() != LifeCycle.State.STARTING;
+    }
+
+    public byte[] vote(Candidacy candidacy) throws IOException {
+        byte[] reply = server.requestVote(candidacy.request()).toByteArray();
+        if (!candidacy.isTrial()) {
             host.disk().syncNames();
         }
         return reply;

@@ -27,6 +27,11 @@ public record Seating(SortedSet<NodeId> current, SortedSet<NodeId> previous) {
         return current.contains(node) || previous.contains(node);
     }
 
+    /** Whether the node has a seat both before and after any move that is under way. */
+    public boolean isFirmlyHeldBy(NodeId node) {
+        return groups().stream().allMatch(group -> group.contains(node));
+    }
+
     public SortedSet<NodeId> all() {
         var all = new TreeSet<>(current);
         all.addAll(previous);

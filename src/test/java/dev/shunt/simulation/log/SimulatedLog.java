@@ -64,6 +64,11 @@ final class SimulatedLog implements ReplicatedLog {
     }
 
     @Override
+    public boolean maySeat(NodeId node) {
+        return true;
+    }
+
+    @Override
     public SortedSet<NodeId> seatsCaughtUp() {
         return group.seatsReachedBy(node());
     }

@@ -1,0 +1,47 @@
+package dev.shunt.log.raft;
+
+import dev.shunt.log.trust.Position;
+import java.io.IOException;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/** A request for a vote. */
+public record Candidacy(RequestVoteRequestProto request) {
+    public static Candidacy parse(byte[] bytes) throws IOException {
+        return new Candidacy(RequestVoteRequestProto.parseFrom(bytes));
+    }
+
+    /** The candidate, as Ratis names it in a ballot. */
+    public String candidate() {
+        return request.getServerRequest().getRequestorId().toStringUtf8();
+    }
+
+    public long term() {
+        return request.getCandidateTerm();
+    }
+
+    public Position last() {
+        return Names.position(TermIndex.valueOf(request.getCandidateLastEntry()));
+    }
+
+    /** A trial asks whether the vote would be given, and binds nobody. */
+    public boolean isTrial() {
+        return request.getPreVote();
+    }
+
+    /** An answer that is given without Ratis, by a voter that is then in {@code term}. */
+    public byte[] answer(boolean granted, long term) {
+        return RequestVoteReplyProto.newBuilder()
+                .setServerReply(RaftRpcReplyProto.newBuilder()
+                        .setRequestorId(request.getServerRequest().getRequestorId())
+                        .setReplyId(request.getServerRequest().getReplyId())
+                        .setRaftGroupId(request.getServerRequest().getRaftGroupId())
+                        .setCallId(request.getServerRequest().getCallId())
+                        .setSuccess(granted))
+                .setTerm(term)
+                .build()
+                .toByteArray();
+    }
+}
