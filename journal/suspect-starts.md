@@ -23,7 +23,7 @@ first cut back to what is sound, which makes a damaged disk just an old one.
 case above as B sees it, so there is no safe way round; a dead seat should be moved early. Two empty disks of three, or
 a sole seat that has lost entries, never serve. Whoever accepts the loss can create the empty file `intact` in those
 logs' folders and restart them (not tested). If two disks are put back to old copies at once, a write that only they held is gone; of five
-seats, so is one whose third holder does not answer first. That is a majority of faults, which no protocol survives.
+seats, so is one whose third holder is out of reach. That is a majority of faults, which no protocol survives.
 
 **Wrong guesses.**
 - I first guarded only the votes. But a log from when there was one seat elects itself without sending any. Looking for

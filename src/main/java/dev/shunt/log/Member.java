@@ -128,7 +128,7 @@ final class Member {
             return;
         }
         seating = Floor.newestSeating(own.get(), survey.reports());
-        if (!trusted && (!seating.all().equals(Set.of(self)) || isSurelySoleSeat())) {
+        if (!trusted && (seating.all().equals(Set.of(self)) ? isSurelySoleSeat() : survey.hasTried(seating.all()))) {
             Floor.of(self, own.get(), survey.reports())
                     .ifPresent(next -> floor = Optional.of(floor.orElse(next).lowerOf(next)));
         }

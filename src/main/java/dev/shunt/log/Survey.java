@@ -41,8 +41,13 @@ final class Survey {
         return Collections.unmodifiableSet(expected);
     }
 
+    /** The slowest to answer may be the only one whose disk is not old. */
+    boolean hasTried(Collection<NodeId> nodes) {
+        return tried.containsAll(nodes);
+    }
+
     boolean hasHeardEnoughToStandAlone() {
-        return tried.containsAll(peers) && reports.keySet().containsAll(expected);
+        return hasTried(peers) && reports.keySet().containsAll(expected);
     }
 
     boolean foundLeader() {
