@@ -41,6 +41,11 @@ public final class Json {
         }
     }
 
+    /** For a file that people will review. */
+    public static String writeIndented(Object value) {
+        return MAPPER.valueToTree(value).toPrettyString();
+    }
+
     public static <T> T read(String json, Class<T> type) {
         try {
             return MAPPER.readValue(json, type);

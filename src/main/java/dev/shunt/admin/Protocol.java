@@ -1,6 +1,7 @@
 package dev.shunt.admin;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.topology.Standing;
 import java.util.List;
@@ -10,6 +11,12 @@ import java.util.Optional;
 public interface Protocol {
     /** Takes a {@link PlanRequest} and gives a {@link PlanReply}. */
     String PLAN = "plan";
+    /** Takes a {@link PlanRequest} and gives an {@link Explanation}: the same plan, and what is needed only to show it. */
+    String EXPLAIN = "explain";
+    /** Takes {@code {}} and gives the live graph's {@link Lineage}. */
+    String LINEAGE = "lineage";
+    /** Takes {@code {}} and gives the live graph's {@link Sources}. */
+    String EXPORT = "export";
     /** Takes an {@link ApplyRequest} and gives an {@link ApplyReply} as soon as the migration is in the journal. */
     String APPLY = "apply";
     /** Takes a {@link Watch} and gives a {@link MigrationReport} when it has ended, or after about half a second. */
@@ -44,11 +51,22 @@ public interface Protocol {
             List<TableChange> tables,
             int untouched,
             double estimatedSeconds,
-            Optional<Estimate> estimate) {}
+            Optional<Estimate> estimate) {
+        public static PlanReply of(Problem problem, long liveVersion) {
+            return new PlanReply(Optional.of(problem), liveVersion, List.of(), 0, 0, Optional.empty());
+        }
+    }
+
+    /** Holds only the plan if that has a problem. {@code expectation} lets a later request start exactly this plan. */
+    record Explanation(@JsonUnwrapped PlanReply plan, Optional<Impact> impact, Optional<Expectation> expectation) {
+        public static Explanation withoutPlan(PlanReply refusal) {
+            return new Explanation(refusal, Optional.empty(), Optional.empty());
+        }
+    }
 
     /**
      * @param token chosen by the caller, so that a repeated request finds the migration that it started
-     * @param expectedVersion the live version that the user saw a plan for, if any
+     * @param expected the plan that the user saw, if any
      * @param after the migration that this one is to follow, as an earlier reply named it. Without it, a copy of the
      *     request that was held up on the way could undo whatever has been applied since.
      */
@@ -56,7 +74,7 @@ public interface Protocol {
             PlanRequest plan,
             String token,
             String author,
-            Optional<Long> expectedVersion,
+            Optional<Expectation> expected,
             boolean revert,
             Optional<Long> after) {
         public static ApplyRequest of(PlanRequest plan, String token, String author) {
@@ -64,7 +82,7 @@ public interface Protocol {
         }
 
         public ApplyRequest following(long migration) {
-            return new ApplyRequest(plan, token, author, expectedVersion, revert, Optional.of(migration));
+            return new ApplyRequest(plan, token, author, expected, revert, Optional.of(migration));
         }
     }
 
@@ -212,6 +230,6 @@ public interface Protocol {
 
     record History(List<MigrationReport> migrations) {}
 
-    /** Empty if there is no earlier version. */
+    /** Empty if there is no such version. */
     record Sources(Optional<List<SourceFile>> files) {}
 }

@@ -1,10 +1,15 @@
 package dev.shunt.cli;
 
 import dev.shunt.admin.Budget;
+import dev.shunt.admin.Expectation;
 import dev.shunt.admin.Protocol;
-import dev.shunt.admin.Protocol.MigrationReport;
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.cli.input.GraphInput;
+import dev.shunt.cli.input.SavedPlan;
+import dev.shunt.cli.show.Palette;
+import dev.shunt.cli.show.PlanText;
 import dev.shunt.client.AdminClient;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,65 +20,74 @@ import picocli.CommandLine.Option;
 
 /** Plans, asks, migrates and waits: what {@code apply} and {@code revert} share. */
 final class Applier {
-    private static final long MILLIS_BETWEEN_LINES = 2_000;
-
-    @Option(names = "--yes", description = "Do not ask first.")
+    @Option(
+            names = {"-y", "--yes"},
+            description = "Do not show the plan and ask first.")
     private boolean yes;
 
     @Mixin
     private PlanFlags flags;
 
-    private long lastLineAtMillis;
+    private record Change(GraphInput input, Protocol.PlanRequest request, boolean revert) {}
 
-    int apply(List<SourceFile> sources, Budget standing, AdminClient client, ClusterOptions cluster) {
-        return migrate(flags.request(sources, standing), false, client, cluster);
+    int apply(GraphInput input, Budget standing, AdminClient client, ClusterOptions cluster) {
+        return confirmAndRun(new Change(input, flags.request(input.sources(), standing), false), client, cluster);
+    }
+
+    /** It was reviewed when it was saved, so nothing is asked. */
+    int apply(SavedPlan saved, AdminClient client, ClusterOptions cluster) {
+        flags.refuseAny();
+        var change = new Change(new GraphInput(Path.of(""), saved.request().sources()), saved.request(), false);
+        return run(change, Optional.of(saved.plan().expectation().orElseThrow()), client, cluster);
     }
 
     int revertTo(List<SourceFile> sources, AdminClient client, ClusterOptions cluster) {
-        return migrate(flags.request(sources, Budget.UNLIMITED), true, client, cluster);
+        var change = new Change(new GraphInput(Path.of(""), sources), flags.request(sources, Budget.UNLIMITED), true);
+        return confirmAndRun(change, client, cluster);
     }
 
-    private int migrate(Protocol.PlanRequest request, boolean revert, AdminClient client, ClusterOptions cluster) {
-        Optional<Long> plannedVersion = Optional.empty();
-        if (!yes) {
-            Protocol.PlanReply plan = client.plan(request);
-            if (plan.problem().isPresent()) {
-                return cluster.fail(plan.problem().get());
+    private int confirmAndRun(Change change, AdminClient client, ClusterOptions cluster) {
+        if (yes) {
+            return run(change, Optional.empty(), client, cluster);
+        }
+        Protocol.Explanation shown = client.explain(change.request);
+        if (shown.plan().problem().isPresent()) {
+            return cluster.fail(shown.plan().problem().get(), change.input);
+        }
+        if (!shown.plan().tables().isEmpty() && !confirmed(shown, cluster)) {
+            return cluster.fail(new Protocol.Problem(
+                    Protocol.Problem.Kind.REFUSED, "Not confirmed. Nothing was changed. In a script, pass --yes."));
+        }
+        return run(change, shown.expectation(), client, cluster);
+    }
+
+    private int run(Change change, Optional<Expectation> expected, AdminClient client, ClusterOptions cluster) {
+        try (var watching = new Watching(cluster)) {
+            Protocol.ApplyReply reply = client.apply(new Protocol.ApplyRequest(
+                    change.request,
+                    UUID.randomUUID().toString(),
+                    System.getProperty("user.name"),
+                    expected,
+                    change.revert,
+                    Optional.empty()));
+            if (reply.problem().isPresent()) {
+                return cluster.fail(reply.problem().get(), change.input);
             }
-            if (!plan.tables().isEmpty() && !confirmed(plan, cluster)) {
-                return cluster.fail(new Protocol.Problem(
-                        Protocol.Problem.Kind.REFUSED, "Not confirmed. Nothing was changed. In a script, pass --yes."));
+            if (reply.migration().isEmpty()) {
+                cluster.result(Map.of("tables", List.of()), () -> "No changes.");
+                return Exit.DONE;
             }
-            plannedVersion = Optional.of(plan.liveVersion());
+            return watching.follow(reply.migration().get(), client);
         }
-        Protocol.ApplyReply reply = client.apply(new Protocol.ApplyRequest(
-                request,
-                UUID.randomUUID().toString(),
-                System.getProperty("user.name"),
-                plannedVersion,
-                revert,
-                Optional.empty()));
-        if (reply.problem().isPresent()) {
-            return cluster.fail(reply.problem().get());
-        }
-        if (reply.migration().isEmpty()) {
-            cluster.result(Map.of("tables", List.of()), () -> "No changes.");
-            return Exit.DONE;
-        }
-        MigrationReport outcome = client.follow(reply.migration().get(), report -> showProgress(report, cluster));
-        cluster.result(outcome, () -> Reports.migration(outcome));
-        return outcome.phase() == Protocol.Phase.ROLLED_BACK ? Exit.ROLLED_BACK : Exit.DONE;
     }
 
-    private static boolean confirmed(Protocol.PlanReply plan, ClusterOptions cluster) {
-        cluster.say(Reports.plan(plan) + "\nApply this? Type yes:");
-        return "yes".equals(Objects.requireNonNullElse(IO.readln(), "").strip());
-    }
-
-    private void showProgress(MigrationReport report, ClusterOptions cluster) {
-        if (report.elapsedMillis() - lastLineAtMillis >= MILLIS_BETWEEN_LINES) {
-            lastLineAtMillis = report.elapsedMillis();
-            cluster.say(Reports.migration(report));
+    private static boolean confirmed(Protocol.Explanation plan, ClusterOptions cluster) {
+        cluster.commentary().print(PlanText.of(plan, Palette.ofTerminal()) + "\n\nApply this? Type yes: ");
+        cluster.commentary().flush();
+        String answer = IO.readln();
+        if (answer == null) {
+            cluster.say("");
         }
+        return "yes".equals(Objects.requireNonNullElse(answer, "").strip());
     }
 }

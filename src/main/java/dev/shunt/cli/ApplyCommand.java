@@ -1,9 +1,11 @@
 package dev.shunt.cli;
 
+import dev.shunt.cli.input.GraphInput;
+import dev.shunt.cli.input.SavedPlan;
 import dev.shunt.client.AdminClient;
-import dev.shunt.client.GraphFolder;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -11,10 +13,17 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "apply",
-        description =
-                "Make a folder of SQL the live graph, and wait until it is readable and fresh. Killing this command does not stop the migration; running it again attaches to it.")
+        description = {
+            "Make definitions the live graph, and wait until they are fresh.",
+            "Ctrl-C does not stop the migration: wait, or the same apply, attaches to it again, and cancel rolls it back."
+        },
+        footerHeading = "%nExamples:%n",
+        footer = {"  shunt apply graph", "  shunt apply graph --yes --window 5m", "  shunt apply change.plan"})
 final class ApplyCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "GRAPH", description = "A folder of .sql files.")
+    static final String GRAPH =
+            "A folder of .sql files, one such file, a dbt project or its manifest.json, or a saved plan.";
+
+    @Parameters(paramLabel = "GRAPH", description = GRAPH)
     private Path graph;
 
     @Mixin
@@ -26,7 +35,12 @@ final class ApplyCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (AdminClient client = cluster.connect()) {
-            return applier.apply(GraphFolder.read(graph), BudgetFile.beside(graph), client, cluster);
+            Optional<SavedPlan> saved = SavedPlan.at(graph);
+            if (saved.isPresent()) {
+                return applier.apply(saved.get(), client, cluster);
+            }
+            GraphInput desired = GraphInput.read(graph, client::liveSources);
+            return applier.apply(desired, BudgetFile.beside(desired.folder()), client, cluster);
         }
     }
 }

@@ -2,6 +2,7 @@ package dev.shunt.cli;
 
 import dev.shunt.admin.Protocol;
 import dev.shunt.admin.Protocol.MigrationReport;
+import dev.shunt.cli.show.Reports;
 import dev.shunt.client.AdminClient;
 import java.util.Map;
 import java.util.Optional;

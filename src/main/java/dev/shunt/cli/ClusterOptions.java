@@ -2,9 +2,14 @@ package dev.shunt.cli;
 
 import dev.shunt.admin.Json;
 import dev.shunt.admin.Protocol;
+import dev.shunt.cli.input.GraphInput;
+import dev.shunt.cli.show.ErrorText;
+import dev.shunt.cli.show.Palette;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
+import java.io.PrintStream;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import picocli.CommandLine.Option;
 
@@ -15,19 +20,29 @@ final class ClusterOptions {
     @Option(
             names = "--url",
             paramLabel = "URL",
-            defaultValue = "${env:SHUNT_URL:-postgresql://shunt@127.0.0.1:" + DEFAULT_PORT + "/shunt}",
-            description = "postgresql://USER@HOST:PORT,HOST:PORT/shunt. The default is SHUNT_URL, or a local cluster.")
-    private ClusterUrl url;
+            description =
+                    "postgresql://USER@HOST:PORT,HOST:PORT/shunt. The default is SHUNT_URL, or PGHOST, PGPORT and PGUSER, or a local cluster.")
+    private Optional<ClusterUrl> url = Optional.empty();
 
     @Option(names = "--json", description = "Print one JSON object, and everything else to standard error.")
     private boolean json;
 
     AdminClient connect() {
-        return new AdminClient(url);
+        return new AdminClient(url.orElseGet(() -> ClusterUrl.ofEnvironment(System.getenv(), DEFAULT_PORT)));
+    }
+
+    /** What another command needs to reach the same cluster, with a space before it. */
+    String asArguments() {
+        return url.map(given -> " --url " + given).orElse("");
+    }
+
+    /** Where all but the result goes. */
+    PrintStream commentary() {
+        return json ? System.err : System.out;
     }
 
     void say(String text) {
-        (json ? System.err : System.out).println(text);
+        commentary().println(text);
     }
 
     /** Prints the command's result, in one form or the other. */
@@ -36,7 +51,16 @@ final class ClusterOptions {
     }
 
     int fail(Protocol.Problem problem) {
-        System.err.println(problem.message());
+        return fail(problem, problem.message());
+    }
+
+    /** Shows the place, if the problem is at one in these definitions. */
+    int fail(Protocol.Problem problem, GraphInput input) {
+        return fail(problem, ErrorText.of(problem.message(), input.folder(), input.sources(), Palette.ofTerminal()));
+    }
+
+    private int fail(Protocol.Problem problem, String text) {
+        System.err.println(text);
         if (json) {
             System.out.println(Json.write(Map.of("problem", problem)));
         }

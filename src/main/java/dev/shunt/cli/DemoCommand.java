@@ -1,6 +1,9 @@
 package dev.shunt.cli;
 
 import dev.shunt.admin.Protocol;
+import dev.shunt.cli.show.Palette;
+import dev.shunt.cli.show.PlanText;
+import dev.shunt.cli.show.Reports;
 import dev.shunt.client.LocalLayout;
 import dev.shunt.client.ThrowawayCluster;
 import dev.shunt.demo.Demo;
@@ -54,8 +57,8 @@ final class DemoCommand implements Callable<Integer>, Demo.Narrator {
     }
 
     @Override
-    public void show(Protocol.PlanReply plan) {
-        say(Reports.plan(plan, TABLES_SHOWN));
+    public void show(Protocol.Explanation plan) {
+        say(PlanText.of(plan, Palette.ofTerminal(), TABLES_SHOWN));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.shunt.cli;
 
 import dev.shunt.admin.Json;
+import dev.shunt.cli.Help.Topic;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
 import dev.shunt.client.Unreachable;
@@ -8,8 +9,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.UsageMessageSpec;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
@@ -18,24 +21,32 @@ import picocli.CommandLine.ScopeType;
         description = "Keeps a graph of SQL views fresh, and changes their definitions while it runs.",
         mixinStandardHelpOptions = true,
         version = "shunt 0.1.0",
-        scope = ScopeType.INHERIT,
-        exitCodeOnInvalidInput = Exit.BAD_INPUT)
+        abbreviateSynopsis = true,
+        sortOptions = false,
+        descriptionHeading = "%n",
+        parameterListHeading = "%n",
+        optionListHeading = "%nOptions:%n",
+        scope = ScopeType.INHERIT)
 public final class Main {
-    private static final List<Class<?>> COMMANDS = List.of(
-            DemoCommand.class,
-            BenchCommand.class,
-            UpCommand.class,
-            DownCommand.class,
-            NodeCommand.class,
-            PlanCommand.class,
-            ApplyCommand.class,
-            StatusCommand.class,
-            HistoryCommand.class,
-            PromoteCommand.class,
-            CancelCommand.class,
-            RevertCommand.class,
-            AddNodeCommand.class,
-            DrainCommand.class);
+    private static final List<Topic> TOPICS = List.of(
+            new Topic(
+                    "Change the graph",
+                    PlanCommand.class,
+                    ApplyCommand.class,
+                    WaitCommand.class,
+                    PromoteCommand.class,
+                    CancelCommand.class,
+                    RevertCommand.class),
+            new Topic(
+                    "Look at it", StatusCommand.class, HistoryCommand.class, LineageCommand.class, ExportCommand.class),
+            new Topic(
+                    "Run a cluster",
+                    UpCommand.class,
+                    DownCommand.class,
+                    NodeCommand.class,
+                    AddNodeCommand.class,
+                    DrainCommand.class),
+            new Topic("More", DemoCommand.class, BenchCommand.class, CompletionCommand.class));
 
     private Main() {}
 
@@ -43,19 +54,32 @@ public final class Main {
         AdminClient.warmUp();
         System.exit(commandLine(arguments)
                 .registerConverter(ClusterUrl.class, ClusterUrl::parse)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setParameterExceptionHandler((mistake, _) -> Help.ofMistake(mistake))
                 .setExecutionExceptionHandler(Main::report)
-                .execute(arguments));
+                .execute(arguments.length == 0 ? new String[] {"--help"} : arguments));
     }
 
     /** Reading a command's annotations is slow, and counts toward a change's time to live, so only the one named is read. */
     private static CommandLine commandLine(String[] arguments) {
-        List<Class<?>> named = COMMANDS.stream()
+        return commands()
                 .filter(command -> arguments.length > 0
                         && command.getAnnotation(Command.class).name().equals(arguments[0]))
-                .toList();
+                .findFirst()
+                .map(command -> new CommandLine(new Main()).addSubcommand(command))
+                .orElseGet(Main::withAllCommands);
+    }
+
+    static CommandLine withAllCommands() {
         var commandLine = new CommandLine(new Main());
-        (named.isEmpty() ? COMMANDS : named).forEach(commandLine::addSubcommand);
+        commands().forEach(commandLine::addSubcommand);
+        commandLine.getHelpSectionMap().remove(UsageMessageSpec.SECTION_KEY_COMMAND_LIST_HEADING);
+        commandLine.getHelpSectionMap().put(UsageMessageSpec.SECTION_KEY_COMMAND_LIST, _ -> Help.overview(TOPICS));
         return commandLine;
+    }
+
+    private static Stream<Class<?>> commands() {
+        return TOPICS.stream().flatMap(topic -> topic.commands().stream());
     }
 
     /** The launcher script, which starts nodes with the right JVM and options. */

@@ -1,10 +1,19 @@
 package dev.shunt.cli;
 
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.Protocol.Explanation;
+import dev.shunt.admin.Protocol.PlanRequest;
+import dev.shunt.admin.Protocol.Problem;
+import dev.shunt.cli.input.GraphInput;
+import dev.shunt.cli.input.SavedPlan;
+import dev.shunt.cli.show.ErrorText;
+import dev.shunt.cli.show.Palette;
+import dev.shunt.cli.show.PlanMarkdown;
+import dev.shunt.cli.show.PlanText;
 import dev.shunt.client.AdminClient;
-import dev.shunt.client.GraphFolder;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -13,10 +22,34 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "plan",
-        description = "Show what it would take to make a folder of SQL the live graph. Changes nothing.")
+        description = "Show what a change would do, and what it would cost. Changes nothing.",
+        footerHeading = "%nExamples:%n",
+        footer = {
+            "  shunt plan graph",
+            "  shunt plan graph --out change.plan && shunt apply change.plan",
+            "  shunt plan graph --from ../main/graph --format markdown",
+            "  dbt compile && shunt plan target/manifest.json"
+        })
 final class PlanCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "GRAPH", description = "A folder of .sql files.")
+    private enum Format {
+        TEXT,
+        MARKDOWN
+    }
+
+    @Parameters(paramLabel = "GRAPH", description = ApplyCommand.GRAPH)
     private Path graph;
+
+    @Option(names = "--out", paramLabel = "FILE", description = "Save the plan, for apply FILE to run exactly that.")
+    private Optional<Path> out = Optional.empty();
+
+    @Option(
+            names = "--from",
+            paramLabel = "OLD_GRAPH",
+            description = "Compare with these definitions, and not with a cluster. Gives classes, but no costs.")
+    private Optional<Path> from = Optional.empty();
+
+    @Option(names = "--format", paramLabel = "FORMAT", description = "text, or markdown for a pull request.")
+    private Format format = Format.TEXT;
 
     @Option(names = "--detailed-exitcode", description = "Exit with 2 if there are changes.")
     private boolean detailedExitCode;
@@ -29,13 +62,59 @@ final class PlanCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        try (AdminClient client = cluster.connect()) {
-            Protocol.PlanReply plan = client.plan(flags.request(GraphFolder.read(graph), BudgetFile.beside(graph)));
-            if (plan.problem().isPresent()) {
-                return cluster.fail(plan.problem().get());
-            }
-            cluster.result(plan, () -> Reports.plan(plan));
-            return detailedExitCode && !plan.tables().isEmpty() ? Exit.CHANGES_PLANNED : Exit.DONE;
+        Optional<SavedPlan> saved = SavedPlan.at(graph);
+        if (out.isPresent() && (from.isPresent() || saved.isPresent())) {
+            throw new IllegalArgumentException("--out saves only a plan that a cluster has just made.");
         }
+        if (saved.isPresent()) {
+            flags.refuseAny();
+            return show(saved.get().plan());
+        }
+        return from.isPresent() ? planFrom(from.get()) : planOnCluster();
+    }
+
+    private int planOnCluster() throws IOException {
+        try (AdminClient client = cluster.connect()) {
+            GraphInput desired = GraphInput.read(graph, client::liveSources);
+            PlanRequest request = flags.request(desired.sources(), BudgetFile.beside(desired.folder()));
+            Explanation plan = client.explain(request);
+            if (plan.plan().problem().isPresent()) {
+                return fail(plan.plan().problem().get(), desired);
+            }
+            if (out.isPresent()) {
+                SavedPlan.write(out.get(), plan, request);
+            }
+            int exit = show(plan);
+            out.ifPresent(file -> System.err.println("\nSaved. To run exactly this: shunt apply " + file));
+            return exit;
+        }
+    }
+
+    private int planFrom(Path oldGraph) throws IOException {
+        GraphInput old = GraphInput.read(oldGraph, List::of);
+        GraphInput desired = GraphInput.read(graph, old::sources);
+        var offline = new OfflinePlanner();
+        Optional<Problem> problem = offline.assumeLive(old.sources());
+        if (problem.isPresent()) {
+            return fail(problem.get(), old);
+        }
+        Explanation plan = offline.explain(flags.request(desired.sources(), BudgetFile.beside(desired.folder())));
+        return plan.plan().problem().map(refusal -> fail(refusal, desired)).orElseGet(() -> show(plan));
+    }
+
+    private int show(Explanation plan) {
+        cluster.result(plan, () -> switch (format) {
+            case TEXT -> PlanText.of(plan, Palette.ofTerminal());
+            case MARKDOWN -> PlanMarkdown.of(plan);
+        });
+        return detailedExitCode && !plan.plan().tables().isEmpty() ? Exit.CHANGES_PLANNED : Exit.DONE;
+    }
+
+    private int fail(Problem problem, GraphInput input) {
+        if (format == Format.MARKDOWN) {
+            cluster.say(PlanMarkdown.ofProblem(
+                    ErrorText.of(problem.message(), input.folder(), input.sources(), Palette.PLAIN)));
+        }
+        return cluster.fail(problem, input);
     }
 }

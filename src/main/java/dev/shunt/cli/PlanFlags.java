@@ -8,10 +8,15 @@ import dev.shunt.algebra.SourceFile;
 import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The flags that say what a plan may do. */
 final class PlanFlags {
+    @Spec
+    private CommandSpec own;
+
     @Mixin
     private BudgetFlags limits;
 
@@ -36,6 +41,15 @@ final class PlanFlags {
             description =
                     "Keep the replaced version fresh for this long, so that revert takes no work. Default: ${DEFAULT-VALUE}; 0 for not at all.")
     private String retain = "5m";
+
+    /** A saved plan carries its own. */
+    void refuseAny() {
+        if (own.options().stream()
+                .anyMatch(option -> !option.originalStringValues().isEmpty())) {
+            throw new IllegalArgumentException(
+                    "A saved plan keeps the flags that it was made with. To change them, plan again.");
+        }
+    }
 
     /** A flag overrides the same limit of {@code standing}. */
     Protocol.PlanRequest request(List<SourceFile> sources, Budget standing) {

@@ -1,6 +1,7 @@
 package dev.shunt.cli;
 
 import dev.shunt.admin.Protocol;
+import dev.shunt.cli.show.Reports;
 import dev.shunt.client.AdminClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

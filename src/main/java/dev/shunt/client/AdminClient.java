@@ -1,16 +1,19 @@
 package dev.shunt.client;
 
 import dev.shunt.admin.Json;
+import dev.shunt.admin.Lineage;
 import dev.shunt.admin.Protocol;
 import dev.shunt.admin.Protocol.ApplyReply;
 import dev.shunt.admin.Protocol.MigrationReport;
 import dev.shunt.admin.Protocol.PlanReply;
+import dev.shunt.algebra.SourceFile;
 import dev.shunt.value.SqlState;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TimeZone;
@@ -48,6 +51,20 @@ public final class AdminClient implements AutoCloseable {
 
     public PlanReply plan(Protocol.PlanRequest request) {
         return call(Protocol.PLAN, request, PlanReply.class, PLANNING);
+    }
+
+    public Protocol.Explanation explain(Protocol.PlanRequest request) {
+        return call(Protocol.EXPLAIN, request, Protocol.Explanation.class, PLANNING);
+    }
+
+    public Lineage lineage() {
+        return call(Protocol.LINEAGE, Map.of(), Lineage.class, PLANNING);
+    }
+
+    public List<SourceFile> liveSources() {
+        return call(Protocol.EXPORT, Map.of(), Protocol.Sources.class, QUICK)
+                .files()
+                .orElseThrow();
     }
 
     public ApplyReply apply(Protocol.ApplyRequest request) {

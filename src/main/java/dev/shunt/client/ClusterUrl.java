@@ -6,8 +6,11 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.StringJoiner;
+import java.util.function.BinaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.postgresql.Driver;
@@ -28,6 +31,33 @@ public record ClusterUrl(String user, Optional<String> password, List<String> ad
                         .map(escaped -> URLDecoder.decode(escaped.replace("+", "%2B"), StandardCharsets.UTF_8))
                         .or(() -> Optional.ofNullable(System.getenv("PGPASSWORD"))),
                 List.of(parts.group(3).split(",")));
+    }
+
+    /** SHUNT_URL, or else what psql would make of PGHOST, PGPORT and PGUSER. The first two may be lists. */
+    public static ClusterUrl ofEnvironment(Map<String, String> variables, int defaultPort) {
+        BinaryOperator<String> setting =
+                (name, otherwise) -> variables.getOrDefault(name, "").isEmpty() ? otherwise : variables.get(name);
+        if (!setting.apply("SHUNT_URL", "").isEmpty()) {
+            return parse(variables.get("SHUNT_URL"));
+        }
+        String[] hosts = setting.apply("PGHOST", "127.0.0.1").split(",", -1);
+        String[] ports = setting.apply("PGPORT", Integer.toString(defaultPort)).split(",", -1);
+        if (hosts.length != ports.length && hosts.length > 1 && ports.length > 1) {
+            throw new IllegalArgumentException("PGPORT must have one port, or one for each host in PGHOST.");
+        }
+        var addresses = new StringJoiner(",");
+        for (int node = 0; node < Math.max(hosts.length, ports.length); node++) {
+            addresses.add(reachable(hosts[node % hosts.length]) + ":" + ports[node % ports.length]);
+        }
+        return parse("postgresql://" + setting.apply("PGUSER", "shunt") + "@" + addresses + "/shunt");
+    }
+
+    /** A path names the folder of a Unix socket, and so this machine. */
+    private static String reachable(String host) {
+        if (host.isEmpty() || host.startsWith("/")) {
+            return "127.0.0.1";
+        }
+        return host.contains(":") ? "[" + host + "]" : host;
     }
 
     public Connection connect(int node, Duration timeout) throws SQLException {

@@ -6,10 +6,12 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
-/** Reads a graph's definitions from disk. */
+/** A graph's definitions on disk. */
 public final class GraphFolder {
     private GraphFolder() {}
 
@@ -33,5 +35,37 @@ public final class GraphFolder {
             throw new IOException("there is no .sql file below " + folder);
         }
         return sources;
+    }
+
+    /** Refuses a folder that has definitions already, as what it then held would be neither graph. */
+    public static void write(Path folder, List<SourceFile> sources) throws IOException {
+        Path root = Files.createDirectories(folder).toAbsolutePath().normalize();
+        try (var files = Files.walk(root)) {
+            if (files.anyMatch(path -> path.toString().endsWith(".sql"))) {
+                throw new IOException(folder + " has .sql files already. Nothing was written.");
+            }
+        }
+        for (SourceFile source : sources) {
+            // The paths are whatever some client once sent.
+            Path file = root.resolve(source.path().endsWith(".sql") ? source.path() : source.path() + ".sql")
+                    .normalize();
+            if (!file.startsWith(root)) {
+                throw new IOException("The path " + source.path() + " leads out of " + folder + ".");
+            }
+            Files.createDirectories(file.getParent());
+            Files.writeString(file, source.text(), StandardOpenOption.CREATE_NEW);
+        }
+    }
+
+    public static String asOneScript(List<SourceFile> sources) {
+        return sources.stream()
+                .map(source -> "-- " + source.path().replaceAll("\\R", " ") + "\n" + terminated(source.text()))
+                .collect(Collectors.joining("\n\n"));
+    }
+
+    /** A file's last statement needs no semicolon, and what looks like one may be in a comment. */
+    private static String terminated(String text) {
+        String bare = text.replaceFirst("^\\uFEFF", "").strip();
+        return bare.endsWith(";") && !bare.substring(bare.lastIndexOf('\n') + 1).contains("--") ? bare : bare + "\n;";
     }
 }

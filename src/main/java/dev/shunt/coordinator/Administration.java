@@ -6,18 +6,22 @@ import dev.shunt.planner.GraphVersion;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Answers the command line. Each command first has the log confirm this coordinator, so no answer is stale. */
 final class Administration {
     private final Term term;
     private final Migrations migrations;
+    private final Explanations explanations;
     private final Membership membership;
     private final StatusReporter status;
 
-    Administration(Term term, Migrations migrations, Membership membership, StatusReporter status) {
+    Administration(
+            Term term, Migrations migrations, Explanations explanations, Membership membership, StatusReporter status) {
         this.term = term;
         this.migrations = migrations;
+        this.explanations = explanations;
         this.membership = membership;
         this.status = status;
     }
@@ -33,6 +37,11 @@ final class Administration {
         }
         return switch (name) {
             case Protocol.PLAN -> migrations.plan(Json.read(json, Protocol.PlanRequest.class));
+            case Protocol.EXPLAIN -> explanations.explain(Json.read(json, Protocol.PlanRequest.class));
+            case Protocol.LINEAGE -> explanations.lineage();
+            case Protocol.EXPORT ->
+                CompletableFuture.completedFuture(new Protocol.Sources(
+                        Optional.of(term.state().journal().live().sources())));
             case Protocol.APPLY -> migrations.apply(Json.read(json, Protocol.ApplyRequest.class));
             case Protocol.WATCH ->
                 migrations.watch(Json.read(json, Protocol.Watch.class).migration());

@@ -6,7 +6,6 @@ import dev.shunt.admin.Protocol.Problem;
 import dev.shunt.estimate.Forecast;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
-import java.util.List;
 import java.util.Optional;
 
 /** Whether a requested change may start. */
@@ -17,18 +16,14 @@ sealed interface Admission {
 
     default PlanReply reply(GraphVersion live) {
         return switch (this) {
-            case Refused(Problem problem) ->
-                new PlanReply(Optional.of(problem), live.number(), List.of(), 0, 0, Optional.empty());
+            case Refused(Problem problem) -> PlanReply.of(problem, live.number());
             case Admitted(Plan plan, Forecast forecast) -> {
                 Estimate estimate = forecast.estimate();
-                long touched = plan.tables().stream()
-                        .filter(table -> live.catalog().relations().containsKey(table.name()))
-                        .count();
                 yield new PlanReply(
                         Optional.empty(),
                         live.number(),
                         plan.tables(),
-                        live.catalog().relations().size() - (int) touched,
+                        plan.untouchedOf(live),
                         estimate.seconds(),
                         Optional.of(estimate));
             }

@@ -2,6 +2,7 @@ package dev.shunt.coordinator;
 
 import dev.shunt.admin.Budget;
 import dev.shunt.admin.Estimate;
+import dev.shunt.admin.PlanOptions;
 import dev.shunt.admin.Protocol.PlanRequest;
 import dev.shunt.admin.Protocol.Problem;
 import dev.shunt.dataflow.StoreId;
@@ -97,6 +98,23 @@ final class Admissions {
                 .orElseGet(() -> judge(journal, request, Look.GLANCE));
     }
 
+    /** What the same change would take as a full refresh, for comparison. Empty if that cannot be planned. */
+    CompletableFuture<Optional<Double>> secondsToRecompute(Journal journal, PlanRequest request) {
+        var options = new PlanOptions(true, false, true, Optional.empty());
+        return CompletableFuture.supplyAsync(
+                        () -> planner.plan(journal.live(), request.sources(), options, journal.firstFreeNumber()),
+                        background)
+                .thenCompose(plan -> Migration.needsFilling(plan)
+                        ? rule(candidate(journal, plan, Budget.UNLIMITED), Look.GLANCE, Duration.ZERO)
+                                .thenApply(ruling ->
+                                        Optional.of(ruling.forecast.estimate().seconds()))
+                        : CompletableFuture.completedFuture(Optional.<Double>empty()))
+                .exceptionally(failure -> {
+                    LOG.debug("could not estimate a full refresh", failure);
+                    return Optional.empty();
+                });
+    }
+
     private CompletableFuture<Admission> judge(Journal journal, PlanRequest request, Look look) {
         return CompletableFuture.supplyAsync(() -> plan(journal, request, look), background)
                 .thenCompose(admission -> admission);
@@ -115,17 +133,21 @@ final class Admissions {
             Estimate estimate = plan.tables().isEmpty() ? Estimate.OF_NOTHING : Estimate.OF_METADATA;
             return CompletableFuture.completedFuture(new Admission.Admitted(plan, Forecast.of(estimate)));
         }
-        var candidate = new Candidate(
-                plan,
-                new Scope(journal.live().dataflow(), plan.transition()),
-                budgetOf(request),
-                Speed.learntFrom(
-                        journal.history().stream().map(Journal.Ended::report).toList()));
+        Candidate candidate = candidate(journal, plan, budgetOf(request));
         return rule(candidate, look, Duration.ZERO)
                 .thenCompose(first -> confirm(candidate, look, first))
                 .thenApply(ruling -> ruling.objections.isEmpty()
                         ? new Admission.Admitted(plan, ruling.forecast)
                         : refused(Problem.Kind.REFUSED, Judge.explain(ruling.objections)));
+    }
+
+    private static Candidate candidate(Journal journal, Plan plan, Budget budget) {
+        return new Candidate(
+                plan,
+                new Scope(journal.live().dataflow(), plan.transition()),
+                budget,
+                Speed.learntFrom(
+                        journal.history().stream().map(Journal.Ended::report).toList()));
     }
 
     private CompletableFuture<Ruling> confirm(Candidate candidate, Look look, Ruling first) {

@@ -52,18 +52,18 @@ final class Coordinator {
         generations = new Generations(term, roster, pace);
         writes = new WriteIntake(term, roster, pace, generations);
         reads = new ReadPoints(term, generations);
-        migrations = new Migrations(
-                term,
-                new Admissions(
-                        term,
-                        new Surveyor(term, roster, pace.meter()),
-                        surroundings.planner(),
-                        surroundings.background()));
+        var admissions = new Admissions(
+                term, new Surveyor(term, roster, pace.meter()), surroundings.planner(), surroundings.background());
+        migrations = new Migrations(term, admissions);
         retention = new Retention(term);
         seats = new SeatKeeper(term, roster);
         membership = new Membership(term, roster, replicas, generations);
-        administration =
-                new Administration(term, migrations, membership, new StatusReporter(term, roster, generations));
+        administration = new Administration(
+                term,
+                migrations,
+                new Explanations(term, admissions, surroundings.background()),
+                membership,
+                new StatusReporter(term, roster, generations));
     }
 
     void start() {

@@ -135,6 +135,11 @@ final class Migrations {
 
     /** Whether or not the step took effect, asking again gives the answer: ours is running, or another's won. */
     private CompletableFuture<ApplyReply> begin(ApplyRequest request, Journal journal, Migration migration) {
+        Optional<String> stale = request.expected()
+                .flatMap(expected -> Staleness.ofPlan(expected, migration.plan().tables()));
+        if (stale.isPresent()) {
+            return CompletableFuture.completedFuture(refusal("%s", stale.get()));
+        }
         byte[] entry = new Entry(term.number(), new Step.BeginMigration(migration, journal.firstFreeNumber())).encode();
         if (entry.length > ReplicatedLog.MAX_ENTRY_BYTES) {
             return CompletableFuture.completedFuture(refusal(
@@ -167,11 +172,11 @@ final class Migrations {
         if (!request.after().equals(Optional.of(journal.lastMigration()))) {
             return Optional.of(ApplyReply.askAgainAfter(journal.lastMigration()));
         }
-        return request.expectedVersion()
-                .filter(expected -> expected != journal.live().number())
-                .map(expected -> refusal(
-                        "The plan was made for version %d, and version %d is live now. Nothing was changed. Plan again.",
-                        expected, journal.live().number()));
+        // A plan that has been carried out already is not stale: a command whose outcome was unknown is run again.
+        return request.expected()
+                .filter(_ -> !journal.live().sources().equals(request.plan().sources()))
+                .flatMap(expected -> Staleness.ofGraph(expected, journal))
+                .map(why -> refusal("%s", why));
     }
 
     /** A request to hold must not end up live, and one to go live must not wait for a promotion that may never come. */

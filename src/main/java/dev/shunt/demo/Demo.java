@@ -28,7 +28,7 @@ public final class Demo {
     public interface Narrator {
         void say(String text);
 
-        void show(Protocol.PlanReply plan);
+        void show(Protocol.Explanation plan);
 
         void show(MigrationReport migration);
     }
@@ -68,7 +68,8 @@ public final class Demo {
                         .start(routines, commit -> acknowledged.add(commit.changes()));
                 for (Workload.Change change : workload.changes()) {
                     narrator.say("\n== " + change.name() + ": " + change.title());
-                    narrator.show(admin.plan(new Protocol.PlanRequest(Marks.addTo(change.graph(), workload), OPTIONS)));
+                    narrator.show(
+                            admin.explain(new Protocol.PlanRequest(Marks.addTo(change.graph(), workload), OPTIONS)));
                     narrator.show(apply(admin, change.graph()));
                     routines.check();
                     narrator.say("%,d changes written so far; lane_monthly counts all %,d scans."

@@ -3,6 +3,7 @@ package dev.shunt.planner;
 import dev.shunt.admin.TableChange;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.StoreId;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +33,13 @@ public record Plan(
             int nextFreeNumber,
             Map<String, Work> work) {
         this(tables, transition, next, nextFreeNumber, work, Optional.empty());
+    }
+
+    /** How many of the live tables and views it does not list. */
+    public int untouchedOf(GraphVersion live) {
+        var names = new HashSet<>(live.catalog().relations().keySet());
+        tables.forEach(table -> names.remove(table.name()));
+        return names.size();
     }
 
     /** The scans, the stores that are written and the new checks. No two views list the same one. */

@@ -49,7 +49,7 @@ public final class DefinitionParser {
     private Definition definition() {
         int start = tokens.offset();
         if (tokens.accept("create", "table")) {
-            return table(newName());
+            return table(newName(), start);
         }
         if (tokens.accept("create", "materialized", "view")) {
             return view(newName(), start);
@@ -88,7 +88,7 @@ public final class DefinitionParser {
         return new Definition.View(name, columns, query, queries.inputs(), tokens.textSince(start));
     }
 
-    private Definition table(Name name) {
+    private Definition table(Name name, int start) {
         if (tokens.sees("as")) {
             throw SourceError.unsupported(tokens.offset(), "CREATE TABLE AS");
         }
@@ -112,7 +112,7 @@ public final class DefinitionParser {
         } while (tokens.accept(","));
         tokens.expect(")");
         refuseStorageOptions();
-        return new Definition.Table(name, List.copyOf(columns), List.copyOf(key));
+        return new Definition.Table(name, List.copyOf(columns), List.copyOf(key), tokens.textSince(start));
     }
 
     private Definition.Column column(List<Name> key) {

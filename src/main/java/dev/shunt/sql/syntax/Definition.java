@@ -7,11 +7,14 @@ import java.util.Optional;
 public sealed interface Definition {
     Name name();
 
+    /** The statement as written. */
+    String sql();
+
     /** {@code primaryKey} is empty if none was declared. */
-    record Table(Name name, List<Column> columns, List<Name> primaryKey) implements Definition {}
+    record Table(Name name, List<Column> columns, List<Name> primaryKey, String sql) implements Definition {}
 
     record Column(Name name, TypeName type, boolean notNull, Optional<Term> defaultValue) {}
 
-    /** {@code inputs} holds each mention of a table or view, and {@code sql} the statement as written. */
+    /** {@code inputs} holds each mention of a table or view. */
     record View(Name name, List<Name> columns, Query query, List<Name> inputs, String sql) implements Definition {}
 }

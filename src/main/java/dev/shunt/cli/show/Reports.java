@@ -1,8 +1,8 @@
-package dev.shunt.cli;
+package dev.shunt.cli.show;
 
+import dev.shunt.admin.Estimate;
 import dev.shunt.admin.Protocol;
 import dev.shunt.admin.Protocol.MigrationReport;
-import dev.shunt.admin.Protocol.PlanReply;
 import dev.shunt.admin.Protocol.Status;
 import dev.shunt.admin.TableChange;
 import dev.shunt.admin.Units;
@@ -15,55 +15,11 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** The cluster's replies, in words. */
-final class Reports {
+/** Migrations and the cluster's state, in words. */
+public final class Reports {
     private Reports() {}
 
-    static String plan(PlanReply plan) {
-        return plan(plan, Integer.MAX_VALUE);
-    }
-
-    static String plan(PlanReply plan, int tablesShown) {
-        if (plan.tables().isEmpty()) {
-            return "No changes.";
-        }
-        var text = new StringJoiner("\n");
-        List<TableChange> shown = plan.tables().stream().limit(tablesShown).toList();
-        int width =
-                shown.stream().mapToInt(table -> table.name().length()).max().orElseThrow();
-        for (TableChange table : shown) {
-            String head = String.format(
-                    Locale.ROOT,
-                    "%s %-" + width + "s  %-8s  ",
-                    sign(table.action()),
-                    table.name(),
-                    lower(table.changeClass()));
-            String indent = " ".repeat(head.length());
-            text.add(head + table.reason());
-            if (!table.obstacle().isEmpty()) {
-                text.add(indent + "not cheaper: " + table.obstacle());
-            }
-            if (!table.readsFrom().isEmpty()) {
-                text.add(indent + "reads: " + String.join(", ", table.readsFrom()));
-            }
-            plan.estimate()
-                    .flatMap(estimate -> EstimateReports.table(estimate, table.name()))
-                    .ifPresent(cost -> text.add(indent + cost));
-        }
-        if (shown.size() < plan.tables().size()) {
-            text.add("  and " + (plan.tables().size() - shown.size()) + " more");
-        }
-        text.add(String.format(
-                Locale.ROOT,
-                "%s, %d untouched; about %.1f s.",
-                classes(plan.tables()),
-                plan.untouched(),
-                plan.estimatedSeconds()));
-        plan.estimate().flatMap(EstimateReports::total).ifPresent(text::add);
-        return text.toString();
-    }
-
-    static String migration(MigrationReport report) {
+    public static String migration(MigrationReport report) {
         String state = switch (report.phase()) {
             case FILLING -> "is filling after";
             case HELD -> "is held for diff, promote or cancel, and was ready in";
@@ -87,11 +43,11 @@ final class Reports {
                 report.refusedSteps() == 0
                         ? ""
                         : "; " + report.refusedSteps() + " steps of a deposed coordinator refused",
-                EstimateReports.againstOutcome(report),
+                againstOutcome(report),
                 report.detail().isEmpty() ? "" : " Reason: " + report.detail());
     }
 
-    static String history(Protocol.History history) {
+    public static String history(Protocol.History history) {
         return history.migrations().isEmpty()
                 ? "No migrations yet."
                 : history.migrations().stream()
@@ -101,7 +57,7 @@ final class Reports {
                         .collect(Collectors.joining("\n"));
     }
 
-    static String status(Status status) {
+    public static String status(Status status) {
         var text = new StringJoiner("\n");
         text.add("%s. Node %d coordinates, in term %d."
                 .formatted(status.healthy() ? "Healthy" : "Not healthy", status.coordinator(), status.term()));
@@ -120,7 +76,7 @@ final class Reports {
                         .formatted(
                                 node.node(),
                                 node.standing() == Standing.REMOVED ? "" : node.up() ? "up" : "down",
-                                lower(node.standing()),
+                                Words.lower(node.standing()),
                                 node.seat() ? "yes" : "",
                                 node.shardsLed(),
                                 node.replicas(),
@@ -145,20 +101,18 @@ final class Reports {
                 .collect(Collectors.groupingBy(TableChange::changeClass, TreeMap::new, Collectors.counting()))
                 .entrySet()
                 .stream()
-                .map(entry -> entry.getValue() + " " + lower(entry.getKey()))
+                .map(entry -> entry.getValue() + " " + Words.lower(entry.getKey()))
                 .collect(Collectors.joining(", "));
     }
 
-    private static String sign(TableChange.Action action) {
-        return switch (action) {
-            case CREATE -> "+";
-            case ALTER -> "~";
-            case DROP -> "-";
-            case DOWNSTREAM -> ">";
-        };
-    }
-
-    private static String lower(Enum<?> constant) {
-        return constant.name().toLowerCase(Locale.ROOT);
+    private static String againstOutcome(MigrationReport report) {
+        Estimate estimate = report.estimate();
+        return Words.format(
+                "Estimated: %.1f s, %,d read, %,d written, up to %s.%s",
+                estimate.seconds(),
+                estimate.rowsRead(),
+                estimate.rowsWritten(),
+                Units.size(estimate.diskBytes()),
+                report.late() ? Words.format(" Late: the bound was %.1f s.", estimate.upperSeconds()) : "");
     }
 }

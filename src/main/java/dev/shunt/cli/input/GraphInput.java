@@ -1,0 +1,37 @@
+package dev.shunt.cli.input;
+
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.client.GraphFolder;
+import dev.shunt.dbt.DbtProject;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Desired definitions, and the folder that their paths start from. */
+public record GraphInput(Path folder, List<SourceFile> sources) {
+    /** {@code live} is asked only for a dbt project, whose sources may name tables that it does not define. */
+    public static GraphInput read(Path graph, Supplier<List<SourceFile>> live) throws IOException {
+        if (!Files.exists(graph)) {
+            throw new IOException("There is no file or folder " + graph + ".");
+        }
+        if (Files.isDirectory(graph)) {
+            return Files.exists(graph.resolve(DbtProject.PROJECT_FILE))
+                    ? of(DbtProject.inFolder(graph), live)
+                    : new GraphInput(graph, GraphFolder.read(graph));
+        }
+        String name = graph.getFileName().toString();
+        if (name.endsWith(".sql")) {
+            return new GraphInput(graph.resolveSibling(""), List.of(new SourceFile(name, Files.readString(graph))));
+        }
+        if (name.endsWith(".json")) {
+            return of(DbtProject.ofManifest(graph), live);
+        }
+        throw new IOException(graph + " is not a folder, a .sql file, a dbt manifest or a saved plan.");
+    }
+
+    private static GraphInput of(DbtProject project, Supplier<List<SourceFile>> live) throws IOException {
+        return new GraphInput(project.folder(), project.graph(live.get()));
+    }
+}

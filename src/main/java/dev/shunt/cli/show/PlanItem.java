@@ -1,0 +1,88 @@
+package dev.shunt.cli.show;
+
+import dev.shunt.admin.Estimate;
+import dev.shunt.admin.Impact;
+import dev.shunt.admin.TableChange;
+import dev.shunt.admin.TableChange.Action;
+import dev.shunt.admin.Units;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * All that is known of one table or view in a plan, in phrases that every format shares.
+ *
+ * @param change empty for a view that only shows what changes above it
+ */
+record PlanItem(
+        String name, Optional<TableChange> change, Optional<Impact.Effect> effect, Optional<Estimate.Table> estimate) {
+    Action action() {
+        return change.map(TableChange::action).orElse(Action.DOWNSTREAM);
+    }
+
+    String sign() {
+        return switch (action()) {
+            case CREATE -> "+";
+            case ALTER -> "~";
+            case DROP -> "-";
+            case DOWNSTREAM -> ">";
+        };
+    }
+
+    String changeClass() {
+        return change.map(table -> Words.lower(table.changeClass())).orElse("no work");
+    }
+
+    List<String> diff() {
+        return effect.map(Impact.Effect::diff).orElse(List.of());
+    }
+
+    Optional<String> reason() {
+        return change.map(TableChange::reason);
+    }
+
+    Optional<String> obstacle() {
+        return change.map(TableChange::obstacle).filter(text -> !text.isEmpty());
+    }
+
+    Optional<String> readsFrom() {
+        return change.map(TableChange::readsFrom).flatMap(names -> listed("", names));
+    }
+
+    Optional<String> cost() {
+        return estimate.map(table -> Words.format(
+                "%s, %s rows read, %s written, up to %s of disk",
+                Words.duration(table.seconds()),
+                Words.amount(table.rowsRead()),
+                Words.amount(table.rowsWritten()),
+                Units.size(table.diskBytes())));
+    }
+
+    /** What its readers will see. */
+    Optional<String> outcome() {
+        if (effect.isEmpty() || action() == Action.CREATE || action() == Action.DROP) {
+            return Optional.empty();
+        }
+        Impact.Columns columns = effect.get().columns();
+        var parts = new ArrayList<String>();
+        if (effect.get().otherRows()) {
+            parts.add("may have other rows");
+        }
+        listed("new values in ", columns.changed()).ifPresent(parts::add);
+        listed("gains ", columns.added()).ifPresent(parts::add);
+        listed("loses ", columns.dropped()).ifPresent(parts::add);
+        return Optional.of(parts.isEmpty() ? "the same rows and values" : String.join("; ", parts));
+    }
+
+    /** How a change above reaches it. */
+    Optional<String> through() {
+        return effect.flatMap(known -> Stream.concat(
+                        listed("", known.through()).stream(), listed("the rows of ", known.throughRowsOf()).stream())
+                .reduce((columns, rows) -> columns + " and " + rows));
+    }
+
+    private static Optional<String> listed(String lead, List<?> names) {
+        return names.isEmpty() ? Optional.empty() : Optional.of(lead + Words.some(names));
+    }
+}

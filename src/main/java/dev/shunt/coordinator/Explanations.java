@@ -1,0 +1,61 @@
+package dev.shunt.coordinator;
+
+import dev.shunt.admin.Expectation;
+import dev.shunt.admin.Impact;
+import dev.shunt.admin.Lineage;
+import dev.shunt.admin.Protocol.Explanation;
+import dev.shunt.admin.Protocol.PlanReply;
+import dev.shunt.admin.Protocol.PlanRequest;
+import dev.shunt.impact.Comparison;
+import dev.shunt.impact.Outline;
+import dev.shunt.ledger.Journal;
+import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.Plan;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Answers what is asked only to be shown. None of it is worked out for {@code apply}, or on the loop. */
+final class Explanations {
+    private final Term term;
+    private final Admissions admissions;
+    private final Executor background;
+
+    Explanations(Term term, Admissions admissions, Executor background) {
+        this.term = term;
+        this.admissions = admissions;
+        this.background = background;
+    }
+
+    CompletableFuture<Explanation> explain(PlanRequest request) {
+        Journal journal = term.state().journal();
+        return admissions.preview(journal, request).thenCompose(admission -> {
+            PlanReply reply = admission.reply(journal.live());
+            return switch (admission) {
+                case Admission.Refused _ -> CompletableFuture.completedFuture(Explanation.withoutPlan(reply));
+                case Admission.Admitted admitted ->
+                    impact(journal, request, admitted.plan())
+                            .thenApply(impact -> new Explanation(
+                                    reply, Optional.of(impact), Optional.of(expectation(journal, reply))));
+            };
+        });
+    }
+
+    CompletableFuture<Lineage> lineage() {
+        GraphVersion live = term.state().journal().live();
+        return CompletableFuture.supplyAsync(() -> new Outline(live).lineage(), background);
+    }
+
+    private CompletableFuture<Impact> impact(Journal journal, PlanRequest request, Plan plan) {
+        return CompletableFuture.supplyAsync(() -> Comparison.of(journal.live(), plan), background)
+                .thenCombine(admissions.secondsToRecompute(journal, request), Impact::withRecomputeSeconds);
+    }
+
+    private static Expectation expectation(Journal journal, PlanReply plan) {
+        return new Expectation(
+                journal.live().number(),
+                Expectation.fingerprintOf(journal.live().sources()),
+                journal.lastMigration(),
+                plan.tables());
+    }
+}

@@ -1,0 +1,78 @@
+package dev.shunt.dbt;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.sql.WrittenDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** The base tables: all that are live, as dbt never drops a source, and those that sources define in full. */
+final class SourceTables {
+    private final Map<String, String> statements = new TreeMap<>();
+
+    SourceTables(List<SourceFile> live, List<Node> sources) {
+        WrittenDefinition.allIn(live).stream()
+                .filter(definition -> !definition.isView())
+                .forEach(table -> statements.put(table.name(), table.sql()));
+        sources.stream()
+                .filter(source -> !primaryKey(source).isEmpty())
+                .forEach(source -> statements.put(source.name(), define(source)));
+    }
+
+    boolean has(String name) {
+        return statements.containsKey(name);
+    }
+
+    List<SourceFile> files() {
+        return statements.entrySet().stream()
+                .map(table -> new SourceFile("sources/" + table.getKey() + ".sql", table.getValue() + ";\n"))
+                .toList();
+    }
+
+    private static String define(Node source) {
+        var lines = new ArrayList<String>();
+        for (JsonNode column : source.json().path("columns")) {
+            if (!column.hasNonNull("data_type")) {
+                throw new IllegalArgumentException(
+                        "%s has a primary key, so it defines its table, but its column %s has no data_type."
+                                .formatted(source.label(), column.path("name").asText()));
+            }
+            lines.add(nameOf(column) + " " + column.get("data_type").asText()
+                    + (has(column, "not_null") ? " NOT NULL" : ""));
+        }
+        lines.add("PRIMARY KEY (" + String.join(", ", primaryKey(source)) + ")");
+        return "CREATE TABLE " + Node.quoted(source.name()) + " (\n  " + String.join(",\n  ", lines) + "\n)";
+    }
+
+    private static List<String> primaryKey(Node source) {
+        JsonNode named = source.meta("primary_key");
+        JsonNode columns = source.json().path("columns");
+        Stream<JsonNode> key = named.isMissingNode()
+                ? columns.valueStream().filter(column -> has(column, "primary_key"))
+                : (named.isArray() ? named.valueStream() : Stream.of(named)).map(name -> column(source, name.asText()));
+        return key.map(SourceTables::nameOf).toList();
+    }
+
+    private static JsonNode column(Node source, String name) {
+        JsonNode column = source.json().path("columns").path(name);
+        if (column.isMissingNode()) {
+            throw new IllegalArgumentException(
+                    source.label() + " has " + name + " in its primary_key, but not among its columns.");
+        }
+        return column;
+    }
+
+    private static String nameOf(JsonNode column) {
+        String name = column.path("name").asText();
+        return column.path("quote").asBoolean() ? Node.quoted(name) : name;
+    }
+
+    private static boolean has(JsonNode column, String constraint) {
+        return column.path("constraints")
+                .valueStream()
+                .anyMatch(each -> each.path("type").asText().equals(constraint));
+    }
+}
