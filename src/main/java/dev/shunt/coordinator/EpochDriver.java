@@ -197,7 +197,11 @@ final class EpochDriver {
                     work.journal().live().number(),
                     failures,
                     work.journal().freeze(),
-                    served);
+                    served,
+                    work.journal()
+                            .filling()
+                            .filter(running -> filled && !running.isUndoing())
+                            .map(running -> running.migration().id()));
             crew.record(new Step.Publish(publication, term.loop().wallMillis()), () -> {});
         }
     }

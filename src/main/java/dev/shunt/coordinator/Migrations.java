@@ -105,7 +105,7 @@ final class Migrations {
                 .map(obstacle -> CompletableFuture.completedFuture(refusal(
                         "Migration %d stays held, as %s. Mend that row and promote it again, or drop it with shunt cancel.",
                         migration, obstacle)))
-                .orElseGet(() -> term.append(new Step.Swap(migration))
+                .orElseGet(() -> term.append(swap(migration))
                         .thenComposeAsync(_ -> watch(migration), term.loop())
                         .thenApply(ApplyReply::of));
     }
@@ -117,7 +117,7 @@ final class Migrations {
                                 current.readyToSwap() && !current.migration().hold())
                         .isPresent()) {
             swapping = true;
-            term.afterwards(term.append(new Step.Swap(running.get().migration().id())), () -> swapping = false);
+            term.afterwards(term.append(swap(running.get().migration().id())), () -> swapping = false);
         }
         long runningId = running.map(current -> current.migration().id()).orElse(0L);
         watchers.removeIf(watcher -> (watcher.migration != runningId
@@ -196,6 +196,10 @@ final class Migrations {
                 awaitsPromotion
                         ? ", with --hold. Nothing was changed. Make it live with shunt promote, or drop it with shunt cancel."
                         : ". Nothing was changed. Wait for it, or stop it with shunt cancel.");
+    }
+
+    private Step swap(long migration) {
+        return new Step.Swap(migration, term.loop().wallMillis());
     }
 
     private MigrationReport report(long migration) {

@@ -2,7 +2,9 @@ package dev.shunt.dataflow;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Every store that the shards must keep, each after those that feed it. It is declarative: a shard that is handed a
@@ -12,7 +14,31 @@ import java.util.stream.Collectors;
 public record Dataflow(List<Store> stores) {
     public static final Dataflow EMPTY = new Dataflow(List.of());
 
+    /** The shapes of the stores that a source reads. */
+    public static Dataflow readBy(Source source, Function<StoreId, Store> stores) {
+        Stream<StoreId> ids = switch (source) {
+            case Source.Unit _ -> Stream.empty();
+            case Source.Stored stored -> Stream.of(stored.store());
+            case Source.FedValues values -> Stream.of(values.store());
+            case Source.Joined joined ->
+                Stream.of(joined.left().store(), joined.right().store()).distinct();
+        };
+        return new Dataflow(ids.map(id -> stores.apply(id).shapeFor(id)).toList());
+    }
+
     public Map<StoreId, Store> storesById() {
         return stores.stream().collect(Collectors.toMap(Store::id, store -> store));
+    }
+
+    /** Whether each of the other's stores and accumulators is kept here too, so that its flows can be read from these. */
+    public boolean includes(Dataflow other) {
+        Map<StoreId, Store> own = storesById();
+        return other.stores.stream()
+                .allMatch(store -> own.containsKey(store.id())
+                        && accumulatorsOf(own.get(store.id())).containsAll(accumulatorsOf(store)));
+    }
+
+    private static List<Accumulator> accumulatorsOf(Store store) {
+        return store instanceof Store.Groups groups ? groups.accumulators() : List.of();
     }
 }

@@ -17,6 +17,21 @@ public sealed interface Store {
 
     int partitionWidth();
 
+    /** Only what reading it takes, for a store of this shape that is called {@code id}. */
+    default Store shapeFor(StoreId id) {
+        return switch (this) {
+            case Table table -> new Table(id, table.keyColumns, table.missingValues);
+            case Groups groups ->
+                new Groups(
+                        id, groups.keyWidth, groups.partitionWidth, groups.accumulators, List.of(), Optional.empty());
+            case Index index -> new Index(id, index.keyWidth, index.partitionWidth, List.of(), Optional.empty());
+            case Ranking ranking ->
+                new Ranking(
+                        id, ranking.keyWidth, ranking.kind, ranking.order, ranking.limit, List.of(), Optional.empty());
+            case Check _ -> new Check(id, List.of(), Optional.empty());
+        };
+    }
+
     /** A store whose contents are a function of the rows fed to it. */
     sealed interface Derived extends Store {
         List<Feed> feeds();

@@ -4,6 +4,7 @@ import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Partitioner;
 import dev.shunt.dataflow.RowFailure;
@@ -73,12 +74,13 @@ final class ClusterSnapshot implements Snapshot {
     @Override
     public RowCursor scan(Flow flow, List<Object> keyPrefix) {
         byte[] prefix = RowCodec.encode(keyPrefix.toArray());
+        Dataflow stores = Dataflow.readBy(flow.source(), this::store);
         var requests = new TreeMap<NodeId, ToWorker.OpenScan>();
         shardsOf(flow.source(), keyPrefix)
                 .mapToObj(ShardId::new)
                 .collect(Collectors.groupingBy(shard -> leaders.get(shard.number())))
                 .forEach((node, shards) ->
-                        requests.put(node, new ToWorker.OpenScan(publication.epoch(), shards, flow, prefix)));
+                        requests.put(node, new ToWorker.OpenScan(publication.epoch(), shards, flow, stores, prefix)));
         return new RemoteScan(transport, requests);
     }
 

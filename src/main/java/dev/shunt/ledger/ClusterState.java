@@ -52,7 +52,11 @@ public record ClusterState(
 
     /** The frontier never goes back, in its point or its version, however far a replay has to. */
     Optional<ClusterState> publish(Step.Publish step) {
-        Publication next = step.publication();
+        Publication offered = step.publication();
+        // It was under way when a swap took effect on the epoch before, and has all the stores that that one had.
+        boolean overtaken = offered.epoch().generation() == published.epoch().generation()
+                && offered.version() < published.version();
+        Publication next = overtaken ? offered.readAs(published.version()) : offered;
         if (next.epoch().generation() != generation.number()
                 || next.epoch().compareTo(published.epoch()) <= 0
                 || !next.point().covers(published.point())
@@ -61,6 +65,18 @@ public record ClusterState(
         }
         return Optional.of(new ClusterState(
                 shape, placement, generation, checkpoint, next, journal.published(next, step.atMillis())));
+    }
+
+    /** If the frontier has the new version's stores, reads turn to that at once. Otherwise they do with the next epoch. */
+    Optional<ClusterState> swap(Step.Swap step) {
+        return journal.swap(step.migration()).map(swapped -> {
+            if (published.epoch().generation() != generation.number() || !journal.nextIsReadableAt(published)) {
+                return journalled(swapped);
+            }
+            Publication next = published.readAs(swapped.live().number());
+            return new ClusterState(
+                    shape, placement, generation, checkpoint, next, swapped.published(next, step.atMillis()));
+        });
     }
 
     ClusterState journalled(Journal next) {

@@ -21,7 +21,9 @@ import java.util.Optional;
  *             `-- roll back --> ROLLED_BACK
  * </pre>
  *
- * A migration that was asked to hold goes from FILLING to HELD, once an epoch that can serve both versions has been
+ * The swap goes straight to DONE if the epoch that is published already has the new version's stores.
+ *
+ * <p>A migration that was asked to hold goes from FILLING to HELD, once an epoch that can serve both versions has been
  * published. It stays there until a person swaps it in or rolls it back.
  *
  * <p>A rebuild cannot just be dropped, as its views have stopped. Rolling it back leads to ROLLING_BACK, in which its
@@ -147,6 +149,16 @@ public record Journal(
     /** The views that stand still under that dataflow. */
     public Optional<Freeze> freeze() {
         return filling().flatMap(current -> current.standstill.map(standstill -> standstill.freeze(current.migration)));
+    }
+
+    /** Whether a published epoch has all the stores of the running migration's new version, complete. */
+    boolean nextIsReadableAt(Publication publication) {
+        Running current = running.orElseThrow();
+        boolean complete = filling().isEmpty() || publication.filled().equals(Optional.of(current.migration.id()));
+        return complete
+                && !current.isUndoing()
+                && publication.version() == live.number()
+                && dataflow().includes(current.plan().next().dataflow());
     }
 
     /** As it stood before the running migration began. */

@@ -99,7 +99,7 @@ public final class Ledger implements LogApplier {
             case Step.Publish step -> moveTo(state.publish(step));
             case Step.BeginMigration step ->
                 moveTo(journal.begin(step, committed()).map(state::journalled));
-            case Step.Swap(long migration) -> moveTo(journal.swap(migration).map(state::journalled));
+            case Step.Swap step -> moveTo(state.swap(step));
             case Step.RollBack step -> moveTo(journal.rollBack(step).map(state::journalled));
             case Step.Release(long version) -> moveTo(journal.release(version).map(state::journalled));
             case Step.CountRefusals(int count) -> moveTo(Optional.of(state.journalled(journal.refused(count))));

@@ -30,7 +30,7 @@ public sealed interface Step {
     record BeginMigration(Migration migration, int firstFreeNumber) implements Step {}
 
     /** The point of no return: the new catalog and dataflow replace the old. */
-    record Swap(long migration) implements Step {}
+    record Swap(long migration, long atMillis) implements Step {}
 
     /** The compensation for all before the swap: with the live dataflow back in force, shards free the hidden state. */
     record RollBack(long migration, String reason, long atMillis) implements Step {}

@@ -43,13 +43,20 @@ public record SideBySide(Catalog catalog, Dataflow dataflow) {
         Stream<Store> added = next.dataflow().stores().stream()
                 .filter(store -> !known.contains(store.id()))
                 .map(move::store);
+        Stream<Store> kept = live.dataflow().stores().stream().map(move::widened);
         return new SideBySide(
                 new Catalog(live.catalog().tables(), relations),
-                new Dataflow(
-                        Stream.concat(live.dataflow().stores().stream(), added).toList()));
+                new Dataflow(Stream.concat(kept, added).toList()));
     }
 
     private record Move(Map<StoreId, Store> from, Map<StoreId, Store> to) {
+        /** A live store, with the columns and accumulators that the transition adds at its end. */
+        Store widened(Store store) {
+            return store instanceof Store.Derived derived
+                    ? Stores.like((Store.Derived) to.get(store.id()), store.id(), derived.feeds(), Optional.empty())
+                    : to.get(store.id());
+        }
+
         Store store(Store store) {
             if (!(store instanceof Store.Derived derived)) {
                 return store;

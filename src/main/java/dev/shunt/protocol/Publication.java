@@ -10,6 +10,7 @@ import java.util.Optional;
  * An epoch that all shards have finished, and that reads may use: the frontier.
  *
  * @param held the migration whose new version can be read in this epoch too
+ * @param filled the migration whose fills had all finished by this epoch, though perhaps no checkpoint holds that yet
  */
 public record Publication(
         EpochId epoch,
@@ -17,7 +18,14 @@ public record Publication(
         long version,
         List<RowFailure> failures,
         Optional<Freeze> freeze,
-        Optional<Long> held) {
-    public static final Publication NONE =
-            new Publication(EpochId.NONE, CommitPoint.START, 0, List.of(), Optional.empty(), Optional.empty());
+        Optional<Long> held,
+        Optional<Long> filled) {
+    public static final Publication NONE = new Publication(
+            EpochId.NONE, CommitPoint.START, 0, List.of(), Optional.empty(), Optional.empty(), Optional.empty());
+
+    /** The same state, read as a later version whose stores it has too. */
+    public Publication readAs(long laterVersion) {
+        return new Publication(
+                epoch, point, laterVersion, failures, Optional.empty(), Optional.empty(), Optional.empty());
+    }
 }

@@ -1,5 +1,6 @@
 package dev.shunt.protocol;
 
+import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.StoreId;
@@ -123,7 +124,8 @@ public interface ToWorker {
     record Exchange(long generation, byte[] message) {}
 
     /** {@code keyPrefix} is a row from {@code RowCodec}. */
-    record OpenScan(EpochId epoch, List<ShardId> shards, Flow flow, byte[] keyPrefix) {}
+    /** {@code stores} are as the reader's version has them, which may be newer than the dataflow that the epoch ran. */
+    record OpenScan(EpochId epoch, List<ShardId> shards, Flow flow, Dataflow stores, byte[] keyPrefix) {}
 
     record ScanId(EpochId epoch, long number) {}
 

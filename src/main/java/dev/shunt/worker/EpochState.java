@@ -1,9 +1,7 @@
 package dev.shunt.worker;
 
-import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.engine.FlowReader;
 import dev.shunt.estimate.sample.Depth;
 import dev.shunt.estimate.sample.EntryRun;
 import dev.shunt.storage.StateSnapshot;
@@ -29,8 +27,8 @@ final class EpochState {
         this.stores = stores;
     }
 
-    RowCursor open(ShardId shard, Flow flow, List<Object> keyPrefix) {
-        return FlowReader.open(snapshots.get(shard), shard, stores::get, flow, keyPrefix);
+    StateSnapshot of(ShardId shard) {
+        return snapshots.get(shard);
     }
 
     Set<ShardId> shards() {

@@ -1,5 +1,8 @@
 package dev.shunt.worker;
 
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.FlowReader;
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.OpenScan;
@@ -12,6 +15,7 @@ import dev.shunt.value.RowCodec;
 import dev.shunt.value.RowCursor;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -43,7 +47,10 @@ final class ScanService {
     private RowCursor open(OpenScan request) {
         EpochState state = epochs.get(request.epoch());
         List<Object> keyPrefix = Arrays.asList(RowCodec.decode(request.keyPrefix()));
-        return new ChainedCursor<>(request.shards(), shard -> state.open(shard, request.flow(), keyPrefix));
+        Map<StoreId, Store> stores = request.stores().storesById();
+        return new ChainedCursor<>(
+                request.shards(),
+                shard -> FlowReader.open(state.of(shard), shard, stores::get, request.flow(), keyPrefix));
     }
 
     private RowCursor resume(ScanId scan) {

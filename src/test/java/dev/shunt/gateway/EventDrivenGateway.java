@@ -4,8 +4,12 @@ import static java.time.Duration.ofMillis;
 
 import dev.shunt.admin.Json;
 import dev.shunt.database.Database.Outcome;
+import dev.shunt.database.Freeze;
 import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.loop.EventLoop;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ChangeBlock;
@@ -45,14 +49,14 @@ public final class EventDrivenGateway implements Worker.Readers {
     private static final Duration RETRY_DELAY = ofMillis(150);
 
     /** A pinned point, which its reader must release. */
-    public record Pinned(Frontier frontier, Catalog catalog) {}
+    public record Pinned(Frontier frontier, Catalog catalog, Map<StoreId, Store> stores) {}
 
     private final long incarnation;
     private final EventLoop loop;
     private final Transport transport;
     private final CoordinatorLink coordinator;
     private final Pins pins = new Pins();
-    private final Map<ToCoordinator.FetchLayout, Catalog> catalogs = new HashMap<>();
+    private final Map<ToCoordinator.FetchLayout, ToCoordinator.Layout> layouts = new HashMap<>();
     private final SortedSet<Long> open = new TreeSet<>();
     private long lastSequence;
 
@@ -91,10 +95,13 @@ public final class EventDrivenGateway implements Worker.Readers {
     public CompletableFuture<Pinned> pin(FindFrontier request) {
         EpochId floor = pins.beginAsking();
         return ask(ToCoordinator.FRONTIER, request)
-                .thenCompose(frontier -> catalog(ToCoordinator.FetchLayout.of(frontier.publication()))
-                        .thenApply(catalog -> {
+                .thenCompose(frontier -> layout(ToCoordinator.FetchLayout.of(frontier.publication()))
+                        .thenApply(layout -> {
                             pins.pin(frontier.publication().epoch());
-                            return new Pinned(frontier, catalog);
+                            return new Pinned(
+                                    frontier,
+                                    layout.catalog(),
+                                    layout.dataflow().storesById());
                         }))
                 .whenComplete((_, _) -> pins.endAsking(floor));
     }
@@ -119,9 +126,14 @@ public final class EventDrivenGateway implements Worker.Readers {
                 .freeze()
                 .map(freeze -> freeze.redirect(relation, listed))
                 .orElse(listed);
+        Optional<Freeze> freeze = pinned.frontier.publication().freeze();
         for (Flow flow : readable.flows()) {
-            shards.forEach((node, led) -> pages.add(
-                    transport.call(node, ToWorker.OPEN_SCAN, new ToWorker.OpenScan(epoch, led, flow, everyKey))));
+            Dataflow stores = Dataflow.readBy(
+                    flow.source(),
+                    id -> pinned.stores.get(
+                            freeze.map(frozen -> frozen.originOf(id)).orElse(id)));
+            shards.forEach((node, led) -> pages.add(transport.call(
+                    node, ToWorker.OPEN_SCAN, new ToWorker.OpenScan(epoch, led, flow, stores, everyKey))));
         }
         return Futures.all(pages).thenApply(EventDrivenGateway::rowsOf);
     }
@@ -149,15 +161,13 @@ public final class EventDrivenGateway implements Worker.Readers {
                 });
     }
 
-    private CompletableFuture<Catalog> catalog(ToCoordinator.FetchLayout version) {
-        if (catalogs.containsKey(version)) {
-            return CompletableFuture.completedFuture(catalogs.get(version));
+    private CompletableFuture<ToCoordinator.Layout> layout(ToCoordinator.FetchLayout version) {
+        if (layouts.containsKey(version)) {
+            return CompletableFuture.completedFuture(layouts.get(version));
         }
         return ask(ToCoordinator.LAYOUT, version)
-                .thenApply(bytes -> catalogs.computeIfAbsent(
-                        version,
-                        _ -> Codec.decodeCompressed(bytes, ToCoordinator.Layout.class)
-                                .catalog()));
+                .thenApply(bytes -> layouts.computeIfAbsent(
+                        version, _ -> Codec.decodeCompressed(bytes, ToCoordinator.Layout.class)));
     }
 
     private <Q, R> CompletableFuture<R> ask(Endpoint<Q, R> endpoint, Q request) {

@@ -44,7 +44,7 @@ class LedgerTest {
     @Test
     void aStepDecidedInAnotherTermIsVoidAndCounted() {
         begin(ORDERS);
-        assertThat(apply(TERM + 1, new Step.Swap(1)).applied()).isFalse();
+        assertThat(apply(TERM + 1, new Step.Swap(1, 0)).applied()).isFalse();
         assertThat(ledger.state().journal().live().number()).isZero();
         assertThat(ledger.state().journal().running().orElseThrow().refusedSteps())
                 .isOne();
@@ -107,21 +107,27 @@ class LedgerTest {
     void aSwapWaitsForACheckpointThatHoldsTheFinishedFills() {
         startGeneration();
         begin(ORDERS);
-        apply(TERM, new Step.Swap(1));
+        apply(TERM, new Step.Swap(1, 0));
         apply(
                 TERM,
                 new Step.Publish(
                         new Publication(
-                                new EpochId(1, 1), CommitPoint.START, 1, List.of(), Optional.empty(), Optional.empty()),
+                                new EpochId(1, 1),
+                                CommitPoint.START,
+                                1,
+                                List.of(),
+                                Optional.empty(),
+                                Optional.empty(),
+                                Optional.empty()),
                         0));
         begin(ORDERS + TOTALS);
-        assertThat(apply(TERM, new Step.Swap(2)).applied()).isFalse();
+        assertThat(apply(TERM, new Step.Swap(2, 0)).applied()).isFalse();
 
         checkpoint(ledger.state().nextCheckpoint(), false);
-        assertThat(apply(TERM, new Step.Swap(2)).applied()).isFalse();
+        assertThat(apply(TERM, new Step.Swap(2, 0)).applied()).isFalse();
 
         checkpoint(ledger.state().nextCheckpoint(), true);
-        assertThat(apply(TERM, new Step.Swap(2)).applied()).isTrue();
+        assertThat(apply(TERM, new Step.Swap(2, 0)).applied()).isTrue();
         assertThat(apply(TERM, new Step.RollBack(2, "too late", 0)).applied()).isFalse();
     }
 
@@ -168,14 +174,14 @@ class LedgerTest {
         apply(TERM, new Step.RollBack(2, "cancelled", 0));
         checkpoint(ledger.state().nextCheckpoint(), true);
         restart();
-        assertThat(apply(TERM, new Step.Swap(2)).applied()).isFalse();
+        assertThat(apply(TERM, new Step.Swap(2, 0)).applied()).isFalse();
 
         apply(
                 TERM,
                 new Step.RecordCheckpoint(
                         new Checkpoint(ledger.state().nextCheckpoint(), CommitPoint.START),
                         Optional.of(new FillProgress(2, true, true, Map.of(), Map.of(), Map.of()))));
-        assertThat(apply(TERM, new Step.Swap(2)).applied()).isTrue();
+        assertThat(apply(TERM, new Step.Swap(2, 0)).applied()).isTrue();
         assertThat(ledger.state().journal().live().sources())
                 .isEqualTo(before.live().sources());
         assertThat(ledger.state().journal().prior()).isEqualTo(before.prior());
@@ -204,7 +210,13 @@ class LedgerTest {
                 TERM,
                 new Step.Publish(
                         new Publication(
-                                epoch, new CommitPoint(point), 0, List.of(), Optional.empty(), Optional.empty()),
+                                epoch,
+                                new CommitPoint(point),
+                                0,
+                                List.of(),
+                                Optional.empty(),
+                                Optional.empty(),
+                                Optional.empty()),
                         0));
     }
 
@@ -263,7 +275,7 @@ class LedgerTest {
     private void migrate(String sql, int version) {
         begin(sql);
         checkpoint(ledger.state().nextCheckpoint(), true);
-        apply(TERM, new Step.Swap(version));
+        apply(TERM, new Step.Swap(version, 0));
         apply(
                 TERM,
                 new Step.Publish(
@@ -272,6 +284,7 @@ class LedgerTest {
                                 CommitPoint.START,
                                 version,
                                 List.of(),
+                                Optional.empty(),
                                 Optional.empty(),
                                 Optional.empty()),
                         0));

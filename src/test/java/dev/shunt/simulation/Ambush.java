@@ -1,6 +1,7 @@
 package dev.shunt.simulation;
 
 import dev.shunt.ledger.Entry;
+import dev.shunt.ledger.Step;
 import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.Observer;
 import dev.shunt.topology.NodeId;
@@ -28,6 +29,7 @@ final class Ambush implements Observer {
     private final Consumer<Caught> strike;
     private final Map<Object, Caught> ordersSent = new HashMap<>();
     private boolean sprung;
+    private boolean swapSeen;
 
     private Ambush(SimulatedCluster cluster, MigrationStep step, Moment moment, Consumer<Caught> strike) {
         this.cluster = cluster;
@@ -53,7 +55,7 @@ final class Ambush implements Observer {
     @Override
     public void appending(NodeId author, Entry entry) {
         if (moment == Moment.BEFORE
-                && step.matches(entry.step(), cluster.state().journal())) {
+                && step.matches(entry.step(), cluster.state().journal(), swapSeen)) {
             spring(new Caught(author, () -> cluster.log.replay(entry)));
         }
     }
@@ -62,14 +64,15 @@ final class Ambush implements Observer {
     public void committed(Commit commit) {
         if (moment == Moment.AFTER
                 && commit.verdict().applied()
-                && step.matches(commit.entry().step(), commit.before().journal())) {
+                && step.matches(commit.entry().step(), commit.before().journal(), swapSeen)) {
             spring(new Caught(cluster.log.leader().orElseThrow(), () -> cluster.log.replay(commit.entry())));
         }
+        swapSeen |= commit.verdict().applied() && commit.entry().step() instanceof Step.Swap;
     }
 
     @Override
     public <Q> void sending(NodeId from, NodeId to, Endpoint<Q, ?> endpoint, Q request) {
-        if (sprung || !step.matches(request, cluster.state().journal())) {
+        if (sprung || !step.matches(request, cluster.state().journal(), swapSeen)) {
             return;
         }
         var caught = new Caught(from, () -> cluster.network.at(to).receive(from, endpoint, request, (_, _) -> {}));

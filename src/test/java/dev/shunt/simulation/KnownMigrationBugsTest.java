@@ -271,8 +271,8 @@ class KnownMigrationBugsTest {
     private void migrateThrough(Definition target, MigrationStep step, Consumer<Ambush.Caught> strike) {
         CompletableFuture<Void> struck = rehearsal.ambush(step, Ambush.Moment.AFTER, strike);
         assertThat(rehearsal.migrate(target).phase()).isEqualTo(Phase.DONE);
-        assertThat(struck).isDone();
         rehearsal.finish();
+        assertThat(struck).isDone();
     }
 
     private void restartAll() {

@@ -23,9 +23,10 @@ enum MigrationStep {
     /** The workers go back to the live dataflow, or start on the way to it, and free the hidden state. */
     FREE;
 
-    /** {@code action} is a {@link Step} or a request, and {@code journal} is as it stood before. */
-    boolean matches(Object action, Journal journal) {
-        boolean swapped = journal.running().filter(Journal.Running::swapped).isPresent();
+    /** {@code action} is a {@link Step} or a request, and {@code journal} is as it stood before. A swap may end its migration at once, so the journal alone cannot show that one has just been seen. */
+    boolean matches(Object action, Journal journal, boolean swapSeen) {
+        boolean swapped =
+                swapSeen || journal.running().filter(Journal.Running::swapped).isPresent();
         boolean rolledBack = journal.running()
                 .map(Journal.Running::isUndoing)
                 .orElseGet(() -> !journal.history().isEmpty()

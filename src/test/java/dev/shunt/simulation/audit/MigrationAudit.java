@@ -150,7 +150,7 @@ public final class MigrationAudit implements Observer {
                         requested.get(migration.token()),
                         migration.plan().tables());
             }
-            case Step.Swap(long migration) ->
+            case Step.Swap(long migration, var _) ->
                 swapped(migration, commit.after().journal().live().number());
             case Step.RollBack step -> {
                 world.check(!versionByMigration.containsKey(step.migration()), "%s came after the swap", step);
