@@ -11,6 +11,7 @@ final class Exit {
     static final int ROLLED_BACK = 4;
     static final int UNREACHABLE = 5;
     static final int WRONG_ANSWER = 6;
+    static final int UNDECIDED = 7;
 
     private Exit() {}
 

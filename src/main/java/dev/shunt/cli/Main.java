@@ -34,11 +34,17 @@ public final class Main {
                     PlanCommand.class,
                     ApplyCommand.class,
                     WaitCommand.class,
+                    DiffCommand.class,
                     PromoteCommand.class,
                     CancelCommand.class,
                     RevertCommand.class),
             new Topic(
-                    "Look at it", StatusCommand.class, HistoryCommand.class, LineageCommand.class, ExportCommand.class),
+                    "Look at it",
+                    StatusCommand.class,
+                    HistoryCommand.class,
+                    VerifyCommand.class,
+                    LineageCommand.class,
+                    ExportCommand.class),
             new Topic(
                     "Run a cluster",
                     UpCommand.class,

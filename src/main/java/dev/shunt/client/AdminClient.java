@@ -1,5 +1,6 @@
 package dev.shunt.client;
 
+import dev.shunt.admin.Inspection;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.Lineage;
 import dev.shunt.admin.Protocol;
@@ -96,6 +97,20 @@ public final class AdminClient implements AutoCloseable {
             reply = call(Protocol.PROMOTE, new Protocol.Watch(migration), ApplyReply.class, QUICK);
         } while (reply.migration().filter(report -> !report.phase().hasEnded()).isPresent());
         return reply;
+    }
+
+    public Inspection.Subjects subjects() {
+        return call(Inspection.SUBJECTS, Map.of(), Inspection.Subjects.class, PLANNING);
+    }
+
+    /** It waits for as long as the node answers logins. */
+    public Inspection.Finding inspect(String command, Inspection.Request request) {
+        return call(command, request, Inspection.Finding.class, Duration.ZERO);
+    }
+
+    /** Another client of this cluster, which tries the given address first. */
+    public AdminClient through(String address) {
+        return new AdminClient(url.startingWith(address));
     }
 
     public Protocol.Status status() {

@@ -13,6 +13,7 @@ import java.util.StringJoiner;
 import java.util.function.BinaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.postgresql.Driver;
 
 /** {@code postgresql://USER[:PASSWORD]@HOST:PORT,HOST:PORT/shunt}. Without a password, PGPASSWORD is used. */
@@ -58,6 +59,13 @@ public record ClusterUrl(String user, Optional<String> password, List<String> ad
             return "127.0.0.1";
         }
         return host.contains(":") ? "[" + host + "]" : host;
+    }
+
+    ClusterUrl startingWith(String address) {
+        return new ClusterUrl(
+                user,
+                password,
+                Stream.concat(Stream.of(address), addresses.stream()).distinct().toList());
     }
 
     public Connection connect(int node, Duration timeout) throws SQLException {

@@ -90,6 +90,11 @@ final class Coordinator {
         return layouts.encoded(request);
     }
 
+    CompletableFuture<ToCoordinator.Sources> sources(long version) {
+        return CompletableFuture.completedFuture(
+                new ToCoordinator.Sources(layouts.graph(version).sources()));
+    }
+
     CompletableFuture<String> administer(ToCoordinator.Command command) {
         return administration.run(command);
     }

@@ -50,6 +50,9 @@ public final class CoordinatorService implements Ledger.Leadership {
                 ToCoordinator.LAYOUT,
                 (_, request) -> loop.submit(() -> current().layout(request)));
         transport.serve(
+                ToCoordinator.SOURCES,
+                (_, request) -> loop.submit(() -> current().sources(request.version())));
+        transport.serve(
                 ToCoordinator.ADMINISTER,
                 (_, command) -> loop.submit(() -> current().administer(command)).thenApply(Answer::new));
     }

@@ -44,17 +44,22 @@ final class Layouts {
                 }));
     }
 
+    GraphVersion graph(long version) {
+        Journal journal = term.state().journal();
+        return Optional.of(journal.live())
+                .filter(live -> live.number() == version)
+                .or(() -> journal.prior().filter(prior -> prior.number() == version))
+                .orElseThrow(() -> new SqlException(
+                        SqlState.SERIALIZATION_FAILURE, "version " + version + " of the graph is gone"));
+    }
+
     private CompletableFuture<byte[]> encoded(long version) {
         // The version that a rolled back rebuild replaced is in the journal no more, though a read may yet name it.
         if (encoded.containsKey(version)) {
             return encoded.get(version);
         }
         Journal journal = term.state().journal();
-        GraphVersion graph = Optional.of(journal.live())
-                .filter(live -> live.number() == version)
-                .or(() -> journal.prior().filter(prior -> prior.number() == version))
-                .orElseThrow(() -> new SqlException(
-                        SqlState.SERIALIZATION_FAILURE, "version " + version + " of the graph is gone"));
+        GraphVersion graph = graph(version);
         encoded.keySet().removeIf(kept -> kept < journal.live().number() - 1);
         return encoded.computeIfAbsent(
                 version, _ -> encode(() -> new ToCoordinator.Layout(version, graph.catalog(), graph.dataflow())));

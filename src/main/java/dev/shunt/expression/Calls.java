@@ -77,6 +77,7 @@ public final class Calls {
             }
             case NULLIF -> nullIf(arguments);
             case CONCATENATE -> concatenate(arguments);
+            case HASH -> new Call(function, known(arguments), Type.BIGINT);
             case CONCAT, FAILURE_OF -> new Call(function, known(arguments), Type.TEXT);
             case CONCAT_WS -> {
                 if (arguments.size() < 2 || !isText(arguments.getFirst())) {

@@ -6,10 +6,13 @@ import dev.shunt.expression.Expression.Constant;
 import dev.shunt.expression.Expression.Parameter;
 import dev.shunt.expression.Operands.Fixed;
 import dev.shunt.expression.builtin.Casts;
+import dev.shunt.value.ByteWriter;
+import dev.shunt.value.KeyCodec;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
 import dev.shunt.value.Values;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Optional;
 
@@ -54,6 +57,7 @@ enum ClosureCompiler {
             case CAST -> operands.unary(value -> Casts.cast(value, type));
             case ASSIGN -> operands.unary(value -> Values.fit(Casts.toText(value), type));
             case SINGLE_VALUE -> singleValue(operands.get(0), operands.get(1));
+            case HASH -> hash(operands.evaluators());
             case CONCAT, CONCAT_WS, CHR -> TextOperations.compile(operands);
             case DATE_TRUNC, EXTRACT, DATE_PART, MAKE_DATE, AGE, TO_CHAR -> TimeOperations.compile(operands);
             default -> {
@@ -93,6 +97,19 @@ enum ClosureCompiler {
             } catch (SqlException failure) {
                 return failure.state().name() + ":" + failure.getMessage();
             }
+        };
+    }
+
+    private static Evaluator hash(List<Evaluator> values) {
+        return row -> {
+            var key = new ByteWriter();
+            values.forEach(value -> KeyCodec.write(key, value.evaluate(row)));
+            byte[] bytes = key.array();
+            long hash = key.size();
+            for (int i = 0; i < key.size(); i++) {
+                hash = HashCommon.mix(hash + bytes[i] + 1);
+            }
+            return HashCommon.murmurHash3(hash);
         };
     }
 

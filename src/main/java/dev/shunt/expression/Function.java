@@ -96,6 +96,8 @@ public enum Function {
 
     /** The exact NUMERIC of a finite DOUBLE, and otherwise NULL. Sums of these can be undone, unlike sums of doubles. */
     EXACT_NUMERIC,
+    /** A BIGINT that is the same for values that SQL does not tell apart. It is never stored, so it may change. */
+    HASH,
     /** Takes a row count and a value, and fails if a scalar subquery gave more than one row. */
     SINGLE_VALUE,
     /** NULL if its argument can be evaluated, and otherwise the name of the SqlState, a colon and the message. */
@@ -129,7 +131,7 @@ public enum Function {
     public boolean propagatesNull() {
         return switch (this) {
             case AND, OR, IS_NULL, NOT_DISTINCT, IN, CASE, COALESCE, NULLIF, GREATEST, LEAST -> false;
-            case CONCAT, CONCAT_WS, SINGLE_VALUE, FAILURE_OF -> false;
+            case CONCAT, CONCAT_WS, HASH, SINGLE_VALUE, FAILURE_OF -> false;
             default -> true;
         };
     }

@@ -45,6 +45,18 @@ final class ClusterSnapshot implements Snapshot {
         pins.pin(publication.epoch());
     }
 
+    ToCoordinator.FetchLayout layout() {
+        return version.name();
+    }
+
+    /** The migration whose version is in the catalog too. One that ended just as the point was taken is not. */
+    Optional<Long> held() {
+        return publication
+                .held()
+                .filter(_ ->
+                        catalog().relations().keySet().stream().anyMatch(name -> name.startsWith(Catalog.held(""))));
+    }
+
     @Override
     public CommitPoint point() {
         return publication.point();

@@ -1,5 +1,6 @@
 package dev.shunt.gateway;
 
+import dev.shunt.admin.Inspection;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
 import dev.shunt.database.Snapshot;
@@ -11,6 +12,7 @@ import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.FindFrontier;
 import dev.shunt.protocol.ToCoordinator.Frontier;
 import dev.shunt.protocol.ToWorker;
+import dev.shunt.query.spill.SpillSpace;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Transport;
 import dev.shunt.worker.Worker;
@@ -29,14 +31,16 @@ public final class Gateway implements Database, Worker.Readers {
     private final Pins pins = new Pins();
     private final LayoutCache layouts;
     private final WriteSender writes;
+    private final Inspector inspector;
     private final long maxWriteBytes;
 
-    public Gateway(long incarnation, Transport transport, long maxWriteBytes) {
+    public Gateway(long incarnation, Transport transport, long maxWriteBytes, SpillSpace spill) {
         this.transport = transport;
         this.maxWriteBytes = maxWriteBytes;
         coordinator = new CoordinatorLink(transport);
         layouts = new LayoutCache(coordinator);
         writes = new WriteSender(incarnation, coordinator);
+        inspector = new Inspector(() -> pin(new FindFrontier(CommitPoint.START, true)), coordinator, spill);
     }
 
     @Override
@@ -85,12 +89,15 @@ public final class Gateway implements Database, Worker.Readers {
 
     @Override
     public String administer(String command, String request) {
+        if (Inspection.COMMANDS.contains(command)) {
+            return inspector.run(command, request);
+        }
         return coordinator
                 .ask(ToCoordinator.ADMINISTER, new ToCoordinator.Command(command, request), COMMAND_PATIENCE)
                 .json();
     }
 
-    private Snapshot pin(FindFrontier request) {
+    private ClusterSnapshot pin(FindFrontier request) {
         EpochId floor = pins.beginAsking();
         try {
             Frontier frontier = coordinator.ask(ToCoordinator.FRONTIER, request);

@@ -5,6 +5,7 @@ import dev.shunt.gateway.Gateway;
 import dev.shunt.log.RatisLog;
 import dev.shunt.loop.ThreadLoop;
 import dev.shunt.pgwire.SqlServer;
+import dev.shunt.query.spill.SpillSpace;
 import dev.shunt.replica.DiskReplicas;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.Standing;
@@ -54,7 +55,7 @@ public final class Node {
                 new NettyTransport(settings.self(), settings.peers(), settings.listenAddress(), settings.clusterId());
         var replicas =
                 new DiskReplicas(folder.shards(), transport, memory.shardHeapBytes(), memory.shardNativeBytes(), cores);
-        var gateway = new Gateway(incarnation, transport, memory.maxWriteBytes());
+        var gateway = new Gateway(incarnation, transport, memory.maxWriteBytes(), new SpillSpace(folder.path()));
         new Worker(
                         incarnation,
                         new Worker.Threads(new ThreadLoop("worker"), compute, background),

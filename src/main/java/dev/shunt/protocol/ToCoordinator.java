@@ -1,5 +1,6 @@
 package dev.shunt.protocol;
 
+import dev.shunt.algebra.SourceFile;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
@@ -15,6 +16,7 @@ public interface ToCoordinator {
     /** Gives a compressed {@link Layout}. */
     Endpoint<FetchLayout, byte[]> LAYOUT = new Endpoint<>("layout", FetchLayout.class, byte[].class);
 
+    Endpoint<FetchLayout, Sources> SOURCES = new Endpoint<>("sources", FetchLayout.class, Sources.class);
     Endpoint<Command, Answer> ADMINISTER = new Endpoint<>("administer", Command.class, Answer.class);
 
     /** With {@code flush}, the frontier must also cover everything in the log. */
@@ -31,6 +33,9 @@ public interface ToCoordinator {
     }
 
     record Layout(long version, Catalog catalog, Dataflow dataflow) {}
+
+    /** The SQL of the version itself, never of a held one. */
+    record Sources(List<SourceFile> files) {}
 
     record Command(String name, String json) {}
 

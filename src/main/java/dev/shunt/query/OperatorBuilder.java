@@ -1,5 +1,6 @@
 package dev.shunt.query;
 
+import dev.shunt.algebra.AggregateCall;
 import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.SetOperator;
 import dev.shunt.algebra.rewrite.PushDownFilters;
@@ -13,21 +14,29 @@ import dev.shunt.query.operator.Cursors;
 import dev.shunt.query.operator.HashAggregate;
 import dev.shunt.query.operator.HashJoin;
 import dev.shunt.query.operator.HashSetOperation;
+import dev.shunt.query.operator.JoinKeys;
 import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.query.operator.Ranker;
 import dev.shunt.query.operator.Sorter;
 import dev.shunt.query.scan.ShardRead;
+import dev.shunt.query.spill.Keyed;
+import dev.shunt.query.spill.Keyed.Holds;
+import dev.shunt.query.spill.Spill;
 import dev.shunt.value.ChainedCursor;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.Type;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Turns a relation into a tree of cursors, leaving to the shards all that they can do. Building reads no row. */
 final class OperatorBuilder {
     private final Snapshot snapshot;
     private final MemoryAllowance memory;
+    private final Optional<Spill> spill;
 
-    OperatorBuilder(Snapshot snapshot, MemoryAllowance memory) {
+    OperatorBuilder(Snapshot snapshot, MemoryAllowance memory, Optional<Spill> spill) {
+        this.spill = spill;
         this.snapshot = snapshot;
         this.memory = memory;
     }
@@ -38,15 +47,15 @@ final class OperatorBuilder {
             case Relation.Values values -> Cursors.values(values.rows());
             case Relation.Filter filter -> filter(build(filter.input()), filter.condition());
             case Relation.Project project -> project(build(project.input()), project.columns());
-            case Relation.Join join ->
-                new HashJoin(
-                        join,
-                        build(join.left()),
-                        build(join.right()),
-                        predicate -> build(PushDownFilters.apply(new Relation.Filter(join.right(), predicate))),
-                        memory);
-            case Relation.Aggregate aggregate -> new HashAggregate(aggregate, build(aggregate.input()), memory);
-            case Relation.Rank rank -> new Ranker(rank, build(rank.input()), memory);
+            case Relation.Join join -> join(join);
+            case Relation.Aggregate aggregate -> aggregate(aggregate);
+            case Relation.Rank rank ->
+                keyed(
+                        new Keyed(
+                                Holds.ROWS,
+                                List.of(rank.partition()),
+                                rows -> new Ranker(rank, rows.getFirst(), memory)),
+                        rank.input());
             case Relation.SetOperation operation -> setOperation(operation);
             case Relation.Sort sort -> sort(sort);
         };
@@ -76,13 +85,59 @@ final class OperatorBuilder {
                 : Cursors.project(input, columns);
     }
 
+    /** A part of a spilled join cannot ask for its right rows again, so it filters those that it has. */
+    private RowCursor join(Relation.Join join) {
+        var keys = new JoinKeys(join);
+        var keyed = new Keyed(
+                Holds.ROWS,
+                List.of(keys.of(true), keys.of(false)),
+                sides -> new HashJoin(
+                        join,
+                        sides.getFirst(),
+                        sides.getLast(),
+                        predicate -> spill.isPresent()
+                                ? Cursors.filter(sides.getLast(), predicate)
+                                : build(PushDownFilters.apply(new Relation.Filter(join.right(), predicate))),
+                        memory));
+        return keyed(keyed, join.left(), join.right());
+    }
+
+    private RowCursor aggregate(Relation.Aggregate aggregate) {
+        Holds holds = aggregate.calls().stream().anyMatch(AggregateCall::distinct) ? Holds.ROWS : Holds.KEYS;
+        return keyed(
+                new Keyed(
+                        holds,
+                        List.of(aggregate.keys()),
+                        rows -> new HashAggregate(aggregate, rows.getFirst(), memory)),
+                aggregate.input());
+    }
+
     private RowCursor setOperation(Relation.SetOperation operation) {
-        if (operation.operator() != SetOperator.UNION) {
-            return new HashSetOperation(operation, build(operation.left()), build(operation.right()), memory);
+        Relation left = operation.left();
+        Relation right = operation.right();
+        if (operation.operator() == SetOperator.UNION) {
+            if (operation.all()) {
+                return new ChainedCursor<>(List.of(left, right), this::build);
+            }
+            // Without ALL, a union is both inputs except nothing.
+            left = new Relation.SetOperation(SetOperator.UNION, true, left, right);
+            right = new Relation.Values(List.of(), operation.types());
         }
-        RowCursor both = new ChainedCursor<>(List.of(operation.left(), operation.right()), this::build);
-        // Without ALL, a union is both inputs except nothing.
-        return operation.all() ? both : new HashSetOperation(operation, both, Cursors.values(List.of()), memory);
+        List<Expression> row = Expressions.identity(operation.types());
+        return keyed(
+                new Keyed(
+                        Holds.KEYS,
+                        List.of(row, row),
+                        sides -> new HashSetOperation(operation, sides.getFirst(), sides.getLast(), memory)),
+                left,
+                right);
+    }
+
+    private RowCursor keyed(Keyed keyed, Relation... inputs) {
+        List<RowCursor> rows = Stream.of(inputs).map(this::build).toList();
+        return spill.isEmpty() || keyed.keys().getFirst().isEmpty()
+                ? keyed.operator().apply(rows)
+                : spill.get().run(keyed, rows);
     }
 
     private RowCursor sort(Relation.Sort sort) {

@@ -6,8 +6,11 @@ import dev.shunt.algebra.rewrite.PruneColumns;
 import dev.shunt.algebra.rewrite.PushDownFilters;
 import dev.shunt.database.Snapshot;
 import dev.shunt.query.operator.MemoryAllowance;
+import dev.shunt.query.spill.Spill;
+import dev.shunt.query.spill.SpillSpace;
 import dev.shunt.value.RowCursor;
 import java.util.List;
+import java.util.Optional;
 
 /** Runs queries. Safe from any thread. */
 public final class QueryRunner {
@@ -15,14 +18,29 @@ public final class QueryRunner {
     private static final MemoryAllowance SHARE_OF_HEAP =
             new MemoryAllowance(Runtime.getRuntime().maxMemory() / 5);
 
+    /** A row with its share of a hash table, times the operators of a few large queries. */
+    private static final int ALLOWANCE_PER_HELD_ROW = 400 * 16;
+
     private final MemoryAllowance memory;
+    private final Optional<Spill> spill;
 
     public QueryRunner() {
         this(SHARE_OF_HEAP);
     }
 
     public QueryRunner(MemoryAllowance memory) {
+        this(memory, Optional.empty());
+    }
+
+    public QueryRunner(MemoryAllowance memory, Optional<Spill> spill) {
         this.memory = memory;
+        this.spill = spill;
+    }
+
+    /** For queries over whole tables, which may take long. It gives up the shortcuts of a join with few rows on its left. */
+    public static QueryRunner spillingTo(SpillSpace space) {
+        int heldRows = Math.toIntExact(SHARE_OF_HEAP.limitBytes() / ALLOWANCE_PER_HELD_ROW);
+        return new QueryRunner(SHARE_OF_HEAP, Optional.of(new Spill(space, heldRows)));
     }
 
     /**
@@ -31,6 +49,6 @@ public final class QueryRunner {
      */
     public RowCursor run(Relation query, List<Object> parameters, Snapshot snapshot) {
         Relation rewritten = PruneColumns.apply(PushDownFilters.apply(BindParameters.apply(query, parameters)));
-        return new OperatorBuilder(snapshot, memory).build(rewritten);
+        return new OperatorBuilder(snapshot, memory, spill).build(rewritten);
     }
 }

@@ -1,5 +1,6 @@
 package dev.shunt.session;
 
+import dev.shunt.admin.Inspection;
 import dev.shunt.algebra.Field;
 import dev.shunt.database.Database;
 import dev.shunt.session.syntax.Command;
@@ -157,7 +158,10 @@ public final class Session implements AutoCloseable {
                         .map(ValueText::format)
                         .findFirst())
                 .orElseThrow(() -> new SqlException(SqlState.INVALID_PARAMETER_VALUE, "the request must be JSON text"));
-        return database.administer(call.command(), request);
+        // The others may be committing a step, whose outcome an interrupt would leave unknown.
+        return Inspection.COMMANDS.contains(call.command())
+                ? cancellation.interruptibly(() -> database.administer(call.command(), request))
+                : database.administer(call.command(), request);
     }
 
     private static Result done(String tag, Runnable action) {

@@ -2,9 +2,12 @@ package dev.shunt.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.admin.Inspection;
+import dev.shunt.admin.Inspection.Finding;
 import dev.shunt.admin.PlanOptions;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.TableDefinition;
+import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
 import dev.shunt.database.Snapshot;
@@ -15,17 +18,27 @@ import dev.shunt.differential.model.Dice;
 import dev.shunt.differential.model.Schema;
 import dev.shunt.differential.model.Write;
 import dev.shunt.estimate.EstimateRig;
+import dev.shunt.inspect.Verifier;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
 import dev.shunt.planner.Rebuild;
+import dev.shunt.planner.SideBySide;
+import dev.shunt.query.QueryRunner;
+import dev.shunt.query.operator.MemoryAllowance;
+import dev.shunt.query.spill.Spill;
+import dev.shunt.query.spill.SpillSpace;
+import dev.shunt.sql.GraphReader;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.testing.MemoryState;
 import dev.shunt.transport.Codec;
+import dev.shunt.value.SqlException;
 import dev.shunt.value.ValueText;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -100,6 +113,43 @@ final class LocalGraph implements AutoCloseable {
         running = live.dataflow();
         schema = desired;
         oracle.define(desired);
+    }
+
+    /** Swaps, having first read the next version as a hold would serve it. It must equal what is read afterwards. */
+    void holdAndSwap(Plan plan, Schema desired) throws SQLException {
+        rig.epoch(running, List.of(), 0);
+        var held = new HashMap<String, Answer>();
+        try (Snapshot snapshot = rig.snapshot(SideBySide.of(live, plan).catalog())) {
+            desired.names().forEach(name -> held.put(name, LocalQueries.ask(snapshot, "SELECT * FROM held." + name)));
+        }
+        swap(plan, desired);
+        Map<String, Answer> expected = oracle.answers();
+        for (String name : desired.names()) {
+            Mismatch.check(name, "while it was held", desired, expected, expected.get(name), held.get(name));
+        }
+    }
+
+    /** The views on which {@code shunt verify} would raise a false alarm, with operators that may hold two rows. */
+    List<Finding> falseAlarms(double share) {
+        var runner = new QueryRunner(
+                new MemoryAllowance(Long.MAX_VALUE),
+                Optional.of(new Spill(new SpillSpace(Path.of(System.getProperty("java.io.tmpdir"))), 2)));
+        var alarms = new ArrayList<Finding>();
+        try (Snapshot snapshot = rig.snapshot(live.catalog())) {
+            for (ViewDefinition view : new GraphReader().read(live.sources()).views()) {
+                try {
+                    alarms.add(new Verifier(runner, snapshot)
+                            .verify(view, new Inspection.Request(view.name(), share, 1, 5)));
+                } catch (SqlException failure) {
+                    assertThat(failure.state().code())
+                            .as("the error of a view that fails on some row")
+                            .matches("2[12]...");
+                }
+            }
+        }
+        return alarms.stream()
+                .filter(finding -> finding.verdict() == Inspection.Verdict.DIFFERENT)
+                .toList();
     }
 
     /** Whether later plans keep the state of the version that they replace. */

@@ -78,8 +78,10 @@ class RandomEditsTest {
             exercise(dice, graph, "after the migration was cancelled");
             return false;
         }
-        graph.swap(plan, change.after());
+        graph.holdAndSwap(plan, change.after());
         exercise(dice, graph, "after the swap");
+        assertThat(graph.falseAlarms(1)).isEmpty();
+        assertThat(graph.falseAlarms(0.5)).isEmpty();
         Plan again = graph.planAfresh(change.after());
         assertThat(again.tables()).as("the plan for the graph that is live").isEmpty();
         assertThat(hasFill(again))

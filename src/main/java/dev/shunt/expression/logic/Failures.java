@@ -90,7 +90,7 @@ final class Failures {
             case AND, OR, NOT, IS_NULL, NOT_DISTINCT, IN, CASE, COALESCE, NULLIF, GREATEST, LEAST, FAILURE_OF -> true;
             case ROUND, TRUNC, CEIL, FLOOR, SIGN, SCALE, TRIM_SCALE, EXACT_NUMERIC, BIT_AND, BIT_OR, AGE -> true;
             case CONCATENATE, CONCAT, CONCAT_WS, UPPER, LOWER, INITCAP, LENGTH, OCTET_LENGTH, STRPOS, ASCII -> true;
-            case LEFT, RIGHT, BTRIM, LTRIM, RTRIM, STARTS_WITH, REVERSE, TRANSLATE, MD5 -> true;
+            case LEFT, RIGHT, BTRIM, LTRIM, RTRIM, STARTS_WITH, REVERSE, TRANSLATE, MD5, HASH -> true;
             case CAST -> isSafeCast(call);
             case ASSIGN -> call.type().includes(call.argument(0).type());
             case ADD, SUBTRACT, MULTIPLY, NEGATE, ABS -> cannotOverflow(call);

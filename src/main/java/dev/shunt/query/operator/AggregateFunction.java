@@ -6,8 +6,10 @@ import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Column;
 import dev.shunt.expression.Function;
+import dev.shunt.expression.builtin.Casts;
 import dev.shunt.value.Type;
 import dev.shunt.value.Values;
+import java.math.BigDecimal;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +21,8 @@ final class AggregateFunction {
         private long count;
         private Object value;
         private Set<List<Object>> seen;
+        /** The sum of those doubles that are not finite, which is 0 if there are none. */
+        private double notFinite;
     }
 
     private final AggregateCall call;
@@ -27,11 +31,15 @@ final class AggregateFunction {
     private final Evaluator add;
     private final Evaluator divide;
 
+    /** Doubles are added up without rounding, as in a view, so that the order of the rows cannot show in the sum. */
+    private final boolean exact;
+
     AggregateFunction(AggregateCall call) {
         this.call = call;
         this.filter = new Condition(call.filter());
         boolean sums = call.kind() == AggregateCall.Kind.SUM || call.kind() == AggregateCall.Kind.AVG;
         Type type = Type.of(call.type().kind());
+        this.exact = sums && type.equals(Type.DOUBLE);
         Expression total = new Column(0, type);
         this.argument = Evaluator.strict(sums ? Calls.cast(call.argument(), type) : call.argument());
         this.add = sums ? Evaluator.strict(Calls.of(Function.ADD, total, new Column(1, type))) : null;
@@ -43,6 +51,11 @@ final class AggregateFunction {
         if (value == null || (call.distinct() && !isNew(state, value, memory))) {
             return;
         }
+        if (exact) {
+            double real = (Double) value;
+            state.notFinite += Double.isFinite(real) ? 0 : real;
+            value = Double.isFinite(real) ? new BigDecimal(real) : BigDecimal.ZERO;
+        }
         Object gathered = state.count++ == 0 ? value : combine(state.value, value);
         memory.holdBytes(MemoryAllowance.sizeOfValue(gathered) - MemoryAllowance.sizeOfValue(state.value));
         state.value = gathered;
@@ -51,7 +64,8 @@ final class AggregateFunction {
     private Object combine(Object gathered, Object value) {
         return switch (call.kind()) {
             case COUNT -> null;
-            case SUM, AVG -> add.evaluate(new Object[] {gathered, value});
+            case SUM, AVG ->
+                exact ? ((BigDecimal) gathered).add((BigDecimal) value) : add.evaluate(new Object[] {gathered, value});
             case MIN, BOOL_AND -> Values.compare(gathered, value) < 0 ? gathered : value;
             case MAX, BOOL_OR -> Values.compare(gathered, value) > 0 ? gathered : value;
         };
@@ -60,9 +74,17 @@ final class AggregateFunction {
     Object result(State state) {
         return switch (call.kind()) {
             case COUNT -> state.count;
-            case AVG -> divide.evaluate(new Object[] {state.value, state.count});
-            case SUM, MIN, MAX, BOOL_AND, BOOL_OR -> state.value;
+            case AVG -> divide.evaluate(new Object[] {total(state), state.count});
+            case SUM -> total(state);
+            case MIN, MAX, BOOL_AND, BOOL_OR -> state.value;
         };
+    }
+
+    private Object total(State state) {
+        if (!exact || state.value == null) {
+            return state.value;
+        }
+        return state.notFinite == 0 ? Casts.cast(state.value, Type.DOUBLE) : (Object) state.notFinite;
     }
 
     private static boolean isNew(State state, Object value, MemoryAllowance.Account memory) {

@@ -22,6 +22,11 @@ public final class Cursors {
         }
     }
 
+    /** {@code rows} gives null at the end. Closing the result closes the inputs. */
+    public static RowCursor of(Supplier<Object[]> rows, List<RowCursor> inputs) {
+        return new Derived(rows, inputs);
+    }
+
     public static RowCursor values(List<List<Expression>> rows) {
         Iterator<List<Expression>> rest = rows.iterator();
         return new Derived(() -> rest.hasNext() ? new RowFunction(rest.next()).apply(new Object[0]) : null, List.of());

@@ -12,7 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 
 /** The equalities of a join's condition by which rows can be hashed, and the rest of it. */
-final class JoinKeys {
+public final class JoinKeys {
     private record Equality(Expression left, Expression right, boolean nullsMatch) {}
 
     private final List<Equality> equalities = new ArrayList<>();
@@ -21,7 +21,7 @@ final class JoinKeys {
     private final RowFunction rightValues;
     private final Condition rest;
 
-    JoinKeys(Relation.Join join) {
+    public JoinKeys(Relation.Join join) {
         int leftWidth = join.left().types().size();
         var conjuncts = new ArrayList<>(Expressions.conjuncts(join.condition()));
         conjuncts.removeIf(conjunct -> !Facts.canFail(conjunct) && addEquality(conjunct, leftWidth));
@@ -33,6 +33,11 @@ final class JoinKeys {
         leftValues = new RowFunction(equalities.stream().map(Equality::left).toList());
         rightValues = new RowFunction(equalities.stream().map(Equality::right).toList());
         rest = new Condition(Expressions.and(conjuncts));
+    }
+
+    /** What the rows of one side must agree on with those of the other, in order to match. */
+    public List<Expression> of(boolean left) {
+        return equalities.stream().map(left ? Equality::left : Equality::right).toList();
     }
 
     /** The row's hash key, or null if it can match nothing. */

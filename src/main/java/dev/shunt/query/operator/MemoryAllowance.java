@@ -20,6 +20,10 @@ public final class MemoryAllowance {
         this.limitBytes = limitBytes;
     }
 
+    public long limitBytes() {
+        return limitBytes;
+    }
+
     public long usedBytes() {
         return usedBytes.get();
     }

@@ -44,7 +44,7 @@ public final class Cancellation {
     }
 
     /** The work must touch no socket of the client's, and commit nothing. */
-    <T> T interruptibly(Supplier<T> work) {
+    public <T> T interruptibly(Supplier<T> work) {
         enter();
         try {
             return work.get();

@@ -124,7 +124,7 @@ public final class Relations {
                 .toList();
     }
 
-    private static List<Relation> inputs(Relation relation) {
+    public static List<Relation> inputs(Relation relation) {
         return switch (relation) {
             case Relation.Scan _, Relation.Values _ -> List.of();
             case Relation.Filter filter -> List.of(filter.input());

@@ -1,0 +1,52 @@
+package dev.shunt.inspect;
+
+import dev.shunt.algebra.AggregateCall;
+import dev.shunt.algebra.RankKind;
+import dev.shunt.algebra.Relation;
+import dev.shunt.expression.Calls;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Function;
+import dev.shunt.sql.decorrelate.Relations;
+import dev.shunt.value.Type;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Facts about a view's query. */
+final class Definitions {
+    private Definitions() {}
+
+    /** The relation and all within it, from left to right. */
+    static Stream<Relation> parts(Relation relation) {
+        return Stream.concat(
+                Stream.of(relation), Relations.inputs(relation).stream().flatMap(Definitions::parts));
+    }
+
+    static List<String> inputs(Relation query) {
+        return parts(query)
+                .filter(Relation.Scan.class::isInstance)
+                .map(scan -> ((Relation.Scan) scan).name())
+                .distinct()
+                .toList();
+    }
+
+    /** For each order that numbers rows or cuts them off, a query that has a row if that order leaves a choice. */
+    static Stream<Relation> ties(Relation query) {
+        return parts(query).flatMap(part -> switch (part) {
+            case Relation.Rank rank
+            when rank.kind() == RankKind.ROW_NUMBER ->
+                Stream.of(repeated(
+                        rank.input(), Relations.concatenate(rank.partition(), Relations.values(rank.order()))));
+            case Relation.Sort sort
+            when sort.limit().isPresent() || sort.offset() > 0 ->
+                Stream.of(repeated(sort.input(), Relations.values(sort.order())));
+            default -> Stream.empty();
+        });
+    }
+
+    private static Relation repeated(Relation rows, List<Expression> key) {
+        var count = new AggregateCall(AggregateCall.Kind.COUNT, Expression.ONE, false, Expression.TRUE, Type.BIGINT);
+        return new Relation.Filter(
+                new Relation.Aggregate(rows, key, List.of(count)),
+                Calls.of(Function.GREATER, new Expression.Column(key.size(), Type.BIGINT), Expression.ONE));
+    }
+}
