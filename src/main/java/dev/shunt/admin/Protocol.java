@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.topology.Standing;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Each command's request and reply. Every command may be repeated, on any node. */
@@ -41,6 +42,12 @@ public interface Protocol {
 
     /** Takes a {@link Drain}, starts it unless it has begun, and gives a {@link DrainReply} at once. */
     String DRAIN = "drain";
+
+    /** Takes a {@link DeclareSources} and gives {@link SourceChanges}. */
+    String DECLARE_SOURCES = "declare_sources";
+
+    /** Takes a {@link ResetSource}, makes that source forget its position, and gives {@link SourceChanges}. */
+    String RESET_SOURCE = "reset_source";
 
     record PlanRequest(List<SourceFile> sources, PlanOptions options) {}
 
@@ -192,7 +199,8 @@ public interface Protocol {
             long checkpoint,
             List<NodeStatus> nodes,
             Optional<MigrationReport> migration,
-            Optional<CatchingUp> catchingUp) {}
+            Optional<CatchingUp> catchingUp,
+            List<SourceStatus> sources) {}
 
     /** The views that a rebuild has stopped at {@code point}. {@code secondsLeft} is 0 once the estimate has passed. */
     record CatchingUp(List<String> views, long point, double secondsLeft) {}
@@ -227,6 +235,14 @@ public interface Protocol {
 
     /** Holds a problem, or what the drain is waiting for, or neither if the node may be switched off. */
     record DrainReply(Optional<Problem> problem, Optional<String> waitingFor) {}
+
+    /** All the sources that there are to be. A dry run only says what would change. */
+    record DeclareSources(Map<String, SourceSpec> sources, boolean dryRun) {}
+
+    record ResetSource(String name) {}
+
+    /** A sentence for each change. */
+    record SourceChanges(List<String> changes) {}
 
     record History(List<MigrationReport> migrations) {}
 

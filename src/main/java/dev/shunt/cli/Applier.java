@@ -28,21 +28,24 @@ final class Applier {
     @Mixin
     private PlanFlags flags;
 
-    private record Change(GraphInput input, Protocol.PlanRequest request, boolean revert) {}
+    private record Change(GraphInput input, Protocol.PlanRequest request, ShuntToml settings, boolean revert) {}
 
-    int apply(GraphInput input, Budget standing, AdminClient client, ClusterOptions cluster) {
-        return confirmAndRun(new Change(input, flags.request(input.sources(), standing), false), client, cluster);
+    int apply(GraphInput input, ShuntToml settings, AdminClient client, ClusterOptions cluster) {
+        return confirmAndRun(
+                new Change(input, flags.request(input.sources(), settings.budget()), settings, false), client, cluster);
     }
 
     /** It was reviewed when it was saved, so nothing is asked. */
     int apply(SavedPlan saved, AdminClient client, ClusterOptions cluster) {
         flags.refuseAny();
-        var change = new Change(new GraphInput(Path.of(""), saved.request().sources()), saved.request(), false);
+        var change = new Change(
+                new GraphInput(Path.of(""), saved.request().sources()), saved.request(), ShuntToml.ABSENT, false);
         return run(change, Optional.of(saved.plan().expectation().orElseThrow()), client, cluster);
     }
 
     int revertTo(List<SourceFile> sources, AdminClient client, ClusterOptions cluster) {
-        var change = new Change(new GraphInput(Path.of(""), sources), flags.request(sources, Budget.UNLIMITED), true);
+        var change = new Change(
+                new GraphInput(Path.of(""), sources), flags.request(sources, Budget.UNLIMITED), ShuntToml.ABSENT, true);
         return confirmAndRun(change, client, cluster);
     }
 
@@ -54,7 +57,9 @@ final class Applier {
         if (shown.plan().problem().isPresent()) {
             return cluster.fail(shown.plan().problem().get(), change.input);
         }
-        if (!shown.plan().tables().isEmpty() && !confirmed(shown, cluster)) {
+        List<String> sourceChanges = change.settings.planSources(client);
+        sourceChanges.forEach(cluster::say);
+        if (!(shown.plan().tables().isEmpty() && sourceChanges.isEmpty()) && !confirmed(shown, cluster)) {
             return cluster.fail(new Protocol.Problem(
                     Protocol.Problem.Kind.REFUSED, "Not confirmed. Nothing was changed. In a script, pass --yes."));
         }
@@ -74,10 +79,17 @@ final class Applier {
                 return cluster.fail(reply.problem().get(), change.input);
             }
             if (reply.migration().isEmpty()) {
-                cluster.result(Map.of("tables", List.of()), () -> "No changes.");
+                List<String> declared = change.settings.declareSources(client);
+                cluster.result(
+                        Map.of("tables", List.of()),
+                        () -> declared.isEmpty() ? "No changes." : String.join("\n", declared));
                 return Exit.DONE;
             }
-            return watching.follow(reply.migration().get(), client);
+            int exit = watching.follow(reply.migration().get(), client);
+            if (exit == Exit.DONE) {
+                change.settings.declareSources(client).forEach(cluster::say);
+            }
+            return exit;
         }
     }
 

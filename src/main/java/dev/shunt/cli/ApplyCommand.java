@@ -40,7 +40,7 @@ final class ApplyCommand implements Callable<Integer> {
                 return applier.apply(saved.get(), client, cluster);
             }
             GraphInput desired = GraphInput.read(graph, client::liveSources);
-            return applier.apply(desired, BudgetFile.beside(desired.folder()), client, cluster);
+            return applier.apply(desired, ShuntToml.beside(desired.folder()), client, cluster);
         }
     }
 }

@@ -51,7 +51,8 @@ public final class Main {
                     DownCommand.class,
                     NodeCommand.class,
                     AddNodeCommand.class,
-                    DrainCommand.class),
+                    DrainCommand.class,
+                    ResetSourceCommand.class),
             new Topic("More", DemoCommand.class, BenchCommand.class, CompletionCommand.class));
 
     private Main() {}

@@ -76,7 +76,8 @@ final class PlanCommand implements Callable<Integer> {
     private int planOnCluster() throws IOException {
         try (AdminClient client = cluster.connect()) {
             GraphInput desired = GraphInput.read(graph, client::liveSources);
-            PlanRequest request = flags.request(desired.sources(), BudgetFile.beside(desired.folder()));
+            ShuntToml settings = ShuntToml.beside(desired.folder());
+            PlanRequest request = flags.request(desired.sources(), settings.budget());
             Explanation plan = client.explain(request);
             if (plan.plan().problem().isPresent()) {
                 return fail(plan.plan().problem().get(), desired);
@@ -85,8 +86,10 @@ final class PlanCommand implements Callable<Integer> {
                 SavedPlan.write(out.get(), plan, request);
             }
             int exit = show(plan);
+            List<String> sourceChanges = settings.planSources(client);
+            sourceChanges.forEach(cluster::say);
             out.ifPresent(file -> System.err.println("\nSaved. To run exactly this: shunt apply " + file));
-            return exit;
+            return detailedExitCode && !sourceChanges.isEmpty() ? Exit.CHANGES_PLANNED : exit;
         }
     }
 
@@ -98,7 +101,8 @@ final class PlanCommand implements Callable<Integer> {
         if (problem.isPresent()) {
             return fail(problem.get(), old);
         }
-        Explanation plan = offline.explain(flags.request(desired.sources(), BudgetFile.beside(desired.folder())));
+        Explanation plan = offline.explain(flags.request(
+                desired.sources(), ShuntToml.beside(desired.folder()).budget()));
         return plan.plan().problem().map(refusal -> fail(refusal, desired)).orElseGet(() -> show(plan));
     }
 

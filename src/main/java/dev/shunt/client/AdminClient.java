@@ -125,6 +125,14 @@ public final class AdminClient implements AutoCloseable {
         return call(Protocol.PRIOR, Map.of(), Protocol.Sources.class, QUICK);
     }
 
+    public Protocol.SourceChanges declareSources(Protocol.DeclareSources request) {
+        return call(Protocol.DECLARE_SOURCES, request, Protocol.SourceChanges.class, PLANNING);
+    }
+
+    public Protocol.SourceChanges resetSource(String name) {
+        return call(Protocol.RESET_SOURCE, new Protocol.ResetSource(name), Protocol.SourceChanges.class, PLANNING);
+    }
+
     public Protocol.AddReply addNode(Protocol.NewNode request) {
         return call(Protocol.ADD_NODE, request, Protocol.AddReply.class, QUICK);
     }

@@ -52,6 +52,11 @@ final class Administration {
             case Protocol.ADD_NODE -> membership.add(Json.read(json, Protocol.NewNode.class));
             case Protocol.DRAIN ->
                 membership.drain(Json.read(json, Protocol.Drain.class).node());
+            case Protocol.DECLARE_SOURCES ->
+                term.inBackground(() -> term.sources().declare(Json.read(json, Protocol.DeclareSources.class)));
+            case Protocol.RESET_SOURCE ->
+                term.inBackground(() -> term.sources()
+                        .reset(Json.read(json, Protocol.ResetSource.class).name()));
             case Protocol.STATUS -> CompletableFuture.completedFuture(status.report());
             case Protocol.HISTORY -> CompletableFuture.completedFuture(new Protocol.History(migrations.history()));
             case Protocol.PRIOR ->

@@ -1,5 +1,6 @@
 package dev.shunt.coordinator;
 
+import dev.shunt.admin.SourceHost;
 import dev.shunt.ledger.Ledger;
 import dev.shunt.log.ReplicatedLog;
 import dev.shunt.loop.EventLoop;
@@ -23,7 +24,8 @@ final class Coordinator {
             ClusterShape shape,
             Limits limits,
             Planner planner,
-            Executor background) {}
+            Executor background,
+            SourceHost sources) {}
 
     static final Duration TICK = Duration.ofMillis(50);
 
@@ -73,6 +75,7 @@ final class Coordinator {
 
     void stop() {
         term.end();
+        term.sources().stop();
         writes.refuseAll();
         reads.refuseAll();
         migrations.refuseAll();
@@ -102,6 +105,7 @@ final class Coordinator {
     private void tick() {
         if (!term.hasEnded()) {
             term.wake();
+            term.sources().review();
             term.loop().schedule(TICK, this::tick);
         }
     }

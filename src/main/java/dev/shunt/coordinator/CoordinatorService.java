@@ -1,5 +1,6 @@
 package dev.shunt.coordinator;
 
+import dev.shunt.admin.SourceHost;
 import dev.shunt.ledger.Ledger;
 import dev.shunt.log.ReplicatedLog;
 import dev.shunt.loop.EventLoop;
@@ -34,9 +35,15 @@ public final class CoordinatorService implements Ledger.Leadership {
     }
 
     /** Call it before the log starts. Planning takes long, so it runs on {@code background}. */
-    public void attach(ReplicatedLog log, Transport transport, ClusterShape shape, Limits limits, Executor background) {
-        surroundings =
-                new Coordinator.Surroundings(loop, transport, log, ledger, shape, limits, new Planner(), background);
+    public void attach(
+            ReplicatedLog log,
+            Transport transport,
+            ClusterShape shape,
+            Limits limits,
+            Executor background,
+            SourceHost sources) {
+        surroundings = new Coordinator.Surroundings(
+                loop, transport, log, ledger, shape, limits, new Planner(), background, sources);
         transport.serve(
                 ToCoordinator.WRITE,
                 (_, part) -> loop.submit(() -> coordinator

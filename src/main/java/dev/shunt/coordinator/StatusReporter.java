@@ -57,7 +57,8 @@ final class StatusReporter {
                         .map(freeze -> new CatchingUp(
                                 freeze.views(),
                                 freeze.point().position(),
-                                freeze.secondsLeft(term.loop().wallMillis()))));
+                                freeze.secondsLeft(term.loop().wallMillis()))),
+                term.sources().status());
     }
 
     private NodeStatus describe(Peer peer, ClusterState state) {

@@ -1,5 +1,6 @@
 package dev.shunt.coordinator;
 
+import dev.shunt.admin.SourceHost;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Ledger;
@@ -14,6 +15,7 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** One coordinator's time in office, and the means that all its parts share. */
 final class Term {
@@ -59,6 +61,15 @@ final class Term {
 
     Limits limits() {
         return surroundings.limits();
+    }
+
+    SourceHost sources() {
+        return surroundings.sources();
+    }
+
+    /** For work that blocks. */
+    <T> CompletableFuture<T> inBackground(Supplier<T> work) {
+        return CompletableFuture.supplyAsync(work, surroundings.background());
     }
 
     /** Fails if the outcome is unknown. */

@@ -4,6 +4,7 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One transaction.
@@ -12,6 +13,10 @@ import java.util.List;
  * @param changes in order; a later change of a key wins
  * @param reads keys that must not have been written since they were read
  */
-public record Write(List<Catalog.Writable> tables, List<RowChange> changes, List<KeyRead> reads) {
+public record Write(
+        List<Catalog.Writable> tables, List<RowChange> changes, List<KeyRead> reads, Optional<Bookmark> bookmark) {
+    /** The most that one change's key and row may hold together. */
+    public static final int MAX_ROW_BYTES = 2 << 20;
+
     public record KeyRead(StoreId table, byte[] key, CommitPoint readAt) {}
 }

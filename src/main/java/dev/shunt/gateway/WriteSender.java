@@ -65,15 +65,17 @@ final class WriteSender {
                         .toArray(),
                 write.reads().stream()
                         .mapToLong(read -> read.readAt().position())
-                        .toArray());
+                        .toArray(),
+                write.bookmark());
     }
 
     private static List<ChangeBlock> cut(List<RowChange> changes) {
         var blocks = new ArrayList<ChangeBlock>();
         var block = new ChangeBlock.Builder();
         for (RowChange change : changes) {
-            if (change.key().length + change.row().length > PIECE_BYTES * 4) {
-                throw new SqlException(SqlState.LIMIT_EXCEEDED, "a row may take at most " + PIECE_BYTES * 4 + " bytes");
+            if (change.key().length + change.row().length > Write.MAX_ROW_BYTES) {
+                throw new SqlException(
+                        SqlState.LIMIT_EXCEEDED, "a row may take at most " + Write.MAX_ROW_BYTES + " bytes");
             }
             if (block.size() >= PIECE_BYTES) {
                 blocks.add(block.build());

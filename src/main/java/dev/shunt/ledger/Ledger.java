@@ -1,5 +1,6 @@
 package dev.shunt.ledger;
 
+import dev.shunt.database.Bookmark;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
 import dev.shunt.log.LogApplier;
@@ -62,6 +63,11 @@ public final class Ledger implements LogApplier {
     /** The memory that writes take on every seat, or will once all their pieces have come. */
     public synchronized long heldBytes() {
         return transactions.backlog().bytes() + transactions.reservedBytes();
+    }
+
+    /** As of {@link #committed}. */
+    public synchronized List<Bookmark> bookmarks() {
+        return transactions.bookmarks();
     }
 
     public synchronized List<WritePart.Id> unfinishedWrites() {

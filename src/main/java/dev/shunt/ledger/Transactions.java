@@ -1,5 +1,6 @@
 package dev.shunt.ledger;
 
+import dev.shunt.database.Bookmark;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.WritePart;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Decides each transaction once, and puts those that commit into the backlog, whole. */
 final class Transactions {
@@ -20,24 +22,31 @@ final class Transactions {
             Backlog.Saved backlog,
             List<RecentKeys.Written> recentKeys,
             List<Outcomes.Gateway> outcomes,
-            List<Staged> staged) {}
+            List<Staged> staged,
+            List<Bookmark> bookmarks) {}
 
-    static final Saved EMPTY = new Saved(Backlog.EMPTY, List.of(), List.of(), List.of());
+    static final Saved EMPTY = new Saved(Backlog.EMPTY, List.of(), List.of(), List.of(), List.of());
 
     private final Backlog backlog;
     private final RecentKeys recentKeys;
     private final Outcomes outcomes;
     private final Map<WritePart.Id, Staged> staged = new LinkedHashMap<>();
+    private final Map<String, Bookmark> bookmarks = new TreeMap<>();
 
     Transactions(Saved saved) {
         backlog = new Backlog(saved.backlog);
         recentKeys = new RecentKeys(saved.recentKeys);
         outcomes = new Outcomes(saved.outcomes);
         saved.staged.forEach(partial -> staged.put(partial.transaction, partial));
+        saved.bookmarks.forEach(bookmark -> bookmarks.put(bookmark.name(), bookmark));
     }
 
     Saved save() {
-        return new Saved(backlog.save(), recentKeys.save(), outcomes.save(), List.copyOf(staged.values()));
+        return new Saved(backlog.save(), recentKeys.save(), outcomes.save(), List.copyOf(staged.values()), bookmarks());
+    }
+
+    List<Bookmark> bookmarks() {
+        return List.copyOf(bookmarks.values());
     }
 
     Backlog backlog() {
@@ -86,13 +95,24 @@ final class Transactions {
         if (!Arrays.stream(conditions.tables()).allMatch(liveTables::contains)) {
             return new Outcome.StaleCatalog();
         }
-        if (recentKeys.conflictsWith(conditions)) {
+        if (recentKeys.conflictsWith(conditions)
+                || !conditions.bookmark().map(this::isNext).orElse(true)) {
             return new Outcome.Conflict();
+        }
+        conditions.bookmark().ifPresent(bookmark -> bookmarks.put(bookmark.name(), bookmark));
+        if (conditions.bookmark().isPresent() && blocks.getFirst().rows() == 0) {
+            // A source that only notes its position must not cost an idle cluster an epoch.
+            return new Outcome.Committed(backlog.end());
         }
         for (int i = 0; i < blocks.size(); i++) {
             backlog.add(blocks.get(i), i == blocks.size() - 1);
             recentKeys.add(backlog.end(), blocks.get(i));
         }
         return new Outcome.Committed(backlog.end());
+    }
+
+    private boolean isNext(Bookmark bookmark) {
+        Bookmark last = bookmarks.get(bookmark.name());
+        return bookmark.version() == (last == null ? 0 : last.version()) + 1;
     }
 }

@@ -7,6 +7,7 @@ import dev.shunt.loop.ThreadLoop;
 import dev.shunt.pgwire.SqlServer;
 import dev.shunt.query.spill.SpillSpace;
 import dev.shunt.replica.DiskReplicas;
+import dev.shunt.sources.Sources;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.Standing;
 import dev.shunt.transport.NettyTransport;
@@ -73,7 +74,13 @@ public final class Node {
                 settings.firstStart(),
                 coordinator.ledger(),
                 memory.logBytes());
-        coordinator.attach(log, transport, shape, memory.limits(folder.shape().orElse(shape)), background);
+        coordinator.attach(
+                log,
+                transport,
+                shape,
+                memory.limits(folder.shape().orElse(shape)),
+                background,
+                new Sources(gateway, coordinator.ledger()::bookmarks));
 
         CompletableFuture<Void> removed = new Directory(
                         settings, new ThreadLoop("directory"), transport, known -> connect(known, transport, log))

@@ -1,5 +1,6 @@
 package dev.shunt.protocol;
 
+import dev.shunt.database.Bookmark;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Partitioner;
 import dev.shunt.dataflow.StoreId;
@@ -26,7 +27,11 @@ public record WritePart(
      * @param tables a {@link #fingerprint} of each table definition that the rows were checked against
      * @param keysRead a {@link #keyHash} of each key that must not have been written after its point in {@code readAt}
      */
-    public record Conditions(long[] tables, long[] keysRead, long[] readAt) {}
+    public record Conditions(long[] tables, long[] keysRead, long[] readAt, Optional<Bookmark> bookmark) {
+        public Conditions(long[] tables, long[] keysRead, long[] readAt) {
+            this(tables, keysRead, readAt, Optional.empty());
+        }
+    }
 
     /** A collision can only refuse a write that could have been let in. */
     public static long keyHash(StoreId table, byte[] key) {

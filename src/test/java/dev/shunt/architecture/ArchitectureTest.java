@@ -48,6 +48,7 @@ class ArchitectureTest {
         assertThat(usersOf("org.apache.ratis")).containsOnly("log");
         assertThat(usersOf("io.netty")).containsOnly("transport");
         assertThat(usersOf("org.rocksdb")).containsOnly("storage");
+        assertThat(usersOf("org.apache.kafka")).containsOnly("sources");
         assertThat(usersOf("picocli")).containsOnly("cli");
     }
 

@@ -6,6 +6,7 @@ import dev.shunt.admin.Estimate;
 import dev.shunt.admin.PlanOptions;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.coordinator.CoordinatorService;
+import dev.shunt.database.Bookmark;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.dataflow.RowChange;
@@ -94,6 +95,30 @@ class LedgerTest {
         assertThat(write(part(3, 0, "x", read("b", 1)))).isEqualTo(new WriteResult.Decided(new Outcome.Conflict()));
         assertThat(write(part(4, 0, "x", read("a", 1))))
                 .isEqualTo(new WriteResult.Decided(new Outcome.Committed(new CommitPoint(3))));
+    }
+
+    @Test
+    void ofTwoWritesFromTheSameBookmarkOnlyTheFirstCommitsAlsoAfterASnapshot() throws IOException {
+        write(part(1, 0, "a", moves(new Bookmark("feed", 1, "after a"))));
+        restart();
+        for (long version : List.of(1L, 3L)) {
+            assertThat(write(part(1 + version, 0, "z", moves(new Bookmark("feed", version, "after z")))))
+                    .isEqualTo(new WriteResult.Decided(new Outcome.Conflict()));
+        }
+        assertThat(ledger.committed()).isEqualTo(new CommitPoint(1));
+        assertThat(ledger.bookmarks()).containsExactly(new Bookmark("feed", 1, "after a"));
+
+        write(part(5, 0, "b", moves(new Bookmark("feed", 2, "after b"))));
+        assertThat(ledger.committed()).isEqualTo(new CommitPoint(2));
+        assertThat(ledger.bookmarks()).containsExactly(new Bookmark("feed", 2, "after b"));
+    }
+
+    @Test
+    void aBookmarkStaysIfItsRowsAreRefused() {
+        var stale = new WritePart.Conditions(
+                new long[] {42}, new long[0], new long[0], Optional.of(new Bookmark("feed", 1, "after a")));
+        write(part(1, 0, "a", Optional.of(stale)));
+        assertThat(ledger.bookmarks()).isEmpty();
     }
 
     @Test
@@ -288,6 +313,10 @@ class LedgerTest {
                                 Optional.empty(),
                                 Optional.empty()),
                         0));
+    }
+
+    private static Optional<WritePart.Conditions> moves(Bookmark bookmark) {
+        return Optional.of(new WritePart.Conditions(new long[0], new long[0], new long[0], Optional.of(bookmark)));
     }
 
     private static Optional<WritePart.Conditions> read(String key, long point) {

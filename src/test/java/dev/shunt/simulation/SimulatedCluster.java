@@ -164,7 +164,12 @@ final class SimulatedCluster implements Observer {
         SimulatedThread coordinatorThread = process.newThread();
         var coordinator = new CoordinatorService(coordinatorThread);
         coordinator.attach(
-                log.join(process, coordinator.ledger()), transport, setup.shape(), setup.limits(), background);
+                log.join(process, coordinator.ledger()),
+                transport,
+                setup.shape(),
+                setup.limits(),
+                background,
+                new NoSources());
 
         var client = new Client(world, audits, gateway);
         members.put(node, new Member(process, coordinatorThread, replicas, client));

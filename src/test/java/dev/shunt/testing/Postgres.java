@@ -21,7 +21,7 @@ public final class Postgres {
     private static final Path DEBIAN_INSTALLS = Path.of("/usr/lib/postgresql");
     private static final String SETTINGS = "-c listen_addresses=127.0.0.1 -c fsync=off -c synchronous_commit=off"
             + " -c full_page_writes=off -c jit=off -c timezone=UTC -c max_locks_per_transaction=1024"
-            + " -c log_min_messages=fatal -c log_min_error_statement=fatal";
+            + " -c wal_level=logical -c log_min_messages=fatal -c log_min_error_statement=fatal";
 
     private static Postgres shared;
 

@@ -4,6 +4,8 @@ import dev.shunt.admin.Estimate;
 import dev.shunt.admin.Protocol;
 import dev.shunt.admin.Protocol.MigrationReport;
 import dev.shunt.admin.Protocol.Status;
+import dev.shunt.admin.SourceSpec;
+import dev.shunt.admin.SourceStatus;
 import dev.shunt.admin.TableChange;
 import dev.shunt.admin.Units;
 import dev.shunt.topology.Standing;
@@ -83,7 +85,27 @@ public final class Reports {
                                 node.replicasBehind(),
                                 node.endpoint(),
                                 node.host())));
+        if (!status.sources().isEmpty()) {
+            text.add("").add("source            kind      state           changes  rejected           lag  detail");
+            status.sources().forEach(source -> text.add(source(source)));
+        }
         return text.toString();
+    }
+
+    private static String source(SourceStatus source) {
+        String unit = source.kind() == SourceSpec.Kind.POSTGRES ? " B" : "";
+        return String.format(
+                Locale.ROOT,
+                "%-16s  %-8s  %-9s  %,12d  %,8d  %12s  %s",
+                source.name(),
+                Words.lower(source.kind()),
+                Words.lower(source.state()),
+                source.changes(),
+                source.rejected(),
+                source.lag()
+                        .map(lag -> String.format(Locale.ROOT, "%,d%s", lag, unit))
+                        .orElse(""),
+                source.detail());
     }
 
     private static String catchingUp(Protocol.CatchingUp frozen) {

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** A transaction's changes, in order. They are indexed by key only if the transaction goes on to read. */
 final class WriteBuffer {
@@ -54,7 +55,7 @@ final class WriteBuffer {
     }
 
     Write toWrite() {
-        return new Write(List.copyOf(tables.values()), changes, reads);
+        return new Write(List.copyOf(tables.values()), changes, reads, Optional.empty());
     }
 
     /** Lays the changes made so far over a snapshot. Later ones will not show in it. */

@@ -61,11 +61,11 @@ public final class RowEncoder {
     }
 
     /** Looks only at the row's key columns. */
-    RowChange delete(Object[] row) {
+    public RowChange delete(Object[] row) {
         return RowChange.delete(table.store().id(), key(row));
     }
 
-    List<Object> keyValues(Object[] row) {
+    public List<Object> keyValues(Object[] row) {
         return Arrays.stream(keyColumns).mapToObj(column -> row[column]).toList();
     }
 

@@ -1,0 +1,21 @@
+package dev.shunt.admin;
+
+import java.util.List;
+
+/** What the coordinator knows of sources: they run on its node for as long as it leads, and it passes on commands. */
+public interface SourceHost {
+    /** Starts the sources that are not running. Does not block. */
+    void review();
+
+    /** Does not block, or wait for them to end: whoever runs them next fences them. */
+    void stop();
+
+    /** Does not block. */
+    List<SourceStatus> status();
+
+    /** Blocks until the log has the change. */
+    Protocol.SourceChanges declare(Protocol.DeclareSources request);
+
+    /** Blocks until the log has the change. */
+    Protocol.SourceChanges reset(String name);
+}

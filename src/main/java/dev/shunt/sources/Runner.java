@@ -1,0 +1,139 @@
+package dev.shunt.sources;
+
+import dev.shunt.admin.SourceStatus;
+import dev.shunt.admin.SourceStatus.State;
+import dev.shunt.database.Database;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.sources.kafka.KafkaReader;
+import dev.shunt.sources.postgres.PostgresReader;
+import dev.shunt.sources.sink.Activity;
+import dev.shunt.sources.sink.Halt;
+import dev.shunt.sources.sink.Register;
+import dev.shunt.sources.sink.Sink;
+import dev.shunt.sources.sink.SourceRecord;
+import dev.shunt.value.SqlException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One source's thread. Whatever ends a run, the next one starts from the position in the log. */
+final class Runner {
+    private static final Logger LOG = LoggerFactory.getLogger(Runner.class);
+
+    private static final Duration POLL = Duration.ofMillis(50);
+    private static final Duration RETRY_AFTER = Duration.ofSeconds(1);
+    /** What stopped a source may be mended in the other system, which does not tell us. */
+    private static final Duration RETRY_STOPPED_AFTER = Duration.ofSeconds(30);
+
+    private static final Activity STARTING = new Activity(State.STARTING, "", Optional.empty());
+    private static final Activity REMOVED = new Activity(
+            State.REMOVED,
+            "it keeps its position, and PostgreSQL its log from there on, until shunt reset-source",
+            Optional.empty());
+
+    private final String name;
+    private final Database database;
+    private final Register register;
+    private final Thread thread;
+    private volatile Activity activity = STARTING;
+    private volatile boolean stopped;
+
+    private Runner(String name, Database database, Register register) {
+        this.name = name;
+        this.database = database;
+        this.register = register;
+        thread = Thread.ofPlatform().name("source-" + name).daemon().unstarted(this::run);
+    }
+
+    static Runner start(String name, Database database, Register register) {
+        var runner = new Runner(name, database, register);
+        runner.thread.start();
+        return runner;
+    }
+
+    void stop() {
+        stopped = true;
+        thread.interrupt();
+    }
+
+    boolean hasEnded() {
+        return !thread.isAlive();
+    }
+
+    Optional<SourceStatus> status() {
+        return register.read(name).record().map(record -> {
+            Activity now = record.removed() ? REMOVED : activity;
+            return new SourceStatus(
+                    name,
+                    record.spec().kind(),
+                    now.state(),
+                    now.detail(),
+                    record.changes(),
+                    record.rejected(),
+                    now.lag());
+        });
+    }
+
+    private void run() {
+        while (!stopped) {
+            Register.Entry entry = register.read(name);
+            if (entry.record().isEmpty()) {
+                return;
+            } else if (entry.record().get().removed()) {
+                await(RETRY_STOPPED_AFTER, () -> register.version(name) != entry.version());
+            } else {
+                runOnce(entry);
+            }
+        }
+    }
+
+    private void runOnce(Register.Entry entry) {
+        try (var sink = new Sink(database, register, entry, this::show)) {
+            sink.claim();
+            read(entry.record().orElseThrow(), sink);
+        } catch (Halt halt) {
+            pauseAfter(halt);
+        } catch (SqlException clusterTrouble) {
+            pauseAfter(Halt.retrying(clusterTrouble.getMessage()));
+        } catch (RuntimeException bug) {
+            // Left uncaught it would end this node, and then each coordinator that took over.
+            LOG.error("source {} failed", name, bug);
+            pauseAfter(Halt.stopped("internal error: " + bug));
+        }
+    }
+
+    private static void read(SourceRecord record, Sink sink) {
+        record.spec().postgres().ifPresent(server -> PostgresReader.run(server, sink));
+        record.spec().kafka().ifPresent(brokers -> KafkaReader.run(brokers, sink));
+    }
+
+    private void pauseAfter(Halt halt) {
+        long version = register.version(name);
+        Catalog catalog = database.recentCatalog();
+        show(new Activity(halt.state(), halt.getMessage(), Optional.empty()));
+        Duration pause = halt.state() == State.STOPPED
+                ? RETRY_STOPPED_AFTER
+                : halt.state() == State.RETRYING ? RETRY_AFTER : POLL;
+        await(
+                pause,
+                () -> register.version(name) != version
+                        || !database.recentCatalog().tables().equals(catalog.tables()));
+    }
+
+    private void show(Activity next) {
+        if (next.state() != activity.state() && !stopped) {
+            LOG.info("source {} is {}: {}", name, next.state(), next.detail());
+        }
+        activity = next;
+    }
+
+    private void await(Duration atMost, BooleanSupplier hasChanged) {
+        long start = System.nanoTime();
+        while (!stopped && !hasChanged.getAsBoolean() && System.nanoTime() - start < atMost.toNanos()) {
+            LockSupport.parkNanos(POLL.toNanos());
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package dev.shunt.sources;
+
+import dev.shunt.admin.Protocol.DeclareSources;
+import dev.shunt.admin.Protocol.SourceChanges;
+import dev.shunt.admin.SourceHost;
+import dev.shunt.admin.SourceSpec;
+import dev.shunt.admin.SourceStatus;
+import dev.shunt.database.Bookmark;
+import dev.shunt.database.Database;
+import dev.shunt.sources.postgres.PostgresReader;
+import dev.shunt.sources.sink.Register;
+import dev.shunt.sources.sink.SourceRecord;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/** Keeps a {@link Runner} going for each source in the log, and changes which sources there are. */
+public final class Sources implements SourceHost {
+    private final Database database;
+    private final Register register;
+    private final Map<String, Runner> runners = new ConcurrentHashMap<>();
+
+    /** {@code bookmarks} gives those of this node's ledger. */
+    public Sources(Database database, Supplier<List<Bookmark>> bookmarks) {
+        this.database = database;
+        register = new Register(database, bookmarks);
+    }
+
+    @Override
+    public void review() {
+        runners.values().removeIf(Runner::hasEnded);
+        for (String name : register.names()) {
+            runners.computeIfAbsent(name, _ -> Runner.start(name, database, register));
+        }
+    }
+
+    @Override
+    public void stop() {
+        runners.values().forEach(Runner::stop);
+        runners.clear();
+    }
+
+    @Override
+    public List<SourceStatus> status() {
+        review();
+        return register.names().stream()
+                .flatMap(name -> Optional.ofNullable(runners.get(name)).flatMap(Runner::status).stream())
+                .toList();
+    }
+
+    @Override
+    public SourceChanges declare(DeclareSources request) {
+        var names = new TreeSet<>(register.names());
+        names.addAll(request.sources().keySet());
+        var changes = new ArrayList<String>();
+        for (String name : names) {
+            Optional<SourceSpec> wanted = Optional.ofNullable(request.sources().get(name));
+            Optional<SourceSpec> live = register.read(name)
+                    .record()
+                    .filter(record -> !record.removed())
+                    .map(SourceRecord::spec);
+            if (wanted.equals(live)) {
+                continue;
+            }
+            changes.add(
+                    "%s source %s.".formatted(wanted.isEmpty() ? "Remove" : live.isEmpty() ? "Add" : "Change", name));
+            if (!request.dryRun()) {
+                register.update(name, record -> redeclare(name, record, wanted));
+            }
+        }
+        return new SourceChanges(changes);
+    }
+
+    @Override
+    public SourceChanges reset(String name) {
+        SourceRecord before = register.update(
+                        name, record -> record.filter(found -> !found.removed()).map(SourceRecord::reset))
+                .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_OBJECT, "there is no source " + name));
+        var changes = new ArrayList<String>();
+        changes.add("Source %s %s.".formatted(name, before.removed() ? "is forgotten" : "starts from the beginning"));
+        before.spec()
+                .postgres()
+                .flatMap(server -> PostgresReader.release(server, before))
+                .ifPresent(changes::add);
+        return new SourceChanges(changes);
+    }
+
+    private static Optional<SourceRecord> redeclare(
+            String name, Optional<SourceRecord> record, Optional<SourceSpec> wanted) {
+        if (wanted.isEmpty()) {
+            return record.map(SourceRecord::remove);
+        }
+        if (record.isPresent() && record.get().spec().kind() != wanted.get().kind()) {
+            throw new SqlException(
+                    SqlState.NOT_IN_PREREQUISITE_STATE,
+                    "source %s has a position in another kind of system; give the new source another name"
+                            .formatted(name));
+        }
+        return Optional.of(record.map(found -> found.declare(wanted.get())).orElse(SourceRecord.of(wanted.get())));
+    }
+}

@@ -1,0 +1,55 @@
+package dev.shunt.sources.kafka;
+
+import dev.shunt.admin.SourceSpec;
+import dev.shunt.sources.sink.Halt;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Properties;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+
+/** Makes a source's client, from the operator's file of properties and the settings that exactness depends on. */
+final class Consumers {
+    private Consumers() {}
+
+    static Consumer<byte[], byte[]> open(SourceSpec.Kafka spec, String source) {
+        var properties = new Properties();
+        properties.put(ConsumerConfig.CLIENT_ID_CONFIG, "shunt-" + source);
+        properties.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 10_000);
+        properties.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, 8 << 20);
+        properties.put(ConsumerConfig.RECEIVE_BUFFER_CONFIG, -1);
+        spec.propertiesFile().ifPresent(file -> load(file, properties));
+        properties.put(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, spec.brokers());
+        properties.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
+        properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+        properties.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
+        // If the broker has deleted records that we have not read, that must be an error and not a jump.
+        properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+        try {
+            return new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+        } catch (KafkaException e) {
+            Throwable cause = e;
+            while (cause.getCause() != null) {
+                cause = cause.getCause();
+            }
+            // The parser of sasl.jaas.config quotes pieces of it, and so perhaps of the password.
+            throw Halt.stopped("Kafka's client refuses its settings: "
+                    + (cause instanceof ConfigException
+                            ? cause.getMessage()
+                            : cause.getClass().getSimpleName()));
+        }
+    }
+
+    private static void load(String file, Properties properties) {
+        try (var reader = Files.newBufferedReader(Path.of(file))) {
+            properties.load(reader);
+        } catch (IOException e) {
+            throw Halt.stopped("the coordinator cannot read the properties file: " + e);
+        }
+    }
+}

@@ -1,0 +1,161 @@
+package dev.shunt.sources.kafka;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.shunt.admin.SourceSpec;
+import dev.shunt.sources.sink.Target;
+import dev.shunt.sources.sink.Unreadable;
+import dev.shunt.value.Interval;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.Type;
+import dev.shunt.value.ValueText;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
+import java.util.Base64;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/**
+ * Reads a JSON value for a column. Debezium's encodings are first turned into PostgreSQL's text, so ranges, rounding and
+ * lengths are judged as for any other write. Nothing is guessed: "1234" is a decimal both as text and in Base64, and a
+ * count since 1970 may be of any unit, so without a schema the source's settings must say.
+ */
+final class FieldDecoder {
+    private static final Pattern ZONED = Pattern.compile("\\d{4}-\\d\\d-\\d\\dT[\\d:.]+(Z|[+-]\\d\\d:\\d\\d)");
+    private static final DateTimeFormatter DATE = DateTimeFormatter.ofPattern("yyyy-MM-dd", Locale.ROOT);
+
+    private final SourceSpec.Kafka spec;
+    private final Target target;
+
+    FieldDecoder(SourceSpec.Kafka spec, Target target) {
+        this.spec = spec;
+        this.target = target;
+    }
+
+    /** {@code schema} is Kafka Connect's for the field, or a missing node. */
+    Object decode(int column, JsonNode value, JsonNode schema) {
+        if (value.isNull() || value.isMissingNode()) {
+            return null;
+        }
+        Type type = target.columns().get(column).type();
+        try {
+            return ValueText.parse(schema.isObject() ? described(value, schema, type) : undescribed(value, type), type);
+        } catch (SqlException | IllegalArgumentException | DateTimeException | ArithmeticException e) {
+            throw new Unreadable(target.columns().get(column), e.getMessage());
+        }
+    }
+
+    private static String described(JsonNode value, JsonNode schema, Type type) {
+        return switch (schema.path("name").asText()) {
+            case "org.apache.kafka.connect.data.Decimal" ->
+                value.isTextual()
+                        ? decimal(
+                                value,
+                                Integer.parseInt(
+                                        schema.path("parameters").path("scale").asText()))
+                        : value.asText();
+            case "io.debezium.data.VariableScaleDecimal" -> variableDecimal(value);
+            case "io.debezium.time.Date", "org.apache.kafka.connect.data.Date" -> date(value);
+            case "io.debezium.time.Timestamp", "org.apache.kafka.connect.data.Timestamp" ->
+                timestamp(value, ChronoUnit.MILLIS);
+            case "io.debezium.time.MicroTimestamp" -> timestamp(value, ChronoUnit.MICROS);
+            case "io.debezium.time.NanoTimestamp" -> timestamp(value, ChronoUnit.NANOS);
+            case "io.debezium.time.MicroDuration" -> interval(value);
+            default -> plain(value, type);
+        };
+    }
+
+    private String undescribed(JsonNode value, Type type) {
+        Type.Kind kind = type.kind();
+        if (kind == Type.Kind.NUMERIC && value.isObject()) {
+            return variableDecimal(value);
+        } else if (kind == Type.Kind.NUMERIC && value.isTextual() && decimals() == SourceSpec.Decimals.PRECISE) {
+            require(
+                    type.precision() != Type.UNCONSTRAINED,
+                    "without a schema, a precise decimal needs the column to have its scale");
+            return decimal(value, type.scale());
+        } else if (kind == Type.Kind.DATE && value.isNumber()) {
+            return date(value);
+        } else if (kind == Type.Kind.TIMESTAMP && value.isNumber()) {
+            require(
+                    spec.timestamps().isPresent(),
+                    "it is a number with no schema; set timestamps to millis, micros or nanos");
+            return timestamp(value, ChronoUnit.valueOf(spec.timestamps().get().name()));
+        } else if (kind == Type.Kind.INTERVAL && value.isNumber() && spec.format() == SourceSpec.Format.DEBEZIUM) {
+            return interval(value);
+        }
+        return plain(value, type);
+    }
+
+    private SourceSpec.Decimals decimals() {
+        require(
+                spec.decimals().isPresent() || spec.format() == SourceSpec.Format.JSON,
+                "it is a string with no schema; set decimals to precise or string, as in Debezium");
+        return spec.decimals().orElse(SourceSpec.Decimals.STRING);
+    }
+
+    /** An instant with a zone becomes UTC, as it does from a PostgreSQL source. */
+    private static String plain(JsonNode value, Type type) {
+        if (value.isContainerNode()) {
+            return value.toString();
+        }
+        String text = value.asText();
+        return type.kind() == Type.Kind.TIMESTAMP && ZONED.matcher(text).matches()
+                ? timestamp(OffsetDateTime.parse(text).toInstant())
+                : text;
+    }
+
+    private static String variableDecimal(JsonNode value) {
+        require(value.path("scale").isInt(), "a decimal needs a scale and a value");
+        return decimal(value.path("value"), value.get("scale").intValue());
+    }
+
+    private static String decimal(JsonNode base64, int scale) {
+        require(base64.isTextual(), "a precise decimal must be in Base64");
+        return new BigDecimal(new BigInteger(Base64.getDecoder().decode(base64.textValue())), scale).toString();
+    }
+
+    private static String date(JsonNode days) {
+        LocalDate date = LocalDate.ofEpochDay(count(days));
+        return day(date) + era(date);
+    }
+
+    private static String timestamp(JsonNode count, ChronoUnit unit) {
+        return timestamp(Instant.EPOCH.plus(count(count), unit));
+    }
+
+    private static String timestamp(Instant instant) {
+        LocalDateTime time = LocalDateTime.ofInstant(instant, ZoneOffset.UTC);
+        return day(time.toLocalDate()) + ' ' + time.toLocalTime() + era(time.toLocalDate());
+    }
+
+    private static String day(LocalDate date) {
+        return DATE.format(date).replace("+", "");
+    }
+
+    private static String era(LocalDate date) {
+        return date.getYear() < 1 ? " BC" : "";
+    }
+
+    private static String interval(JsonNode micros) {
+        return ValueText.format(new Interval(0, 0, count(micros)));
+    }
+
+    private static long count(JsonNode value) {
+        require(value.isIntegralNumber() && value.canConvertToLong(), "a date or time must be a whole number");
+        return value.longValue();
+    }
+
+    private static void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new IllegalArgumentException(otherwise);
+        }
+    }
+}

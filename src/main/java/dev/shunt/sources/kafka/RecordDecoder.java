@@ -1,0 +1,108 @@
+package dev.shunt.sources.kafka;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.shunt.admin.SourceSpec;
+import dev.shunt.sources.kafka.Documents.Document;
+import dev.shunt.sources.sink.Target;
+import dev.shunt.sources.sink.Unreadable;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads one topic's records. Fields match columns by name; other fields are ignored, and other columns take defaults. */
+final class RecordDecoder {
+    /** What Debezium sends for a large value that an update left alone, as PostgreSQL's log does not have it. */
+    private static final String UNAVAILABLE = "__debezium_unavailable_value";
+
+    private final boolean debezium;
+    private final Target target;
+    private final List<String> names;
+    private final FieldDecoder fields;
+    private final Documents keys = new Documents();
+    private final Documents values = new Documents();
+
+    RecordDecoder(SourceSpec.Kafka spec, Target target) {
+        this.target = target;
+        debezium = spec.format() == SourceSpec.Format.DEBEZIUM;
+        names = target.columnNames();
+        fields = new FieldDecoder(spec, target);
+    }
+
+    /** Either may be null. A record with no value is a tombstone, and deletes the row that its key names. */
+    Effect decode(byte[] key, byte[] value) {
+        Document document = value == null ? null : values.parse(value);
+        if (document == null || document.payload().isNull()) {
+            return new Effect.Delete(keyOf(key));
+        }
+        if (!debezium) {
+            return upsert(document);
+        }
+        String operation = document.payload().path("op").asText();
+        return switch (operation) {
+            case "c", "r", "u" -> upsert(part(document, "after"));
+            case "d" ->
+                new Effect.Delete(
+                        document.payload().hasNonNull("before") ? keyIn(part(document, "before")) : keyOf(key));
+            case "t" -> new Effect.Truncate();
+            default -> throw new Unreadable("it is not a change from Debezium, as its op is \"" + operation + '"');
+        };
+    }
+
+    private Effect upsert(Document record) {
+        if (!record.payload().isObject()) {
+            throw new Unreadable("its row is not a JSON object");
+        }
+        Object[] row = target.newRow();
+        var unchanged = new ArrayList<Integer>();
+        for (int column = 0; column < row.length; column++) {
+            JsonNode value = record.payload().get(names.get(column));
+            if (value != null && UNAVAILABLE.equals(value.textValue())) {
+                unchanged.add(column);
+            } else if (value != null) {
+                row[column] = fields.decode(column, value, schemaOf(record.schema(), names.get(column)));
+            }
+        }
+        return new Effect.Upsert(row, unchanged);
+    }
+
+    /** A key is an object of the key's columns. If there is only one, it may also be its value, as JSON or bare text. */
+    private Object[] keyOf(byte[] key) {
+        if (key == null) {
+            throw new Unreadable("it deletes a row, but has no key");
+        }
+        String text = new String(key, StandardCharsets.UTF_8);
+        if (text.startsWith("{") || target.keyColumns().size() > 1) {
+            return keyIn(keys.parse(key));
+        }
+        var row = new Object[names.size()];
+        int column = target.keyColumns().getFirst();
+        row[column] = text.startsWith("\"")
+                ? fields.decode(column, keys.parse(key).payload(), MissingNode.getInstance())
+                : target.parse(column, text);
+        return row;
+    }
+
+    private Object[] keyIn(Document record) {
+        var row = new Object[names.size()];
+        boolean bare = record.payload().isValueNode() && target.keyColumns().size() == 1;
+        for (int column : target.keyColumns()) {
+            Document field = bare ? record : part(record, names.get(column));
+            row[column] = fields.decode(column, field.payload(), field.schema());
+        }
+        return row;
+    }
+
+    private static Document part(Document whole, String field) {
+        return new Document(schemaOf(whole.schema(), field), whole.payload().path(field));
+    }
+
+    private static JsonNode schemaOf(JsonNode struct, String name) {
+        for (JsonNode field : struct.path("fields")) {
+            if (name.equals(field.path("field").textValue())) {
+                return field;
+            }
+        }
+        return MissingNode.getInstance();
+    }
+}

@@ -1,0 +1,109 @@
+package dev.shunt.sources.postgres;
+
+import dev.shunt.admin.SourceStatus.State;
+import dev.shunt.sources.postgres.Position.Copy;
+import dev.shunt.sources.sink.Sink;
+import dev.shunt.sources.sink.Target;
+import dev.shunt.sources.sink.Unreadable;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import org.postgresql.PGConnection;
+import org.postgresql.replication.ReplicationSlotInfo;
+
+/**
+ * Copies tables from a snapshot whose place in the server's log is known. A snapshot dies with its connection, so after
+ * a crash the unfinished table is emptied and copied from a later one. Finished tables are kept, as the stream skips
+ * for each table just the transactions that its own copy holds.
+ */
+final class Copier {
+    private static final int ROWS_PER_FETCH = 1_000;
+
+    private final Server server;
+    private final Sink sink;
+    private Position position;
+
+    Copier(Server server, Sink sink, Position position) {
+        this.server = server;
+        this.sink = sink;
+        this.position = position;
+    }
+
+    /** Gives the position that it has committed. */
+    Position copyUnfinished(List<Origin> origins) throws SQLException {
+        List<Origin> unfinished = origins.stream()
+                .filter(origin -> position.copyOf(origin.target()).lsn().isEmpty())
+                .toList();
+        if (unfinished.isEmpty()) {
+            return position;
+        }
+        for (Origin origin : unfinished) {
+            sink.report(State.COPYING, "emptying " + origin.target().name(), Optional.empty());
+            sink.empty(origin.target(), position);
+        }
+        sink.commit(position);
+        sink.report(State.COPYING, "waiting for the server's open transactions to end", Optional.empty());
+        try (Connection connection = server.connectToCopy()) {
+            long lsn = beginSnapshot(connection);
+            for (Origin origin : unfinished) {
+                copy(origin, connection, lsn);
+                position = position.copied(origin.target(), new Copy(origin.oid(), origin.columns(), Optional.of(lsn)));
+                sink.commit(position);
+            }
+        }
+        return position;
+    }
+
+    /** Only making a slot gives a snapshot together with its exact place. This slot goes with its connection. */
+    private long beginSnapshot(Connection connection) throws SQLException {
+        try (Connection replication = server.connectToReplicate();
+                Statement statement = connection.createStatement()) {
+            ReplicationSlotInfo slot = replication
+                    .unwrap(PGConnection.class)
+                    .getReplicationAPI()
+                    .createReplicationSlot()
+                    .logical()
+                    .withSlotName("shunt_copy_%08x"
+                            .formatted(ThreadLocalRandom.current().nextInt()))
+                    .withOutputPlugin(Slot.PLUGIN)
+                    .withTemporaryOption()
+                    .make();
+            connection.setAutoCommit(false);
+            statement.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
+            statement.execute("SET TRANSACTION SNAPSHOT '" + slot.getSnapshotName() + "'");
+            return slot.getConsistentPoint().asLong();
+        }
+    }
+
+    private void copy(Origin origin, Connection connection, long lsn) throws SQLException {
+        Target target = origin.target();
+        var layout = new RowLayout(target, origin.columns());
+        try (Statement statement = connection.createStatement()) {
+            statement.setEscapeProcessing(false);
+            statement.setFetchSize(ROWS_PER_FETCH);
+            try (ResultSet rows = statement.executeQuery(origin.select())) {
+                for (long count = 1; rows.next(); count++) {
+                    var tuple = new Tuple(Server.texts(rows, origin.columns().size()));
+                    try {
+                        sink.add(target.upsert(layout.row(tuple)));
+                    } catch (Unreadable why) {
+                        String place =
+                                "row %d of the copy of %s at %s".formatted(count, target.name(), Server.show(lsn));
+                        sink.reject(place, layout.describe("copy", tuple), why);
+                    }
+                    sink.endTransaction();
+                    if (sink.isDue()) {
+                        sink.commit(position);
+                        String detail = String.format(Locale.ROOT, "%,d rows of %s", count, target.name());
+                        sink.report(State.COPYING, detail, Optional.empty());
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package dev.shunt.sources.postgres;
+
+import dev.shunt.sources.sink.Halt;
+import dev.shunt.sources.sink.Target;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * A table on the server, checked to be one whose stream can keep its target equal to it.
+ *
+ * @param columns those that the target has too
+ * @param select gives those columns of the rows that the publication covers
+ */
+record Origin(Target target, long oid, List<String> columns, String select) {
+    /** Row filters and column lists came with PostgreSQL 15, hence the detour through JSON. */
+    private static final String TABLE = """
+            SELECT c.oid, format('%s%I.%I', CASE c.relkind WHEN 'p' THEN '' ELSE 'ONLY ' END, schemaname, tablename),
+                   coalesce(to_jsonb(t) ->> 'rowfilter', 'true'), coalesce(to_jsonb(t) -> 'attnames', 'null'),
+                   p.pubinsert AND p.pubupdate AND p.pubdelete AND p.pubtruncate
+            FROM pg_publication p JOIN pg_publication_tables t USING (pubname)
+            JOIN pg_class c ON c.oid = format('%I.%I', schemaname, tablename)::regclass
+            WHERE pubname = ? AND c.oid = to_regclass(?)""";
+
+    private static final String COLUMNS = """
+            SELECT attname, attgenerated = '' AND (listed = 'null' OR listed @> to_jsonb(attname))
+            FROM pg_attribute, CAST(? AS jsonb) listed WHERE attrelid = ?::oid AND attnum > 0 AND NOT attisdropped""";
+
+    /** A deferrable key will not do: changes come row by row, and for a moment two rows could share it. */
+    private static final String IDENTITY = """
+            SELECT attname FROM pg_class c JOIN pg_index i ON indrelid = c.oid
+            JOIN pg_attribute ON attrelid = c.oid AND attnum = ANY (indkey[0:indnkeyatts - 1])
+            WHERE c.oid = ?::oid AND indimmediate
+              AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END""";
+
+    static Origin find(Server server, String name, Target target) throws SQLException {
+        List<String[]> found = server.query(TABLE, server.publication(), name);
+        if (found.isEmpty()) {
+            throw Halt.stopped(
+                    "the server has no publication %s with a table %s".formatted(server.publication(), name));
+        }
+        String[] table = found.getFirst();
+        if (!table[4].equals("t")) {
+            throw Halt.stopped(
+                    "publication %s must publish insert, update, delete and truncate".formatted(server.publication()));
+        }
+        requireSameKey(server, table[0], name, target);
+        List<String> columns = sharedColumns(server.query(COLUMNS, table[3], table[0]), name, target);
+        String select = "SELECT %s FROM %s WHERE %s"
+                .formatted(columns.stream().map(Server::quote).collect(Collectors.joining(", ")), table[1], table[2]);
+        return new Origin(target, Long.parseLong(table[0]), columns, select);
+    }
+
+    private static void requireSameKey(Server server, String oid, String name, Target target) throws SQLException {
+        Set<String> identity =
+                server.query(IDENTITY, oid).stream().map(row -> row[0]).collect(Collectors.toSet());
+        List<String> key =
+                target.keyColumns().stream().map(target.columnNames()::get).toList();
+        if (!identity.equals(Set.copyOf(key))) {
+            throw Halt.stopped(("%s has the key %s, so %s on the server needs that as its primary key or its"
+                            + " replica identity, and not deferrable")
+                    .formatted(target.name(), key, name));
+        }
+    }
+
+    private static List<String> sharedColumns(List<String[]> onServer, String name, Target target) {
+        List<String[]> shared = onServer.stream()
+                .filter(column -> target.columnNames().contains(column[0]))
+                .toList();
+        for (String[] column : shared) {
+            if (!column[1].equals("t")) {
+                throw Halt.stopped("column %s of %s is generated or not published, so its changes are not sent"
+                        .formatted(column[0], name));
+            }
+        }
+        return shared.stream().map(column -> column[0]).toList();
+    }
+}

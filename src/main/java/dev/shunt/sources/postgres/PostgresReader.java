@@ -1,0 +1,70 @@
+package dev.shunt.sources.postgres;
+
+import dev.shunt.admin.SourceSpec;
+import dev.shunt.sources.postgres.Position.Copy;
+import dev.shunt.sources.sink.Halt;
+import dev.shunt.sources.sink.Sink;
+import dev.shunt.sources.sink.SourceRecord;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+
+/** One run of a PostgreSQL source: takes over the slot, copies the tables that have no whole copy, and streams. */
+public final class PostgresReader {
+    /** The SQLSTATEs of connections, conflicts, resources, a slot in use and a server that stops or starts. */
+    private static final Pattern PASSING = Pattern.compile("null|(08|40|53|57)...|55006");
+
+    private PostgresReader() {}
+
+    /** Ends only by throwing. */
+    public static void run(SourceSpec.Postgres spec, Sink sink) {
+        Position position = sink.record().positionAs(Position.class).orElseGet(() -> Position.first(sink.name()));
+        try (var server = new Server(spec)) {
+            var origins = new ArrayList<Origin>();
+            for (Map.Entry<String, String> table :
+                    new TreeMap<>(sink.record().spec().tables()).entrySet()) {
+                origins.add(Origin.find(server, table.getValue(), sink.target(table.getKey())));
+            }
+            position = adopt(origins, position, sink);
+            // The slot's name is in the log before the slot exists, so that no crash can leave one behind unknown.
+            sink.commit(position);
+            new Slot(server, position.slot()).takeOver(position);
+            position = new Copier(server, sink, position).copyUnfinished(origins);
+            new ChangeStream(server, sink, position, origins).follow();
+        } catch (SQLException e) {
+            String why = "PostgreSQL: " + e.getMessage();
+            throw PASSING.matcher(String.valueOf(e.getSQLState())).matches() ? Halt.retrying(why) : Halt.stopped(why);
+        }
+    }
+
+    /** Drops the slot of a position that has been given up, and says how that went. */
+    public static Optional<String> release(SourceSpec.Postgres spec, SourceRecord record) {
+        return record.positionAs(Position.class).map(Position::slot).map(slot -> {
+            try (var server = new Server(spec)) {
+                new Slot(server, slot).drop();
+                return "Dropped slot %s.".formatted(slot);
+            } catch (SQLException | Halt e) {
+                return "Drop slot %s yourself, or the server keeps its log for ever: %s"
+                        .formatted(slot, e.getMessage());
+            }
+        });
+    }
+
+    /** A copy replaces a table's rows, so one that others have written is taken only on request. */
+    private static Position adopt(List<Origin> origins, Position position, Sink sink) {
+        var tables = new TreeMap<Integer, Copy>();
+        for (Origin origin : origins) {
+            Copy copy = position.copyOf(origin.target());
+            if (copy == null && !sink.record().wasReset() && sink.holdsRows(origin.target())) {
+                throw Halt.stopped("table %s already holds rows; delete them, or run shunt reset-source to replace them"
+                        .formatted(origin.target().name()));
+            }
+            tables.put(origin.target().id(), copy != null && copy.oid() == origin.oid() ? copy : Copy.UNFINISHED);
+        }
+        return position.withTables(tables);
+    }
+}

@@ -1,0 +1,68 @@
+package dev.shunt.sources.postgres;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.shunt.sources.sink.Target;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Matches the server's columns to a target's, by name. The target's others take their defaults. */
+final class RowLayout {
+    private static final int ABSENT = -1;
+
+    private final Target target;
+    private final List<String> sent;
+    /** For each of the target's columns, its place in a tuple. */
+    private final int[] places;
+
+    RowLayout(Target target, List<String> sent) {
+        this.target = target;
+        this.sent = sent;
+        places = target.columnNames().stream().mapToInt(sent::indexOf).toArray();
+    }
+
+    Object[] row(Tuple tuple) {
+        Object[] row = target.newRow();
+        for (int column = 0; column < row.length; column++) {
+            if (places[column] != ABSENT) {
+                row[column] = target.parse(column, tuple.text(places[column]));
+            }
+        }
+        return row;
+    }
+
+    /** {@code before} is asked only if the tuple leaves out a column that the target has. */
+    Object[] row(Tuple tuple, Supplier<Object[]> before) {
+        Object[] row = row(tuple);
+        Object[] old = null;
+        for (int column = 0; column < row.length; column++) {
+            if (places[column] != ABSENT && tuple.isUnchanged(places[column])) {
+                old = old == null ? before.get() : old;
+                row[column] = old[column];
+            }
+        }
+        return row;
+    }
+
+    /** A row with only its key filled in. */
+    Object[] key(Tuple tuple) {
+        var row = new Object[places.length];
+        for (int column : target.keyColumns()) {
+            row[column] = places[column] == ABSENT ? null : target.parse(column, tuple.text(places[column]));
+        }
+        return row;
+    }
+
+    /** JSON for the table of rejects, without the columns that were never meant to come here. */
+    String describe(String operation, Tuple tuple) {
+        ObjectNode record =
+                JsonNodeFactory.instance.objectNode().put("op", operation).put("table", target.name());
+        ObjectNode row = record.putObject("row");
+        for (int place : places) {
+            if (place != ABSENT && !tuple.isUnchanged(place)) {
+                row.put(sent.get(place), tuple.text(place));
+            }
+        }
+        return record.toString();
+    }
+}

@@ -1,0 +1,60 @@
+package dev.shunt.sources.postgres;
+
+import dev.shunt.sources.sink.Halt;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import org.postgresql.PGConnection;
+import org.postgresql.replication.LogSequenceNumber;
+
+/** The replication slot, which makes the server keep its log from the last place that was confirmed. */
+record Slot(Server server, String name) {
+    static final String PLUGIN = "pgoutput";
+
+    private static final int EVICTION_TRIES = 50;
+    private static final Duration EVICTION_PAUSE = Duration.ofMillis(50);
+
+    /** Makes the slot if nothing depends on it yet, and otherwise checks that it still has all after the position. */
+    void takeOver(Position position) throws SQLException {
+        evict();
+        List<String[]> found =
+                server.query("SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = ?", name);
+        if (position.hasCopies()) {
+            if (found.isEmpty()
+                    || LogSequenceNumber.valueOf(found.getFirst()[0]).asLong() > position.lsn()) {
+                throw Halt.stopped(("slot %s is gone or has been moved on, so the changes after %s are lost;"
+                                + " shunt reset-source copies the tables again")
+                        .formatted(name, Server.show(position.lsn())));
+            }
+        } else if (found.isEmpty()) {
+            try (Connection connection = server.connectToReplicate()) {
+                connection
+                        .unwrap(PGConnection.class)
+                        .getReplicationAPI()
+                        .createReplicationSlot()
+                        .logical()
+                        .withSlotName(name)
+                        .withOutputPlugin(PLUGIN)
+                        .make();
+            }
+        }
+    }
+
+    void drop() throws SQLException {
+        evict();
+        server.query("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ?", name);
+    }
+
+    /** A node that froze or was cut off would hold the slot until the server timed it out. */
+    private void evict() throws SQLException {
+        String sql = "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name = ? AND active";
+        for (int tries = 0; !server.query(sql, name).isEmpty(); tries++) {
+            if (tries == EVICTION_TRIES) {
+                throw Halt.retrying("slot " + name + " is in use");
+            }
+            LockSupport.parkNanos(EVICTION_PAUSE.toNanos());
+        }
+    }
+}

@@ -1,0 +1,30 @@
+package dev.shunt.simulation;
+
+import dev.shunt.admin.Protocol;
+import dev.shunt.admin.SourceHost;
+import dev.shunt.admin.SourceStatus;
+import java.util.List;
+
+/** Sources run on real threads against real servers, so a simulated cluster has none. */
+final class NoSources implements SourceHost {
+    @Override
+    public void review() {}
+
+    @Override
+    public void stop() {}
+
+    @Override
+    public List<SourceStatus> status() {
+        return List.of();
+    }
+
+    @Override
+    public Protocol.SourceChanges declare(Protocol.DeclareSources request) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Protocol.SourceChanges reset(String name) {
+        throw new UnsupportedOperationException();
+    }
+}

@@ -1,0 +1,161 @@
+package dev.shunt.sources.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunt.admin.SourceSpec;
+import dev.shunt.admin.SourceSpec.Decimals;
+import dev.shunt.admin.SourceSpec.Format;
+import dev.shunt.admin.SourceSpec.Timestamps;
+import dev.shunt.algebra.TableDefinition;
+import dev.shunt.algebra.TableDefinition.ColumnDefinition;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.expression.Expression;
+import dev.shunt.sources.sink.Target;
+import dev.shunt.sources.sink.Unreadable;
+import dev.shunt.value.Type;
+import dev.shunt.value.ValueText;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RecordDecoderTest {
+    private static final Type MONEY = new Type(Type.Kind.NUMERIC, 10, 2);
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            NUMERIC   | org.apache.kafka.connect.data.Decimal   | "MDk="                        | 12.345
+            NUMERIC   | org.apache.kafka.connect.data.Decimal   | "z8c="                        | -12.345
+            NUMERIC   | org.apache.kafka.connect.data.Decimal   | 12.340                        | 12.340
+            NUMERIC   | io.debezium.data.VariableScaleDecimal   | {"scale":1,"value":"MDk="}    | 1234.5
+            NUMERIC   | none                                    | "1234"                        | 1234
+            DOUBLE    | org.apache.kafka.connect.data.Decimal   | "MDk="                        | 12.345
+            DATE      | io.debezium.time.Date                   | 19783                         | 2024-03-01
+            DATE      | org.apache.kafka.connect.data.Date      | -1                            | 1969-12-31
+            DATE      | io.debezium.time.Date                   | -719163                       | 0001-12-31 BC
+            TIMESTAMP | io.debezium.time.Timestamp              | 1709254923456                 | 2024-03-01 01:02:03.456
+            TIMESTAMP | io.debezium.time.MicroTimestamp         | -1                            | 1969-12-31 23:59:59.999999
+            TIMESTAMP | io.debezium.time.MicroTimestamp         | 1709251200000000              | 2024-03-01 00:00:00
+            TIMESTAMP | io.debezium.time.NanoTimestamp          | 1709254923456789000           | 2024-03-01 01:02:03.456789
+            TIMESTAMP | io.debezium.time.ZonedTimestamp         | "2024-03-01T01:02:03.5+02:00" | 2024-02-29 23:02:03.5
+            TIMESTAMP | io.debezium.time.IsoTimestamp           | "2024-03-01T01:02:03Z"        | 2024-03-01 01:02:03
+            DATE      | io.debezium.time.IsoDate                | "2024-03-01Z"                 | 2024-03-01
+            INTERVAL  | io.debezium.time.MicroDuration          | 90500000                      | 00:01:30.5
+            INTERVAL  | io.debezium.time.Interval               | "P1Y2M3DT4H5M6.78S"           | 1 year 2 mons 3 days 04:05:06.78
+            BOOLEAN   | none                                    | true                          | t
+            TEXT      | none                                    | {"a":[1.10]}                  | {"a":[1.10]}
+            """)
+    void aSchemaSaysHowAValueIsEncoded(Type.Kind kind, String name, String json, String expected) {
+        RecordDecoder decoder = decoder(Format.DEBEZIUM, Type.of(kind), null, null);
+        // The second time, the schema is not parsed.
+        assertThat(value(decoder, wrapped(name, json))).isEqualTo(expected);
+        assertThat(value(decoder, wrapped(name, json))).isEqualTo(expected);
+    }
+
+    @Test
+    void aNewSchemaReplacesTheLast() {
+        RecordDecoder decoder = decoder(Format.DEBEZIUM, Type.TIMESTAMP, null, null);
+        assertThat(value(decoder, wrapped("io.debezium.time.Timestamp", "1000")))
+                .isEqualTo("1970-01-01 00:00:01");
+        assertThat(value(decoder, wrapped("io.debezium.time.MicroTimestamp", "1000")))
+                .isEqualTo("1970-01-01 00:00:00.001");
+        assertThatThrownBy(() -> value(decoder, wrapped("io.debezium.time.MicroTimestamp", "1000") + "}"))
+                .isInstanceOf(Unreadable.class);
+    }
+
+    @Test
+    void withoutASchemaTheSettingsSayAndNothingIsGuessed() {
+        assertThat(value(decoder(Format.DEBEZIUM, MONEY, Decimals.STRING, null), change("\"1234\"")))
+                .isEqualTo("1234.00");
+        assertThat(value(decoder(Format.DEBEZIUM, MONEY, Decimals.PRECISE, null), change("\"1234\"")))
+                .isEqualTo("-26588.24");
+        assertThat(value(decoder(Format.DEBEZIUM, Type.TIMESTAMP, null, Timestamps.MILLIS), change("1000")))
+                .isEqualTo("1970-01-01 00:00:01");
+        assertThatThrownBy(() -> value(decoder(Format.DEBEZIUM, MONEY, null, null), change("\"1234\"")))
+                .hasMessageContaining("set decimals");
+        assertThatThrownBy(() -> value(decoder(Format.JSON, Type.TIMESTAMP, null, null), "{\"v\":1000}"))
+                .hasMessageContaining("set timestamps");
+    }
+
+    @Test
+    void aPlainNumberKeepsAllItsDigitsAndAMissingFieldTakesTheDefault() {
+        RecordDecoder decoder = decoder(Format.JSON, Type.NUMERIC, null, null);
+        assertThat(value(decoder, "{\"id\":1,\"v\":0.12345678901234567890120,\"other\":[]}"))
+                .isEqualTo("0.12345678901234567890120");
+        assertThat(value(decoder, "{\"id\":1}")).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "7",
+                "\"7\"",
+                "{\"id\":7}",
+                "{\"schema\":{\"type\":\"int32\"},\"payload\":7}",
+                "{\"schema\":{},\"payload\":{\"id\":7}}"
+            })
+    void aTombstoneDeletesByItsKey(String key) {
+        var delete = (Effect.Delete) decoder(Format.JSON, MONEY, null, null).decode(key.getBytes(UTF_8), null);
+        assertThat(delete.key()[0]).isEqualTo(7L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "{",
+                "[]",
+                "null",
+                "{\"id\":1}",
+                "{\"op\":\"c\"}",
+                "{\"op\":\"d\"}",
+                "{\"op\":\"c\",\"after\":{\"id\":1}} {}",
+                "{\"op\":\"c\",\"after\":{\"id\":1.5}}",
+                "{\"op\":\"c\",\"after\":{\"v\":1e999999999}}",
+                "{\"op\":\"c\",\"after\":{\"v\":1e99999999999}}",
+                "{\"op\":\"c\",\"after\":{\"v\":\"\"}}",
+                "{\"op\":\"c\",\"after\":{\"v\":\"!\"}}",
+                "{\"op\":\"c\",\"after\":{\"v\":{\"scale\":-2000000000,\"value\":\"AQ==\"}}}"
+            })
+    void whatIsNotAChangeIsUnreadable(String value) {
+        assertThatThrownBy(() -> value(decoder(Format.DEBEZIUM, MONEY, Decimals.PRECISE, null), value))
+                .isInstanceOf(Unreadable.class);
+    }
+
+    private static String change(String json) {
+        return "{\"before\":null,\"after\":{\"id\":1,\"v\":" + json + "},\"op\":\"c\"}";
+    }
+
+    private static String wrapped(String name, String json) {
+        return """
+                {"schema":{"type":"struct","fields":[{"type":"struct","field":"after","fields":[
+                {"type":"int32","field":"id"},{"name":"%s","parameters":{"scale":"3"},"field":"v"}]}]},"payload":%s}""".formatted(name, change(json));
+    }
+
+    private static String value(RecordDecoder decoder, String record) {
+        return ValueText.format(((Effect.Upsert) decoder.decode(null, record.getBytes(UTF_8))).row()[1]);
+    }
+
+    /** For a table {@code (id INT PRIMARY KEY, v type)}. A null setting is not set. */
+    private static RecordDecoder decoder(Format format, Type type, Decimals decimals, Timestamps timestamps) {
+        List<Expression.Constant> nulls =
+                List.of(new Expression.Constant(null, Type.INT), new Expression.Constant(null, type));
+        List<ColumnDefinition> columns = List.of(
+                new ColumnDefinition("id", Type.INT, true, nulls.get(0)),
+                new ColumnDefinition("v", type, false, nulls.get(1)));
+        var table = new Catalog.Writable(
+                new TableDefinition("t", columns, List.of(0)),
+                new Store.Table(new StoreId(1), List.of(0), nulls),
+                List.of(0, 1));
+        return new RecordDecoder(
+                new SourceSpec.Kafka(
+                        "", format, Optional.empty(), Optional.ofNullable(decimals), Optional.ofNullable(timestamps)),
+                new Target(table));
+    }
+}
