@@ -30,6 +30,10 @@ public record Budget(
         return new Budget(windowMillis, diskBytes, memoryBytes, cpuShare).equals(UNLIMITED);
     }
 
+    public Budget withShare(double share) {
+        return new Budget(windowMillis, diskBytes, memoryBytes, Optional.of(share), mayGoStale);
+    }
+
     /** This budget, with the limits that it leaves open taken from another. */
     public Budget orElse(Budget other) {
         return new Budget(

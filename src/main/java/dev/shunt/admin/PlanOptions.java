@@ -35,6 +35,10 @@ public record PlanOptions(
     }
 
     /** A hold lasts for as long as a person takes, and is there to compare two fresh versions, so it stops no view. */
+    public PlanOptions allowingRebuild() {
+        return new PlanOptions(fullRefresh, true, allowDataLoss, budget, retainMillis, hold);
+    }
+
     public boolean letsGoStale(String view) {
         return !hold
                 && (allowRebuild

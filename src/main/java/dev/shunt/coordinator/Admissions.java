@@ -10,6 +10,7 @@ import dev.shunt.estimate.CostModel;
 import dev.shunt.estimate.Forecast;
 import dev.shunt.estimate.Judge;
 import dev.shunt.estimate.Observations;
+import dev.shunt.estimate.Remedies;
 import dev.shunt.estimate.Scope;
 import dev.shunt.estimate.Speed;
 import dev.shunt.estimate.sample.Depth;
@@ -17,6 +18,7 @@ import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
+import dev.shunt.planner.Rebuild;
 import dev.shunt.planner.Refusal;
 import dev.shunt.value.SqlException;
 import java.time.Duration;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,7 +66,7 @@ final class Admissions {
 
     private record Candidate(Plan plan, Scope scope, Budget budget, Speed speed) {}
 
-    private record Ruling(Forecast forecast, List<Judge.Objection> objections) {}
+    private record Ruling(Forecast forecast, List<Judge.Objection> objections, List<String> remedies) {}
 
     Admissions(Term term, Surveyor surveyor, Planner planner, Executor background) {
         this.term = term;
@@ -136,9 +139,28 @@ final class Admissions {
         Candidate candidate = candidate(journal, plan, budgetOf(request));
         return rule(candidate, look, Duration.ZERO)
                 .thenCompose(first -> confirm(candidate, look, first))
-                .thenApply(ruling -> ruling.objections.isEmpty()
-                        ? new Admission.Admitted(plan, ruling.forecast)
-                        : refused(Problem.Kind.REFUSED, Judge.explain(ruling.objections)));
+                .thenCompose(ruling -> ruling.objections.isEmpty()
+                        ? CompletableFuture.completedFuture(new Admission.Admitted(plan, ruling.forecast))
+                        : rebuildRemedy(journal, request, plan).thenApply(rebuild -> refused(ruling, rebuild)));
+    }
+
+    /** Present if letting every view go stale gives another plan, and that one would be admitted. */
+    private CompletableFuture<Optional<String>> rebuildRemedy(Journal journal, PlanRequest request, Plan refused) {
+        Plan plan = request.options().allowRebuild()
+                ? refused
+                : planner.plan(
+                        journal.live(),
+                        request.sources(),
+                        request.options().allowingRebuild(),
+                        journal.firstFreeNumber());
+        Optional<List<String>> stale = plan.rebuild().map(Rebuild::views);
+        if (stale.equals(refused.rebuild().map(Rebuild::views))) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return rule(candidate(journal, plan, budgetOf(request)), Look.CLOSE, Duration.ZERO)
+                .thenApply(ruling -> stale.filter(_ -> ruling.objections.isEmpty())
+                        .map(views ->
+                                "--allow-rebuild, which lets these go stale meanwhile: " + String.join(", ", views)));
     }
 
     private static Candidate candidate(Journal journal, Plan plan, Budget budget) {
@@ -190,22 +212,30 @@ final class Admissions {
     }
 
     private static Ruling rule(Candidate candidate, Observations observed) {
-        Forecast forecast;
         try {
-            forecast = CostModel.forecast(candidate.plan, candidate.scope, observed, candidate.speed, candidate.budget);
+            var model = new CostModel(candidate.plan, candidate.scope, observed, candidate.speed, candidate.budget);
+            Forecast forecast = model.forecast();
+            List<Judge.Objection> objections = Judge.objections(forecast, candidate.budget, observed.freeDiskBytes());
+            return new Ruling(
+                    forecast, objections, objections.isEmpty() ? List.of() : Remedies.of(model, candidate.budget));
         } catch (RuntimeException failure) {
             // Expressions are run on made-up rows here. If that fails, it must not bar a change that has no budget.
             if (!candidate.budget.isUnlimited()) {
                 throw failure;
             }
             LOG.warn("could not estimate a migration", failure);
-            forecast = Forecast.blind(candidate.speed);
+            return new Ruling(Forecast.blind(candidate.speed), List.of(), List.of());
         }
-        return new Ruling(forecast, Judge.objections(forecast, candidate.budget, observed.freeDiskBytes()));
     }
 
-    private static Budget budgetOf(PlanRequest request) {
+    static Budget budgetOf(PlanRequest request) {
         return request.options().budget().orElse(Budget.UNLIMITED);
+    }
+
+    private static Admission refused(Ruling ruling, Optional<String> rebuild) {
+        List<String> remedies =
+                Stream.concat(ruling.remedies.stream(), rebuild.stream()).toList();
+        return refused(Problem.Kind.REFUSED, Judge.explain(ruling.objections, remedies));
     }
 
     private static Admission refused(Problem.Kind kind, String message) {

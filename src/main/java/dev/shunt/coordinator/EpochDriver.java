@@ -1,10 +1,12 @@
 package dev.shunt.coordinator;
 
 import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Freeze;
 import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
+import dev.shunt.estimate.Countdown;
 import dev.shunt.ledger.Checkpoint;
 import dev.shunt.ledger.FillProgress;
 import dev.shunt.ledger.Journal;
@@ -48,6 +50,7 @@ final class EpochDriver {
     private CommitPoint point;
     private Optional<Stage> stage = Optional.empty();
     private Optional<FillPace> fills = Optional.empty();
+    private Optional<Countdown> countdown = Optional.empty();
     private Duration startedAt;
     private boolean busy = true;
     private boolean filled;
@@ -147,6 +150,7 @@ final class EpochDriver {
         filled = false;
         judgedFrom = term.ledger().committed();
         fills = journal.filling().map(running -> pace.begin(running.migration(), startedAt));
+        countdown = journal.filling().flatMap(Journal.Running::countdown);
         return Optional.of(Codec.encodeCompressed(journal.dataflow()));
     }
 
@@ -186,8 +190,7 @@ final class EpochDriver {
 
         List<EpochOutcome> outcomes = reports.stream().map(EpochReport::outcome).toList();
         List<RowFailure> failures = oneForEachCheck(outcomes);
-        boolean publishable = writes.endsTransaction()
-                && point.covers(term.state().published().point());
+        boolean publishable = writes.endsTransaction() && reachesFrontier(work.journal());
         work.journal().filling().ifPresent(running -> trackFills(running, outcomes, publishable, failures));
         if (publishable) {
             caughtUp = true;
@@ -196,7 +199,7 @@ final class EpochDriver {
                     point,
                     work.journal().live().number(),
                     failures,
-                    work.journal().freeze(),
+                    work.journal().freeze().map(this::revised),
                     served,
                     work.journal()
                             .filling()
@@ -204,6 +207,19 @@ final class EpochDriver {
                             .map(running -> running.migration().id()));
             crew.record(new Step.Publish(publication, term.loop().wallMillis()), () -> {});
         }
+    }
+
+    /** A replay that has come to the point of a freeze is still short of a frontier that has the freeze. */
+    private boolean reachesFrontier(Journal journal) {
+        Publication frontier = term.state().published();
+        boolean shortOfFreeze = frontier.freeze().isPresent()
+                && journal.freeze().isEmpty()
+                && journal.live().number() == frontier.version();
+        return point.covers(frontier.point()) && !shortOfFreeze;
+    }
+
+    private Freeze revised(Freeze freeze) {
+        return freeze.dueAt(countdown.orElseThrow().dueAtMillis(term.loop().wallMillis()));
     }
 
     private void measure(Duration took, long rowsWritten, boolean scanned, List<EpochReport> reports) {
@@ -240,6 +256,7 @@ final class EpochDriver {
         obstacle.ifPresent(reason -> crew.attempt(
                 new Step.RollBack(migration.id(), reason, term.loop().wallMillis())));
         for (EpochOutcome outcome : outcomes) {
+            countdown.ifPresent(left -> left.count(outcome.rowsScannedByFill(), outcome.rowsWrittenByStore()));
             checkpoints.progressed(new FillProgress(
                     migration.id(),
                     running.isUndoing(),

@@ -69,6 +69,7 @@ final class Migrations {
                                 plan,
                                 forecast.estimate(),
                                 forecast.pacing(),
+                                forecast.diskToReserve(Admissions.budgetOf(request.plan())),
                                 term.loop().wallMillis()));
         });
     }

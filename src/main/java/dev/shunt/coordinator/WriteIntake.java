@@ -1,5 +1,6 @@
 package dev.shunt.coordinator;
 
+import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Step;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
@@ -153,7 +154,9 @@ final class WriteIntake {
     }
 
     private boolean isDiskFull() {
-        return roster.reports().values().stream()
-                .anyMatch(report -> report.pressure().freeDiskBytes() < LEAST_FREE_DISK_BYTES);
+        Journal journal = term.state().journal();
+        return roster.reports().entrySet().stream()
+                .anyMatch(node -> node.getValue().pressure().freeDiskBytes()
+                        < LEAST_FREE_DISK_BYTES + journal.reservedDiskBytes(node.getKey()));
     }
 }

@@ -26,6 +26,10 @@ public record Freeze(CommitPoint point, List<String> views, Map<StoreId, StoreId
                 .orElse(store);
     }
 
+    public Freeze dueAt(long millis) {
+        return new Freeze(point, views, images, millis);
+    }
+
     /** Zero once the estimate has been passed. */
     public double secondsLeft(long nowMillis) {
         return Math.max(0, dueAtMillis - nowMillis) / 1000.0;

@@ -2,8 +2,11 @@ package dev.shunt.estimate;
 
 import dev.shunt.admin.Budget;
 import dev.shunt.admin.Estimate;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.Plan;
+import dev.shunt.topology.ClusterShape;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -13,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 
 /** Turns the count of a plan's work into seconds and bytes. */
 public final class CostModel {
@@ -43,33 +47,55 @@ public final class CostModel {
     private final Observations observed;
     private final Speed speed;
     private final double cpuShare;
+    private final int nodes;
     private final WorkCount count;
     private final int shards;
 
-    private CostModel(Plan plan, Scope scope, Observations observed, Speed speed, double cpuShare) {
+    public CostModel(Plan plan, Scope scope, Observations observed, Speed speed, Budget budget) {
+        this(
+                plan,
+                new WorkCount(scope, observed),
+                observed,
+                speed,
+                budget.cpuShare().orElse(1.0),
+                observed.shape().staying().size());
+    }
+
+    private CostModel(Plan plan, WorkCount count, Observations observed, Speed speed, double cpuShare, int nodes) {
         this.plan = plan;
         this.observed = observed;
         this.speed = speed;
         this.cpuShare = cpuShare;
-        count = new WorkCount(scope, observed);
+        this.nodes = nodes;
+        this.count = count;
         shards = observed.shape().shardCount();
     }
 
-    public static Forecast forecast(Plan plan, Scope scope, Observations observed, Speed speed, Budget budget) {
-        return new CostModel(plan, scope, observed, speed, budget.cpuShare().orElse(1.0)).forecast();
+    CostModel withShare(double share) {
+        return new CostModel(plan, count, observed, speed, share, nodes);
+    }
+
+    /** More nodes hold less each. They are not taken to be faster, as a shard may have a core of its own already. */
+    CostModel withNodes(int more) {
+        return new CostModel(plan, count, observed, speed, cpuShare, more);
+    }
+
+    Observations observed() {
+        return observed;
     }
 
     static double upperSeconds(double seconds, Speed speed) {
         return seconds * speed.doubt() + FAILOVER_SECONDS;
     }
 
-    private Forecast forecast() {
+    public Forecast forecast() {
         double upkeepSteps = count.total(work -> work.upkeepSteps);
         double upkeep = secondsFor(upkeepSteps);
+        double freed = freedShare();
         double spare =
-                Math.max(LEAST_SHARE, 1 - LOAD_THAT_STAYS * (observed.traffic().load() + upkeep));
+                Math.max(LEAST_SHARE, 1 - LOAD_THAT_STAYS * (observed.traffic().load() - freed + upkeep));
         // On average half of the added state has been filled, and must be kept fresh out of the same share.
-        double allowed = Math.max(cpuShare - upkeep / 2, cpuShare / 2);
+        double allowed = Math.max(cpuShare + freed - upkeep / 2, cpuShare / 2);
         double share = cpuShare < 1 ? Math.min(spare, allowed) : spare;
         double stepsPerShard = (count.steps() + count.total(CostModel::waitForHotShard)) / shards;
         double workSeconds = stepsPerShard / speed.stepsPerSecond();
@@ -86,17 +112,38 @@ public final class CostModel {
                 (long) rowsWritten,
                 (long) (DISK_DOUBT * bytes),
                 (long) (memoryBytes(seconds) * Math.min(1, UNSAVED_SECONDS / Math.max(1, workSeconds))),
-                upkeep(upkeep),
+                upkeep(upkeep, cpuShare + freed),
                 new Estimate.Basis(share < spare ? 0 : stepsPerShard, share, waitSeconds),
                 tables(share, seconds));
         var fanOut = new FanOut(count);
         return new Forecast(
                 estimate,
                 pacing(fanOut, share < spare ? Optional.of(workSeconds / share) : Optional.empty()),
-                upkeep,
+                upkeep - freed,
                 upkeepSteps / shards / bestStepsPerSecond(),
                 (long) (count.total(work -> bytesOnFullestNode(work, 0)) / DISK_DOUBT),
                 hottestKey(fanOut.scans()));
+    }
+
+    /** The part of the cluster that a rebuild frees by stopping stores, and may use on top of its own share. */
+    private double freedShare() {
+        double rows = plan.rebuild().isEmpty() ? 0 : rowsPerSecondOutside(fed(plan.transition()));
+        return Math.min(secondsFor(Steps.of(rows, rows)), observed.traffic().load());
+    }
+
+    private static Set<StoreId> fed(Dataflow dataflow) {
+        return dataflow.stores().stream()
+                .filter(store -> !(store instanceof Store.Derived derived
+                        && derived.feeds().isEmpty()))
+                .map(Store::id)
+                .collect(Collectors.toSet());
+    }
+
+    private double rowsPerSecondOutside(Set<StoreId> stores) {
+        return observed.traffic().rowsPerSecond().entrySet().stream()
+                .filter(store -> !stores.contains(store.getKey()))
+                .mapToDouble(Map.Entry::getValue)
+                .sum();
     }
 
     /** For refusals that nobody asked for, which must not rest on a bad day, or on a guess that the cluster outruns. */
@@ -118,30 +165,24 @@ public final class CostModel {
     }
 
     private double bytesOnFullestNode(WorkCount.StoreWork work, double seconds) {
-        double even = (double) observed.shape().replicaCount()
-                / observed.shape().staying().size();
+        double even = (double) Math.min(ClusterShape.REPLICAS, nodes) / nodes;
         return work.bytesWrittenIn(seconds) * Math.min(1, even + (work.skew - 1) / shards);
     }
 
     private double memoryBytes(double seconds) {
         double rowsWritten = count.total(work -> work.rowsWrittenIn(seconds));
         double bytes = count.total(work -> work.bytesWrittenIn(seconds));
-        return (rowsWritten * HEAP_PER_WRITTEN_ROW + 2 * bytes)
-                / observed.shape().staying().size();
+        return (rowsWritten * HEAP_PER_WRITTEN_ROW + 2 * bytes) / nodes;
     }
 
-    private Estimate.Upkeep upkeep(double share) {
-        Set<StoreId> kept = plan.next().dataflow().storesById().keySet();
-        double freedRows = observed.traffic().rowsPerSecond().entrySet().stream()
-                .filter(store -> !kept.contains(store.getKey()))
-                .mapToDouble(Map.Entry::getValue)
-                .sum();
+    private Estimate.Upkeep upkeep(double share, double allowed) {
+        double freedRows = rowsPerSecondOutside(fed(plan.next().dataflow()));
 
         double load = observed.traffic().load();
         double arriving = count.arrivalsPerSecond();
         return new Estimate.Upkeep(
                 Math.round(arriving),
-                share == 0 ? 0 : Math.round(arriving * cpuShare / share),
+                share == 0 ? 0 : Math.round(arriving * allowed / share),
                 load,
                 load * (1 - freedRows / Math.max(1, observed.traffic().allRowsPerSecond())) + share);
     }

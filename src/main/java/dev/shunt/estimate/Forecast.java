@@ -1,5 +1,6 @@
 package dev.shunt.estimate;
 
+import dev.shunt.admin.Budget;
 import dev.shunt.admin.Estimate;
 import java.util.List;
 import java.util.Optional;
@@ -7,7 +8,7 @@ import java.util.Optional;
 /**
  * An estimate, with the figures that only admission and pacing need.
  *
- * @param upkeepShare the part of the cluster that it takes to keep the added state fresh
+ * @param upkeepShare the part of the cluster that it takes to keep the added state fresh, less what a rebuild frees
  * @param keptBytes the extra disk that is expected to stay in use on the fullest node
  * @param leastUpkeepShare the same as {@code upkeepShare}, on the cluster's best day
  * @param hottestKey the longest piece of a fill that cannot be spread over epochs
@@ -19,6 +20,11 @@ public record Forecast(
         double leastUpkeepShare,
         long keptBytes,
         Optional<HotKey> hottestKey) {
+    /** Whoever limits the disk wants to be sure of it, so then the bound counts, and otherwise the hopeful figure. */
+    public long diskToReserve(Budget budget) {
+        return budget.diskBytes().isPresent() ? estimate.diskBytes() : keptBytes;
+    }
+
     /** For a change that touches no row. */
     public static Forecast of(Estimate estimate) {
         return new Forecast(estimate, Pacing.FREE, 0, 0, 0, Optional.empty());

@@ -20,7 +20,7 @@ public final class Judge {
     private static final long DISK_RESERVE_BYTES = 256 << 20;
 
     /** The next estimate will differ a little, and the remedy should hold for that too. */
-    private static final double MARGIN_OF_REMEDY = 1.5;
+    static final double MARGIN_OF_REMEDY = 1.5;
 
     /** {@code dueToTraffic} if it would not hold once writes had stopped. */
     public record Objection(String figures, String remedy, boolean dueToTraffic) {}
@@ -48,10 +48,13 @@ public final class Judge {
                 .toList();
     }
 
-    public static String explain(List<Objection> objections) {
-        return objections.stream()
-                .map(objection -> objection.figures + " " + objection.remedy + "\n")
-                .collect(Collectors.joining("", "", "Nothing was changed."));
+    /** Each of the {@code alternatives} lifts all the objections by itself. */
+    public static String explain(List<Objection> objections, List<String> alternatives) {
+        return Stream.concat(
+                        objections.stream().map(objection -> objection.figures + " " + objection.remedy),
+                        alternatives.stream()
+                                .map(alternative -> "Or else it would be admitted with " + alternative + "."))
+                .collect(Collectors.joining("\n", "", "\nNothing was changed."));
     }
 
     private Optional<Objection> window() {
@@ -62,11 +65,8 @@ public final class Judge {
                                 "The change would take about %.1f s, or up to %.1f s with a failover, and the window is %.1f s.",
                                 estimate.seconds(), estimate.upperSeconds(), millis / 1000.0),
                         format(
-                                "It would be admitted with --window %.0fs; %s would shorten it.",
-                                Math.ceil(MARGIN_OF_REMEDY * estimate.upperSeconds()),
-                                forecast.pacing().allowedRowsPerSecond().isPresent()
-                                        ? "a larger --cpu-share"
-                                        : "more nodes"),
+                                "It would be admitted with --window %.0fs.",
+                                Math.ceil(MARGIN_OF_REMEDY * estimate.upperSeconds())),
                         false));
     }
 
@@ -85,21 +85,20 @@ public final class Judge {
                                 "The change could take %s more %s on the fullest node, and %s is allowed.",
                                 Units.size(needed), resource, Units.size(bytes)),
                         format(
-                                "It would be admitted with --max-%s %s; more nodes would share it.",
+                                "It would be admitted with --max-%s %s.",
                                 resource, Units.size((long) (MARGIN_OF_REMEDY * needed))),
                         false));
     }
 
-    /** Whoever limits the disk wants to be sure of it, so then the upper bound must fit too. */
     private Optional<Objection> freeDisk(long freeBytes) {
-        long needed = budget.diskBytes().isPresent() ? estimate.diskBytes() : forecast.keptBytes();
+        long needed = forecast.diskToReserve(budget);
         long usable = Math.max(0, freeBytes - DISK_RESERVE_BYTES);
         return objectIf(
                 needed > Math.max(usable, DISK_RESERVE_BYTES / 16),
                 format(
                         "The change would write %,d rows and could take %s more disk on the fullest node, which has %s to spare.",
                         estimate.rowsWritten(), Units.size(estimate.diskBytes()), Units.size(usable)),
-                "Free some disk or add nodes, or see whether a join gives more rows than was meant.",
+                "Free some disk, or see whether a join gives more rows than was meant.",
                 false);
     }
 

@@ -6,9 +6,11 @@ import dev.shunt.admin.Protocol.TableWork;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
 import dev.shunt.dataflow.Dataflow;
+import dev.shunt.estimate.Countdown;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.protocol.Publication;
+import dev.shunt.topology.NodeId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -52,6 +54,15 @@ public record Journal(
         /** The plan that is being carried out: the migration's own, or the way back from it. */
         public Plan plan() {
             return isUndoing() ? migration.plan().rebuild().orElseThrow().restoration() : migration.plan();
+        }
+
+        /** For a rebuild, or the way back from one, as far as the checkpoints have recorded it. */
+        public Optional<Countdown> countdown() {
+            return standstill.map(stopped -> {
+                var countdown = new Countdown(migration.estimate(), plan().transition(), stopped.sinceMillis());
+                countdown.count(progress.rowsScannedByFill(), progress.rowsWrittenByStore());
+                return countdown;
+            });
         }
 
         public boolean isUndoing() {
@@ -134,6 +145,17 @@ public record Journal(
         return filling()
                 .filter(current -> current.migration.hold() && current.progress.finished())
                 .map(Running::migration);
+    }
+
+    /** The disk that the running migration was promised on a node, and has not used yet. */
+    public long reservedDiskBytes(NodeId node) {
+        return filling()
+                .filter(current -> !current.progress.finished())
+                .map(current -> Math.max(
+                        0,
+                        current.migration.reservedDiskBytes()
+                                - current.progress.diskBytesByNode().getOrDefault(node, 0L)))
+                .orElse(0L);
     }
 
     /** A revert whose outcome was unknown is run again, so a second one must stay where the first has led. */

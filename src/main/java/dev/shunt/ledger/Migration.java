@@ -8,7 +8,13 @@ import dev.shunt.planner.Plan;
 import java.util.List;
 import java.util.Optional;
 
-/** A plan that was admitted. {@code token} comes from the request that started it. With {@code hold}, only a promotion swaps it in. */
+/**
+ * A plan that was admitted.
+ *
+ * @param token from the request that started it
+ * @param hold whether only a promotion swaps it in
+ * @param reservedDiskBytes what admission found room for on every node, and writers must leave to it
+ */
 public record Migration(
         long id,
         String token,
@@ -18,6 +24,7 @@ public record Migration(
         Plan plan,
         Estimate estimate,
         Pacing pacing,
+        long reservedDiskBytes,
         long startedAtMillis) {
     public boolean needsFilling() {
         return needsFilling(plan);

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.admin.ChangeClass;
+import dev.shunt.admin.Estimate;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.Protocol;
+import dev.shunt.admin.Units;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.LocalCluster.Result;
 import dev.shunt.testing.Postgres;
@@ -14,6 +16,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -28,6 +36,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Refusals as a user meets them: the exit code, the figures, and a remedy that works. */
 class AdmissionIT {
     private static final int ROWS = 20_000;
+    private static final int RUN = 200;
     private static final String TABLE = "CREATE TABLE events (id BIGINT PRIMARY KEY, kind BIGINT NOT NULL);";
 
     @TempDir
@@ -35,6 +44,7 @@ class AdmissionIT {
 
     private static LocalCluster cluster;
     private static int edits;
+    private static int name;
 
     @BeforeAll
     static void start() throws SQLException {
@@ -59,21 +69,59 @@ class AdmissionIT {
     @CsvSource({"--window, 2s", "--max-disk, 50kB", "--max-memory, 50kB"})
     void refusesAndThenAdmitsWithTheRemedy(String flag, String tooLittle) throws SQLException {
         String graph = nextGraph();
-        Protocol.History before = history();
 
-        Result refused = cluster.shunt("apply", cluster.graph(graph).toString(), "--yes", flag, tooLittle);
+        Result refused = refuse(graph, flag, tooLittle);
 
-        assertThat(refused.exit()).isEqualTo(3);
-        assertThat(history()).isEqualTo(before);
         assertThatThrownBy(AdmissionIT::groups).hasMessageContaining("does not exist");
-        Matcher remedy = Pattern.compile("admitted with " + flag + " (\\w+)").matcher(refused.err());
-        assertThat(remedy.find()).as(refused.err()).isTrue();
 
-        Protocol.MigrationReport done = cluster.apply(graph, flag, remedy.group(1));
+        Protocol.MigrationReport done = cluster.apply(graph, flag, remedy(refused, flag));
 
         assertThat(groups()).isEqualTo(modulus());
         assertThat(done.estimate().rowsRead()).isBetween(ROWS / 2L, ROWS * 2L);
+        assertThat(done.diskBytes())
+                .isBetween(done.estimate().diskBytes() / 20, done.estimate().diskBytes());
         assertThat(history().migrations().getLast().estimate()).isEqualTo(done.estimate());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"--window, 2s", "--max-disk, 50kB", "--max-memory, 50kB"})
+    void refusesARebuildBeforeAnyViewStops(String flag, String tooLittle) throws SQLException {
+        cluster.apply(nextGraph());
+        int before = groups();
+        String graph = regrouped();
+
+        Result refused = refuse(graph, "--allow-rebuild", flag, tooLittle);
+
+        assertThat(groups()).isEqualTo(before);
+        Protocol.MigrationReport done = cluster.apply(graph, "--allow-rebuild", flag, remedy(refused, flag));
+        assertThat(done.tables()).anyMatch(table -> table.changeClass() == ChangeClass.REBUILD);
+        assertThat(groups()).isEqualTo(modulus());
+    }
+
+    /** The share is too small to keep a second copy fresh, but a rebuild may use what the first copy took. */
+    @Test
+    void offersARebuildWhereOnlyThatCanKeepUp() throws Exception {
+        cluster.apply(nextGraph());
+        String graph = regrouped();
+        var writing = new AtomicBoolean(true);
+        try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
+            Future<Void> writes = thread.submit(() -> shiftKinds(writing));
+            try {
+                String share = Units.percent(upkeepShare(graph) / 4);
+
+                Result refused = refuse(graph, "--cpu-share", share);
+
+                assertThat(refused.err())
+                        .contains("would never catch up", "admitted with --allow-rebuild", "meanwhile: v" + name);
+                assertThat(cluster.apply(graph, "--cpu-share", share, "--allow-rebuild")
+                                .tables())
+                        .anyMatch(table -> table.changeClass() == ChangeClass.REBUILD);
+            } finally {
+                writing.set(false);
+            }
+            writes.get();
+        }
+        assertThat(groups()).isEqualTo(modulus());
     }
 
     @Test
@@ -100,12 +148,64 @@ class AdmissionIT {
         assertThat(done.tables()).allMatch(table -> table.changeClass() == ChangeClass.METADATA);
     }
 
-    /** A view that no earlier one can be rolled up into. */
+    private static Result refuse(String graph, String... flags) {
+        Protocol.History before = history();
+        var arguments = new ArrayList<>(List.of("apply", cluster.graph(graph).toString(), "--yes"));
+        arguments.addAll(List.of(flags));
+        Result refused = cluster.shunt(arguments.toArray(String[]::new));
+        assertThat(refused.exit()).as(refused.out() + refused.err()).isEqualTo(3);
+        assertThat(history()).isEqualTo(before);
+        return refused;
+    }
+
+    private static String remedy(Result refused, String flag) {
+        Matcher remedy = Pattern.compile("admitted with " + flag + " (\\w+)").matcher(refused.err());
+        assertThat(remedy.find()).as(refused.err()).isTrue();
+        return remedy.group(1);
+    }
+
+    /** Rotates the kinds within runs of rows, so that every kind is always there. */
+    private static Void shiftKinds(AtomicBoolean writing) throws SQLException, InterruptedException {
+        try (Connection connection = cluster.connect(0)) {
+            for (int round = 1; writing.get(); round++) {
+                int from = round * RUN % ROWS;
+                int shift = round;
+                Postgres.execute(
+                        connection,
+                        IntStream.range(0, RUN)
+                                .mapToObj(row -> "(%d, %d)".formatted(from + row, from + (row + shift) % RUN))
+                                .collect(Collectors.joining(",", "INSERT INTO events VALUES ", "")));
+                Thread.sleep(20);
+            }
+        }
+        return null;
+    }
+
+    /** What keeping the new view fresh takes, once the cluster has noticed the writes. */
+    private static double upkeepShare(String graph) {
+        while (true) {
+            Result planned = cluster.shunt("plan", cluster.graph(graph).toString(), "--json");
+            Estimate.Upkeep upkeep = Json.read(planned.out(), Protocol.PlanReply.class)
+                    .estimate()
+                    .orElseThrow()
+                    .upkeep();
+            if (upkeep.arrivingRowsPerSecond() > 5 * RUN) {
+                return (double) upkeep.arrivingRowsPerSecond() / upkeep.capacityRowsPerSecond();
+            }
+        }
+    }
+
     private static String nextGraph() {
+        name++;
+        return regrouped();
+    }
+
+    /** The last view, with groups that no earlier ones can be rolled up into. */
+    private static String regrouped() {
         edits++;
         return TABLE
-                + "CREATE MATERIALIZED VIEW v%d AS SELECT kind %% %d AS k, count(*) FROM events GROUP BY 1;"
-                        .formatted(edits, modulus());
+                + "CREATE MATERIALIZED VIEW v%d AS SELECT kind %% %d AS k, sum(id) FROM events GROUP BY 1;"
+                        .formatted(name, modulus());
     }
 
     private static int modulus() {
@@ -114,7 +214,7 @@ class AdmissionIT {
 
     private static int groups() throws SQLException {
         try (Connection connection = cluster.connect(0)) {
-            return Integer.parseInt(Postgres.query(connection, "SELECT count(*) FROM v" + edits)
+            return Integer.parseInt(Postgres.query(connection, "SELECT count(*) FROM v" + name)
                     .getFirst()
                     .getFirst());
         }

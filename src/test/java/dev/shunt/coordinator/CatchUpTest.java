@@ -53,7 +53,7 @@ class CatchUpTest {
         Estimate.Upkeep whole = appending.forecast(Budget.UNLIMITED).estimate().upkeep();
         Budget twoThirds = share(2.0 / 3 * INGEST / whole.capacityRowsPerSecond());
 
-        String refusal = Judge.explain(appending.objections(twoThirds));
+        String refusal = Judge.explain(appending.objections(twoThirds), List.of());
         assertThat(refusal).contains("could take in 2,000 rows/s while 3,000 rows/s arrive");
         Budget remedy = share(Units.share(refusal.replaceAll("(?s).*--cpu-share ([0-9.]+%).*", "$1")));
         assertThat(appending.objections(remedy)).isEmpty();

@@ -84,7 +84,7 @@ class CostModelTest {
                                 "SELECT a.amount, b.id, count(*) FROM orders a JOIN orders b ON a.customer = b.customer AND a.amount < b.amount GROUP BY a.amount, b.id")));
 
         assertThat(forecast.estimate().rowsWritten()).isBetween(25_000_000L, 100_000_000L);
-        assertThat(Judge.explain(Judge.objections(forecast, Budget.UNLIMITED, 400 << 20)))
+        assertThat(Judge.explain(Judge.objections(forecast, Budget.UNLIMITED, 400 << 20), List.of()))
                 .contains("more disk");
         assertThat(Judge.objections(forecast, Budget.UNLIMITED, MUCH_DISK)).isEmpty();
     }
@@ -96,7 +96,7 @@ class CostModelTest {
         Forecast hot = rig.forecast(rig.plan(with(join.formatted("customer"))));
         Forecast even = rig.forecast(rig.plan(with(join.formatted("region"))));
 
-        assertThat(Judge.explain(Judge.objections(hot, Budget.UNLIMITED, MUCH_DISK)))
+        assertThat(Judge.explain(Judge.objections(hot, Budget.UNLIMITED, MUCH_DISK), List.of()))
                 .contains("One key of a join for v");
         assertThat(Judge.objections(even, Budget.UNLIMITED, MUCH_DISK)).isEmpty();
     }
@@ -111,7 +111,7 @@ class CostModelTest {
                 rig.forecast(plan, new Observations.Traffic(0.1, 0.05, Map.of(orders, 5_000.0)), Budget.UNLIMITED);
         Forecast calm = rig.forecast(plan, new Observations.Traffic(0.1, 0.05, Map.of(orders, 5.0)), Budget.UNLIMITED);
 
-        assertThat(Judge.explain(Judge.objections(busy, Budget.UNLIMITED, MUCH_DISK)))
+        assertThat(Judge.explain(Judge.objections(busy, Budget.UNLIMITED, MUCH_DISK), List.of()))
                 .contains("could not keep the new graph fresh", "while 5,000 rows/s arrive");
         assertThat(Judge.objections(calm, Budget.UNLIMITED, MUCH_DISK)).isEmpty();
     }

@@ -69,9 +69,13 @@ public final class EstimateRig implements AutoCloseable {
     }
 
     public Forecast forecast(Plan plan, Observations.Traffic traffic, Budget budget) {
+        return model(plan, traffic, budget).forecast();
+    }
+
+    CostModel model(Plan plan, Observations.Traffic traffic, Budget budget) {
         var scope = new Scope(live.dataflow(), plan.transition());
         Depth depth = glancing ? scope.glance(SHARDS) : scope.closeLook(SHARDS);
-        return CostModel.forecast(plan, scope, observe(engine, scope, depth, 1, traffic), Speed.FIRST_GUESS, budget);
+        return new CostModel(plan, scope, observe(engine, scope, depth, 1, traffic), Speed.FIRST_GUESS, budget);
     }
 
     /** Estimates a plan as if every stored row stood for many, so that a few rows take the paths of a sample. */
@@ -79,7 +83,8 @@ public final class EstimateRig implements AutoCloseable {
         var scope = new Scope(live, plan.transition());
         Observations observed =
                 observe(engine, scope, scope.closeLook(engine.states().size()), times, Observations.Traffic.NONE);
-        return CostModel.forecast(plan, scope, observed, Speed.FIRST_GUESS, Budget.UNLIMITED)
+        return new CostModel(plan, scope, observed, Speed.FIRST_GUESS, Budget.UNLIMITED)
+                .forecast()
                 .estimate();
     }
 

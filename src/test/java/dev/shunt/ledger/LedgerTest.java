@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Test;
 
 class LedgerTest {
     private static final long TERM = 3;
+    private static final long RESERVED_BYTES = 1_000;
     private static final StoreId TABLE = new StoreId(1);
     private static final WritePart.Conditions BLIND = new WritePart.Conditions(new long[0], new long[0], new long[0]);
     private static final String ORDERS = "CREATE TABLE orders (id BIGINT PRIMARY KEY, amount INT);";
@@ -230,6 +231,26 @@ class LedgerTest {
         assertThat(publish(new EpochId(2, 2), 7).applied()).isTrue();
     }
 
+    @Test
+    void theDiskThatWasAdmittedStaysReservedUntilItIsUsedOrTheMigrationEnds() {
+        startGeneration();
+        migrate(ORDERS, 1);
+        begin(ORDERS + TOTALS);
+        var saved = FillProgress.none(2).savedIn(Map.of(new NodeId(0), 300L));
+        apply(
+                TERM,
+                new Step.RecordCheckpoint(
+                        new Checkpoint(ledger.state().nextCheckpoint(), CommitPoint.START), Optional.of(saved)));
+
+        assertThat(ledger.state().journal().reservedDiskBytes(new NodeId(0))).isEqualTo(RESERVED_BYTES - 300);
+        assertThat(ledger.state().journal().reservedDiskBytes(new NodeId(1))).isEqualTo(RESERVED_BYTES);
+
+        apply(TERM, new Step.RollBack(2, "it was cancelled", 0));
+        assertThat(ledger.state().journal().reservedDiskBytes(new NodeId(1))).isZero();
+        assertThat(ledger.state().journal().history().getLast().report().diskBytes())
+                .isEqualTo(300);
+    }
+
     private Verdict publish(EpochId epoch, long point) {
         return apply(
                 TERM,
@@ -293,6 +314,7 @@ class LedgerTest {
                         plan,
                         Estimate.OF_METADATA,
                         Pacing.FREE,
+                        RESERVED_BYTES,
                         0),
                 journal.firstFreeNumber());
     }

@@ -9,6 +9,7 @@ import dev.shunt.coordinator.Limits;
 import dev.shunt.ledger.Placement;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToWorker;
@@ -22,6 +23,7 @@ import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -57,6 +59,37 @@ class RareRacesTest {
 
         assertThat(rehearsal.await(cluster.operator.cancel(migration)).phase()).isEqualTo(Phase.ROLLED_BACK);
         assertThat(cluster.world.counts()).containsKey("step fenced: RollBack");
+        rehearsal.finish();
+    }
+
+    /** The replay reaches the frontier under the live dataflow, in which no view is catching up. */
+    @Test
+    void viewsThatStoppedAtTheFrontierStayStoppedThroughAReplay() {
+        Rehearsal rehearsal = Change.REBUILD.rehearsal(1);
+        SimulatedCluster cluster = rehearsal.cluster;
+        cluster.traffic.stop();
+        cluster.world.runFor(ofSeconds(7));
+        rehearsal.await(rehearsal.write(List.of(new Put("orders", 1, List.of(1, 50), 1))));
+        long version = cluster.state().journal().live().number();
+        var frozen = new ArrayList<Boolean>();
+        cluster.world.watch(new Observer() {
+            @Override
+            public void committed(Commit commit) {
+                Publication published = commit.after().published();
+                if (frozen.isEmpty() && published.freeze().isPresent()) {
+                    cluster.world.after(
+                            Duration.ZERO,
+                            () -> rehearsal.crashAWhile(cluster.log.leader().orElseThrow()));
+                }
+                if (published.version() == version && (published.freeze().isPresent() || !frozen.isEmpty())) {
+                    frozen.add(published.freeze().isPresent());
+                }
+            }
+        });
+
+        assertThat(rehearsal.migrate(Change.REBUILD.target()).phase()).isEqualTo(Phase.DONE);
+
+        assertThat(frozen).containsOnly(true);
         rehearsal.finish();
     }
 

@@ -1,0 +1,74 @@
+package dev.shunt.estimate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.admin.Budget;
+import dev.shunt.admin.Units;
+import dev.shunt.estimate.Observations.Traffic;
+import dev.shunt.planner.Plan;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** On three nodes with four shards. */
+class RemediesTest {
+    private static final String TABLE = "CREATE TABLE events (id BIGINT PRIMARY KEY, kind BIGINT NOT NULL);";
+
+    private final EstimateRig rig = new EstimateRig(TABLE);
+    private Plan plan;
+
+    @BeforeEach
+    void load() {
+        rig.load("events", 20_000, id -> new Object[] {id, id});
+        plan = rig.plan(TABLE + "CREATE MATERIALIZED VIEW v AS SELECT kind, count(*) FROM events GROUP BY kind;");
+    }
+
+    @AfterEach
+    void close() {
+        rig.close();
+    }
+
+    @Test
+    void aLargerShareIsOfferedIfItFitsTheWindow() {
+        Budget tight = window(30).withShare(0.001);
+        assertThat(objections(tight)).isNotEmpty();
+
+        List<String> remedies = remedies(tight);
+
+        assertThat(remedies).singleElement().asString().startsWith("--cpu-share ");
+        double offered = Units.share(remedies.getFirst().substring("--cpu-share ".length()));
+        assertThat(offered).isLessThan(1);
+        assertThat(objections(tight.withShare(offered))).isEmpty();
+    }
+
+    @Test
+    void nothingIsOfferedThatWouldBeRefusedToo() {
+        assertThat(remedies(window(1).withShare(0.001))).isEmpty();
+    }
+
+    @Test
+    void moreNodesAreOfferedIfEachWouldHoldLittleEnough() {
+        long bound = rig.forecast(plan).estimate().diskBytes();
+
+        assertThat(remedies(disk(bound * 9 / 10))).containsExactly("4 nodes");
+        assertThat(remedies(disk(bound / 2))).isEmpty();
+    }
+
+    private List<String> remedies(Budget budget) {
+        return Remedies.of(rig.model(plan, Traffic.NONE, budget), budget);
+    }
+
+    private List<Judge.Objection> objections(Budget budget) {
+        return Judge.objections(rig.forecast(plan, Traffic.NONE, budget), budget, Long.MAX_VALUE);
+    }
+
+    private static Budget window(long seconds) {
+        return new Budget(Optional.of(1000 * seconds), Optional.empty(), Optional.empty(), Optional.empty());
+    }
+
+    private static Budget disk(long bytes) {
+        return new Budget(Optional.empty(), Optional.of(bytes), Optional.empty(), Optional.empty());
+    }
+}
