@@ -11,6 +11,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Simulating the cluster](simulation.md)
 - [Fuzzing against PostgreSQL](fuzzing-against-postgresql.md)
 - [How the benchmark knows its answers are right](benchmark-checks.md)
+- [Running the tests side by side](parallel-tests.md)
 
 ## What we build on
 - [Which library replicates the log](replication-library.md)
@@ -52,5 +53,6 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Turning subqueries into joins](subqueries.md)
 - [Ad-hoc queries run on one node, and never spill](ad-hoc-queries.md)
 - [A lookup in a join view traces its key upstream](lookups-in-join-views.md)
+- [One scanner for the parser and the session](one-scanner.md)
 - [How ingest statements are bound](ingest-statements.md)
 - [Transactions without locks](transactions-without-locks.md)

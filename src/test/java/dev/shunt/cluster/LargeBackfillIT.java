@@ -28,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
 
 /** A backfill of 1.2 million groups races writes of every kind, and whole reads of the view must equal PostgreSQL's. */
-@Tag("long") // RandomEditsTest and RandomViewsIT race fills with writes on fewer rows.
+@Tag("long") // RandomEditsTest and PromisesIT race fills with writes on fewer rows.
 class LargeBackfillIT {
     private static final int GROUPS = 1_200_000;
     private static final int ROWS = 1_500_000;

@@ -12,10 +12,12 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Random graphs, writes and edits on three real nodes, through the command line and JDBC. */
+@Tag("long") // RandomViewsTest draws such graphs without a cluster.
 class RandomViewsIT {
     private static final int NODES = 3;
     private static final int ROLLED_BACK = 4;

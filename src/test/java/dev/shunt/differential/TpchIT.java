@@ -24,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
 
 /** All 22 TPC-H queries as views on three real nodes, while slices of every table come and go. */
-@Tag("long") // TpchTest has the queries, and RandomViewsIT the cluster.
+@Tag("long") // TpchTest has the queries, without a cluster.
 class TpchIT {
     /** A row's slice is its first key column modulo this. */
     private static final int SLICES = 11;

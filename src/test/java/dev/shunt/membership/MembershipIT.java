@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("long") // The simulation's storms add, drain and lose nodes too.
 class MembershipIT {
     private static final int SHARDS = 6;
 
@@ -70,7 +71,6 @@ class MembershipIT {
     }
 
     @Test
-    @Tag("long") // It waits out the real minute, which the simulation's storms skip.
     void aNodeThatIsGoneIsMadeAgainElsewhereAndCanBeDrainedDead() throws Exception {
         try (LocalCluster cluster = start(4);
                 var traffic = new Traffic(cluster)) {
