@@ -6,7 +6,8 @@ package dev.shunt.dataflow;
  */
 public record Accumulator(int id, Kind kind) {
     public enum Kind {
-        /** A sum of integers that wraps round, and is 0 when empty. */
+        /** An exact sum of integers, 0 when empty. Beyond a BIGINT's range it is a NUMERIC, so where that can happen it is
+         * read through EXACT_NUMERIC. It may be fed such totals too. */
         BIGINT_TOTAL,
         /** An exact sum of integers or numerics, 0 when empty. It is a NUMERIC whose scale means nothing. */
         NUMERIC_TOTAL,

@@ -3,6 +3,7 @@ package dev.shunt.dataflow;
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Schema;
 import dev.shunt.algebra.TableDefinition;
+import dev.shunt.value.Type;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,8 +14,17 @@ public record Catalog(Map<String, Writable> tables, Map<String, Readable> relati
     public static final Catalog EMPTY = new Catalog(Map.of(), Map.of());
     public static final String HELD_SCHEMA = "held";
 
-    /** {@code slots} gives each column's slot in the store. A write leaves NULL in the slots of dropped columns. */
-    public record Writable(TableDefinition definition, Store.Table store, List<Integer> slots) {}
+    /** {@code slots} gives each column's slot in the store. A write leaves NULL in all other slots. */
+    public record Writable(
+            TableDefinition definition, Store.Table store, List<Integer> slots, List<Conversion> conversions) {
+        /** One in which no column was ever converted. */
+        public Writable(TableDefinition definition, Store.Table store, List<Integer> slots) {
+            this(definition, store, slots, List.of());
+        }
+    }
+
+    /** A column moved to another slot when it changed its type. Rows not written since have it in the old one. */
+    public record Conversion(int fromSlot, Type fromType, int toSlot, Type toType) {}
 
     /**
      * A table or view: the sum of some flows.

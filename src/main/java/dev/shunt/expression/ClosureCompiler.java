@@ -55,6 +55,7 @@ enum ClosureCompiler {
         Type type = operands.call().type();
         return switch (function) {
             case CAST -> operands.unary(value -> Casts.cast(value, type));
+            case EXACT_NUMERIC -> operands.unary(Casts::exactly);
             case ASSIGN -> operands.unary(value -> Values.fit(Casts.toText(value), type));
             case SINGLE_VALUE -> singleValue(operands.get(0), operands.get(1));
             case HASH -> hash(operands.evaluators());

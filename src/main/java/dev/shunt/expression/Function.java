@@ -94,7 +94,7 @@ public enum Function {
     AGE,
     TO_CHAR,
 
-    /** The exact NUMERIC of a finite DOUBLE, and otherwise NULL. Sums of these can be undone, unlike sums of doubles. */
+    /** The exact NUMERIC of a stored total or a finite DOUBLE, and otherwise NULL. Sums of these can be undone. */
     EXACT_NUMERIC,
     /** A BIGINT that is the same for values that SQL does not tell apart. It is never stored, so it may change. */
     HASH,

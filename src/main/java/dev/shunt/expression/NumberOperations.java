@@ -88,7 +88,7 @@ final class NumberOperations {
             case EXP -> operands.unary(Doubles::exp);
             case LN -> operands.unary(Doubles::ln);
             case LOG -> operands.unary(Doubles::log10);
-            case EXACT_NUMERIC -> operands.unary((Double a) -> Double.isFinite(a) ? new BigDecimal(a) : null);
+
             default -> throw new IllegalArgumentException("Not for doubles: " + operands.call());
         };
     }

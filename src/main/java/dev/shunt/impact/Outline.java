@@ -10,6 +10,7 @@ import dev.shunt.planner.explain.ViewDigest;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.normalize.GraphNormalizer;
 import dev.shunt.planner.normalize.NormalView;
+import dev.shunt.planner.normalize.SharedGroups;
 import dev.shunt.sql.GraphReader;
 import dev.shunt.sql.WrittenDefinition;
 import java.util.HashMap;
@@ -34,7 +35,8 @@ public final class Outline {
         WrittenDefinition.allIn(version.sources()).forEach(each -> written.put(each.name(), each));
         Graph graph = new GraphReader().read(version.sources());
         graph.tables().forEach(this::add);
-        GraphNormalizer.normalize(version.catalog().tables(), graph.views()).forEach(this::add);
+        GraphNormalizer.normalize(version.catalog().tables(), graph.views(), new SharedGroups(_ -> false))
+                .forEach(this::add);
     }
 
     public Lineage lineage() {

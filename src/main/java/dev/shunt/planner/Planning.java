@@ -8,12 +8,16 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.explain.ViewDigest;
+import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.layout.Blueprint;
 import dev.shunt.planner.normalize.GraphNormalizer;
 import dev.shunt.planner.normalize.NormalView;
+import dev.shunt.planner.normalize.SharedGroups;
+import dev.shunt.planner.reuse.Label;
 import dev.shunt.planner.reuse.LiveState;
 import dev.shunt.planner.reuse.Placer;
 import dev.shunt.planner.reuse.Transition;
+import dev.shunt.planner.tables.BaseTables;
 import dev.shunt.planner.wiring.Wire;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** One run through the planner's stages. */
 final class Planning {
@@ -42,8 +47,8 @@ final class Planning {
         this.stopping = stopping;
         this.live = live;
         this.nextNumber = firstFreeNumber;
-        this.base = new BaseTables(live.catalog().tables(), graph.tables(), options.allowDataLoss(), this::takeNumber);
-        this.views = GraphNormalizer.normalize(base.tables(), graph.views());
+        this.base = new BaseTables(live.catalog().tables(), graph, options.allowDataLoss(), this::takeNumber);
+        this.views = normalize(graph);
         this.refreshed = options.fullRefresh() ? editedAndBelow() : Set.of();
         // A rebuild stops the old stores, and a table that lost something cannot be gone back to.
         this.retainMillis =
@@ -52,7 +57,7 @@ final class Planning {
 
     Plan plan(List<SourceFile> sources) {
         var state = new LiveState(live.catalog(), live.dataflow(), live.labels());
-        var blueprint = new Blueprint(state, withOtherRows());
+        var blueprint = new Blueprint(state, withOtherRows(views));
         Map<String, Reading> readings = design(blueprint);
 
         List<Store.Table> tables =
@@ -83,6 +88,17 @@ final class Planning {
         return nextNumber++;
     }
 
+    private List<NormalView> normalize(Graph graph) {
+        Set<Identity> stored = live.labels().stream().map(Label::id).collect(Collectors.toCollection(HashSet::new));
+        var sharing = new SharedGroups(stored::contains);
+        List<NormalView> normal = GraphNormalizer.normalize(base.tables(), graph.views(), sharing);
+        Set<String> changed = withOtherRows(normal);
+        return stored.removeAll(sharing.onlyNarrowed(
+                        view -> changed.contains(view) || !live.views().containsKey(view)))
+                ? GraphNormalizer.normalize(base.tables(), graph.views(), new SharedGroups(stored::contains))
+                : normal;
+    }
+
     private Set<String> editedAndBelow() {
         var names = new HashSet<String>();
         for (NormalView view : views) {
@@ -96,9 +112,9 @@ final class Planning {
         return names;
     }
 
-    private Set<String> withOtherRows() {
+    private Set<String> withOtherRows(List<NormalView> normal) {
         var names = new HashSet<String>();
-        for (NormalView view : views) {
+        for (NormalView view : normal) {
             ViewDigest before = live.views().get(view.name());
             if (before != null && !before.rows().equals(ViewDigest.rowsOf(view))) {
                 names.add(view.name());

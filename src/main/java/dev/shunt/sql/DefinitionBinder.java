@@ -1,5 +1,6 @@
 package dev.shunt.sql;
 
+import dev.shunt.algebra.Renaming;
 import dev.shunt.algebra.Schema;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
@@ -26,6 +27,7 @@ import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 
 /** Binds one CREATE TABLE or CREATE MATERIALIZED VIEW. */
 final class DefinitionBinder {
@@ -59,6 +61,18 @@ final class DefinitionBinder {
                     new ColumnDefinition(column.name().text(), type, notNull, new Expression.Constant(value, type)));
         }
         return new TableDefinition(table.name().text(), List.copyOf(columns), key);
+    }
+
+    static List<Renaming> renamings(Definition.Table table) {
+        String name = table.name().text();
+        var renamings = new ArrayList<Renaming>();
+        table.formerName().ifPresent(former -> renamings.add(new Renaming(name, Optional.empty(), former)));
+        for (Definition.Column column : table.columns()) {
+            column.formerName()
+                    .ifPresent(former -> renamings.add(
+                            new Renaming(name, Optional.of(column.name().text()), former)));
+        }
+        return renamings;
     }
 
     private static List<Integer> primaryKey(Definition.Table table) {

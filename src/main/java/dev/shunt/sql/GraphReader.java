@@ -2,6 +2,7 @@ package dev.shunt.sql;
 
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Graph;
+import dev.shunt.algebra.Renaming;
 import dev.shunt.algebra.Schema;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.TableDefinition;
@@ -31,12 +32,14 @@ public final class GraphReader {
         var schema = new GrowingSchema();
         var tables = new ArrayList<TableDefinition>();
         var views = new ArrayList<ViewDefinition>();
+        var renamings = new ArrayList<Renaming>();
         var stillBound = new HashMap<ViewContext, ViewDefinition>();
         for (Declaration declaration : DependencyOrder.of(parse(files))) {
             switch (declaration.definition()) {
                 case Definition.Table table -> {
                     tables.add(Declaration.within(declaration.file(), () -> new DefinitionBinder(schema).table(table)));
                     schema.add(tables.getLast());
+                    renamings.addAll(DefinitionBinder.renamings(table));
                 }
                 case Definition.View view -> {
                     ViewContext context = schema.contextOf(view);
@@ -51,7 +54,7 @@ public final class GraphReader {
             }
         }
         boundViews = stillBound;
-        return new Graph(List.copyOf(tables), List.copyOf(views));
+        return new Graph(List.copyOf(tables), List.copyOf(views), List.copyOf(renamings));
     }
 
     /** In the order of the paths, so that neither the graph nor the first error depends on how a folder was listed. */

@@ -151,8 +151,10 @@ final class Oracle implements AutoCloseable {
         schema.views().forEach(view -> statements.add("DROP TABLE " + view.name()));
         for (Table table : next.tables()) {
             schema.tables().stream()
-                    .filter(old -> old.name().equals(table.name()))
+                    .filter(old -> old.name().equals(table.name())
+                            || old.name().equals(table.formerNames().get(table.name())))
                     .findFirst()
+                    .map(old -> rename(old, table, statements))
                     .ifPresentOrElse(old -> alter(old, table, statements), () -> statements.add(table.sql()));
         }
         next.views().forEach(view -> statements.add(creation(view)));
@@ -168,6 +170,19 @@ final class Oracle implements AutoCloseable {
     private static String refresh(View view) {
         return "DELETE FROM %1$s; INSERT INTO %1$s (%2$s) RETURNING *"
                 .formatted(view.name(), view.query().sql());
+    }
+
+    private static Table rename(Table old, Table next, List<String> statements) {
+        Table renamed = old;
+        for (Map.Entry<String, String> name : next.formerNames().entrySet()) {
+            boolean isTable = renamed.name().equals(name.getValue());
+            if (isTable || renamed.columnNames().contains(name.getValue())) {
+                statements.add("ALTER TABLE %s RENAME %s TO %s"
+                        .formatted(renamed.name(), isTable ? "" : name.getValue(), name.getKey()));
+                renamed = renamed.renaming(name.getValue(), name.getKey());
+            }
+        }
+        return renamed;
     }
 
     private static void alter(Table old, Table next, List<String> statements) {

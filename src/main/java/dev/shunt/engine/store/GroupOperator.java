@@ -102,9 +102,13 @@ final class GroupOperator implements Operator {
         private void update(int accumulator, GroupTally tally) {
             switch (kinds[accumulator]) {
                 case BIGINT_TOTAL -> {
-                    long total = record.integer(accumulator) + tally.integer(accumulator);
-                    record.writeField(accumulator, total, writer);
-                    updated[accumulator] = isUpdated[accumulator] ? Long.valueOf(total) : null;
+                    Number total = tally.addedTo(record.integerTotal(accumulator), accumulator);
+                    if (total instanceof BigDecimal large) {
+                        record.writeField(accumulator, large, writer);
+                    } else {
+                        record.writeField(accumulator, total.longValue(), writer);
+                    }
+                    updated[accumulator] = total;
                 }
                 case NUMERIC_TOTAL -> {
                     // The canonical form keeps a group's row independent of the rows that came and went.

@@ -22,6 +22,7 @@ final class GroupRecord {
 
     private final int[] ids;
     private final Kind[] kinds;
+    private final int[] forms;
     private final int[] fieldStart;
     private final int[] valueStart;
     private final int[] fieldEnd;
@@ -30,6 +31,7 @@ final class GroupRecord {
     GroupRecord(int[] ids, Kind[] kinds) {
         this.ids = ids;
         this.kinds = kinds;
+        this.forms = new int[ids.length];
         this.fieldStart = new int[ids.length];
         this.valueStart = new int[ids.length];
         this.fieldEnd = new int[ids.length];
@@ -65,6 +67,7 @@ final class GroupRecord {
             }
             int accumulator = positionOf((int) (tag >>> FORM_BITS), expected);
             if (accumulator != ABSENT) {
+                forms[accumulator] = form;
                 fieldStart[accumulator] = start;
                 valueStart[accumulator] = payload;
                 fieldEnd[accumulator] = reader.position();
@@ -92,6 +95,14 @@ final class GroupRecord {
         return fieldStart[accumulator] == ABSENT ? 0 : reader(accumulator).readSignedVarLong();
     }
 
+    /** A Long, unless the total is too large for one. */
+    Number integerTotal(int accumulator) {
+        if (fieldStart[accumulator] != ABSENT && forms[accumulator] == NUMERIC) {
+            return numeric(accumulator);
+        }
+        return integer(accumulator);
+    }
+
     BigDecimal numeric(int accumulator) {
         return fieldStart[accumulator] == ABSENT ? BigDecimal.ZERO : (BigDecimal) RowCodec.read(reader(accumulator));
     }
@@ -106,7 +117,7 @@ final class GroupRecord {
     /** The accumulator as a row shows it. */
     Object value(int accumulator) {
         return switch (kinds[accumulator]) {
-            case BIGINT_TOTAL -> integer(accumulator);
+            case BIGINT_TOTAL -> integerTotal(accumulator);
             case NUMERIC_TOTAL -> numeric(accumulator);
             case MINIMUM, MAXIMUM -> fieldStart[accumulator] == ABSENT ? null : Extremes.readValue(reader(accumulator));
         };

@@ -11,7 +11,7 @@ final class GroupTally extends Tally {
     private final Kind[] kinds;
     private final long[] integers;
 
-    /** A BigDecimal for a numeric total and {@link ValueCounts} for an extreme; null until there is one. */
+    /** {@link ValueCounts} for an extreme, and for a total the BigDecimal that a long cannot hold; null if none. */
     private Object[] others;
 
     /** Nothing was added outside these positions. A fill mostly feeds only the last few of many accumulators. */
@@ -31,7 +31,13 @@ final class GroupTally extends Tally {
         }
         include(accumulator);
         switch (kinds[accumulator]) {
-            case BIGINT_TOTAL -> integers[accumulator] += (Long) value * copies;
+            case BIGINT_TOTAL -> {
+                if (value instanceof Long integer) {
+                    addInteger(accumulator, integer, copies);
+                } else {
+                    addNumeric(accumulator, (BigDecimal) value, copies);
+                }
+            }
             case NUMERIC_TOTAL ->
                 addNumeric(
                         accumulator,
@@ -44,6 +50,35 @@ final class GroupTally extends Tally {
     private void include(int accumulator) {
         first = Math.min(first, accumulator);
         last = Math.max(last, accumulator);
+    }
+
+    private void addInteger(int accumulator, long value, long copies) {
+        long added = value * copies;
+        boolean isExact = Math.multiplyHigh(value, copies) == added >> (Long.SIZE - 1);
+        if (isExact && canAdd(integers[accumulator], added)) {
+            integers[accumulator] += added;
+        } else {
+            addNumeric(accumulator, BigDecimal.valueOf(value), copies);
+        }
+    }
+
+    private static boolean canAdd(long first, long second) {
+        long sum = first + second;
+        return ((first ^ sum) & (second ^ sum)) >= 0;
+    }
+
+    /** An integer total with this tally added. Both it and the result are Longs if they fit, and else BigDecimals. */
+    Number addedTo(Number total, int accumulator) {
+        if (total instanceof Long small && numeric(accumulator) == null && canAdd(small, integers[accumulator])) {
+            return small + integers[accumulator];
+        }
+        BigDecimal sum = total instanceof Long small ? BigDecimal.valueOf(small) : (BigDecimal) total;
+        sum = sum.add(BigDecimal.valueOf(integers[accumulator]));
+        sum = numeric(accumulator) == null ? sum : sum.add(numeric(accumulator));
+        if (sum.toBigInteger().bitLength() < Long.SIZE) {
+            return sum.longValue();
+        }
+        return sum;
     }
 
     private void addNumeric(int accumulator, BigDecimal value, long copies) {
@@ -87,12 +122,14 @@ final class GroupTally extends Tally {
 
     boolean touches(int accumulator) {
         return switch (kinds[accumulator]) {
-            case BIGINT_TOTAL -> integers[accumulator] != 0;
-            case NUMERIC_TOTAL ->
-                numeric(accumulator) != null && numeric(accumulator).signum() != 0;
+            case BIGINT_TOTAL, NUMERIC_TOTAL -> integers[accumulator] != 0 || hasNumeric(accumulator);
             case MINIMUM, MAXIMUM ->
                 values(accumulator) != null && !values(accumulator).isEmpty();
         };
+    }
+
+    private boolean hasNumeric(int accumulator) {
+        return numeric(accumulator) != null && numeric(accumulator).signum() != 0;
     }
 
     @Override
@@ -105,15 +142,18 @@ final class GroupTally extends Tally {
         return true;
     }
 
-    /** Each touched accumulator's position plus one and its amount, then a zero. */
+    /** Each amount after its tag, then a zero. A tag is twice the position plus one, or plus two if no long follows. */
     @Override
     public void writeTo(ByteWriter writer) {
         for (int accumulator = first; accumulator <= last; accumulator++) {
-            if (touches(accumulator)) {
-                writer.writeVarLong(accumulator + 1L);
+            if (integers[accumulator] != 0) {
+                writer.writeVarLong(2L * accumulator + 1);
+                writer.writeSignedVarLong(integers[accumulator]);
+            }
+            if (others != null && others[accumulator] != null && touches(accumulator)) {
+                writer.writeVarLong(2L * accumulator + 2);
                 switch (kinds[accumulator]) {
-                    case BIGINT_TOTAL -> writer.writeSignedVarLong(integers[accumulator]);
-                    case NUMERIC_TOTAL -> RowCodec.write(writer, numeric(accumulator));
+                    case BIGINT_TOTAL, NUMERIC_TOTAL -> RowCodec.write(writer, numeric(accumulator));
                     case MINIMUM, MAXIMUM -> values(accumulator).writeTo(writer);
                 }
             }
@@ -124,11 +164,15 @@ final class GroupTally extends Tally {
     @Override
     public int addFrom(ByteReader reader) {
         int rows = 1;
-        for (int accumulator = reader.readVarInt() - 1; accumulator >= 0; accumulator = reader.readVarInt() - 1) {
+        for (int tag = reader.readVarInt(); tag != 0; tag = reader.readVarInt()) {
+            int accumulator = (tag - 1) / 2;
             include(accumulator);
+            if (tag % 2 == 1) {
+                addInteger(accumulator, reader.readSignedVarLong(), 1);
+                continue;
+            }
             switch (kinds[accumulator]) {
-                case BIGINT_TOTAL -> integers[accumulator] += reader.readSignedVarLong();
-                case NUMERIC_TOTAL -> addNumeric(accumulator, (BigDecimal) RowCodec.read(reader), 1);
+                case BIGINT_TOTAL, NUMERIC_TOTAL -> addNumeric(accumulator, (BigDecimal) RowCodec.read(reader), 1);
                 case MINIMUM, MAXIMUM ->
                     rows = Math.max(rows, valuesFor(accumulator).addFrom(reader));
             }

@@ -39,6 +39,14 @@ public final class Casts {
         };
     }
 
+    /** Any number with all of its digits, or null if it is not finite. */
+    public static BigDecimal exactly(Object number) {
+        if (number instanceof Double real) {
+            return Double.isFinite(real) ? new BigDecimal(real) : null;
+        }
+        return toNumeric(number);
+    }
+
     public static String toText(Object value) {
         return value instanceof Boolean truth ? truth.toString() : ValueText.format(value);
     }

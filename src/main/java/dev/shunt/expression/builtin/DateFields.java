@@ -57,6 +57,15 @@ public final class DateFields {
                 : ofDay(days -> calendarField(days, unit));
     }
 
+    /** Whether the field never has decimals. */
+    public static boolean isWhole(String name) {
+        String field = name.toLowerCase(Locale.ROOT);
+        return weekOrYearField(field).isPresent()
+                || CalendarUnit.named(field)
+                        .filter(unit -> unit != CalendarUnit.SECOND && unit != CalendarUnit.MILLISECOND)
+                        .isPresent();
+    }
+
     static SqlException unsupported(String field, Kind kind) {
         return new SqlException(
                 SqlState.FEATURE_NOT_SUPPORTED,

@@ -20,6 +20,7 @@ public final class DatePattern {
     private static final Pattern PART = Pattern.compile("\\G(?:\"(?<quoted>[^\"\\\\]*)\"|(?<plain>[^A-Za-z\"\\\\]+)"
             + "|(?<compact>FM|fm)?(?:(?<name>MONTH|[Mm]onth|MON|[Mm]on|DAY|[Dd]ay|DY|[Dd]y|[AP]M|[ap]m)"
             + "|(?<number>(?i:YYYY|YY|IYYY|MM|DDD|DD|D|IDDD|ID|IW|WW|W|Q|HH24|HH12|HH|MI|S{4,5}|SS|MS|US))))");
+    private static final Pattern TIME_FIELD = Pattern.compile("(?i)HH|MI|SS|MS|US|[AP]M");
     private static final int LONGEST_NAME = 9;
     private static final int ABBREVIATION = 3;
 
@@ -52,6 +53,11 @@ public final class DatePattern {
                     SqlState.FEATURE_NOT_SUPPORTED,
                     "to_char does not support the pattern \"" + pattern.substring(end) + "\"");
         }
+    }
+
+    /** False only if the pattern gives the same text for all moments of a day. */
+    public static boolean mayShowTime(String pattern) {
+        return TIME_FIELD.matcher(pattern).find();
     }
 
     /** An empty pattern gives NULL. */

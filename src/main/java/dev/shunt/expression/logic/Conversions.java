@@ -4,6 +4,7 @@ import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Call;
 import dev.shunt.expression.Expression.Constant;
 import dev.shunt.expression.Function;
+import dev.shunt.expression.builtin.DatePattern;
 import dev.shunt.value.CalendarUnit;
 import dev.shunt.value.Type;
 import dev.shunt.value.Type.Kind;
@@ -67,6 +68,19 @@ final class Conversions {
             }
         }
         return new Call(Function.EXTRACT, List.of(name(field.get()), source), call.type());
+    }
+
+    /** A pattern that shows only the date gives the same text for a moment and for its hour or day. */
+    static Expression format(Call call) {
+        boolean showsOnlyDate =
+                call.argument(1) instanceof Constant(String pattern, Type _) && !DatePattern.mayShowTime(pattern);
+        return showsOnlyDate
+                        && call.argument(0) instanceof Call inner
+                        && unitOf(inner)
+                                .filter(unit -> divides(unit, CalendarUnit.DAY))
+                                .isPresent()
+                ? new Call(Function.TO_CHAR, List.of(inner.argument(1), call.argument(1)), call.type())
+                : call;
     }
 
     private static Expression truncation(CalendarUnit unit, Expression timestamp) {

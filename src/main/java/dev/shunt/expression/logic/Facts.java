@@ -6,6 +6,7 @@ import dev.shunt.expression.Expression.Column;
 import dev.shunt.expression.Expression.Constant;
 import dev.shunt.expression.Expression.Parameter;
 import dev.shunt.expression.Function;
+import dev.shunt.expression.builtin.DateFields;
 import dev.shunt.value.Numerics;
 import dev.shunt.value.Type;
 import dev.shunt.value.Type.Kind;
@@ -114,6 +115,10 @@ public final class Facts {
         return switch (call.function()) {
             case CEIL, FLOOR, SIGN, DIV -> OptionalInt.of(0);
             case ROUND, TRUNC -> roundedScale(call);
+            case EXTRACT ->
+                call.argument(0) instanceof Constant(String field, Type _) && DateFields.isWhole(field)
+                        ? OptionalInt.of(0)
+                        : OptionalInt.empty();
             case CAST, NEGATE, ABS, ADD, SUBTRACT, MODULO -> known ? all.max() : OptionalInt.empty();
             case MULTIPLY -> known ? OptionalInt.of(all.sum()) : OptionalInt.empty();
             default ->

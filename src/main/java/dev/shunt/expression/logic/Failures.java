@@ -132,10 +132,38 @@ final class Failures {
         return switch (call.type().kind()) {
             case NUMERIC -> true;
             case SMALLINT, INT, BIGINT -> fits(call);
-            case DOUBLE -> call.function() == Function.NEGATE || call.function() == Function.ABS;
+            case DOUBLE ->
+                call.function() == Function.NEGATE
+                        || call.function() == Function.ABS
+                        || digitsOfDouble(call) <= DOUBLE_DIGITS;
             default ->
                 call.function() == Function.SUBTRACT && call.argument(1).type().kind() == Kind.TIMESTAMP;
         };
+    }
+
+    /** A bound on how far from the point the first digit of a double lies, to either side. It is infinite if unknown. */
+    private static double digitsOfDouble(Expression value) {
+        if (value instanceof Constant(Double real, Type _)) {
+            return real == 0 ? 0 : Math.abs(Math.log10(Math.abs(real))) + 1;
+        }
+        if (!(value instanceof Call call)) {
+            return Double.POSITIVE_INFINITY;
+        }
+        Expression first = call.argument(0);
+        return switch (call.function()) {
+            case MULTIPLY, DIVIDE -> digitsOfDouble(first) + digitsOfDouble(call.argument(1));
+            case NULLIF -> digitsOfDouble(first);
+            case CAST ->
+                Facts.scale(first).isPresent() && Range.of(first).isPresent()
+                        ? Math.abs(Facts.scale(first).getAsInt())
+                                + integerDigits(Range.of(first).orElseThrow())
+                        : Double.POSITIVE_INFINITY;
+            default -> Double.POSITIVE_INFINITY;
+        };
+    }
+
+    private static int integerDigits(Range range) {
+        return range.magnitude().toBigInteger().toString().length();
     }
 
     private static boolean fits(Call call) {
@@ -162,6 +190,11 @@ final class Failures {
             case NULLIF ->
                 call.argument(1) instanceof Constant(Number excluded, Type type)
                         && Values.compare(excluded, sample(type).value()) == 0;
+            // Only a fraction could become zero, and an integer has none.
+            case CAST ->
+                call.type().kind() == Kind.DOUBLE
+                        && call.argument(0).type().kind().integral()
+                        && isNonZero(call.argument(0));
             case GREATEST ->
                 call.arguments().stream()
                         .anyMatch(floor -> floor instanceof Constant(Number least, Type _) && least.doubleValue() > 0);

@@ -69,6 +69,7 @@ public final class Normalizer {
             case CAST -> Conversions.cast(call);
             case DATE_TRUNC -> Conversions.truncate(call);
             case EXTRACT -> Conversions.extract(call);
+            case TO_CHAR -> Conversions.format(call);
             case ADD, MULTIPLY, BIT_AND, BIT_OR -> sorted(call);
             // Of equal values the first wins, so order matters where equal values can look different.
             case GREATEST, LEAST ->

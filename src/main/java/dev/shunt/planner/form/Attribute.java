@@ -2,6 +2,7 @@ package dev.shunt.planner.form;
 
 import dev.shunt.value.Type;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** A column of an {@link Atom}. Atoms do not list these: an attribute says all there is to know of itself. */
@@ -11,8 +12,13 @@ public sealed interface Attribute extends Identity.Bearer {
     /**
      * A column of a base table. A wider type holds the same values, so it is the same attribute, unless it loses one of
      * the two facts that rewrites rely on.
+     *
+     * @param former where rows hold the column, in a narrower type, that were written before it had this slot
      */
-    record Slot(int number, Type type, boolean notNull) implements Attribute {
+    record Slot(int number, Type type, boolean notNull, Optional<Former> former) implements Attribute {
+        /** {@code convertedTo} is the type that the column had just after it left that slot. */
+        public record Former(Slot slot, Type convertedTo) {}
+
         @Override
         public Identity id() {
             Identity slot = Identity.of("slot").and(number);
@@ -77,7 +83,7 @@ public sealed interface Attribute extends Identity.Bearer {
             /** The number of rows for which the argument is true. */
             COUNT,
             SUM,
-            /** A sum that is 0 when empty, and whose scale means nothing. */
+            /** A sum as it is stored: 0 when empty, of no certain scale, and of integers perhaps beyond its type. */
             TOTAL,
             MIN,
             MAX
@@ -96,7 +102,7 @@ public sealed interface Attribute extends Identity.Bearer {
             return switch (kind) {
                 case COUNT -> Type.BIGINT;
                 case SUM -> Types.fitsInt(argument.type()) ? Type.BIGINT : Type.NUMERIC;
-                case TOTAL -> Type.NUMERIC;
+                case TOTAL -> argument.type().kind().integral() ? Type.BIGINT : Type.NUMERIC;
                 case MIN, MAX -> argument.type();
             };
         }

@@ -109,7 +109,10 @@ public final class Canonical {
                         .anyMatch(members -> members.contains(leaf) && members.contains(leaf.movedTo(other))));
     }
 
-    /** Numbers the instances of one atom by how they are used. Ties keep their order, which costs only a match. */
+    /**
+     * Numbers the instances of one atom by how they are used. Filters count last, so that changing one seldom changes the
+     * numbers. Ties keep their order, which costs only a match.
+     */
     private Map<Instance, Integer> canonicalNumbers() {
         var families = new LinkedHashMap<Identity, List<Instance>>();
         for (Instance instance : instances) {
@@ -119,7 +122,10 @@ public final class Canonical {
         }
         var numbers = new HashMap<Instance, Integer>();
         for (List<Instance> family : families.values()) {
-            family.sort(Comparator.comparing(this::usage).thenComparing(Instance::occurrence));
+            family.sort(Comparator.comparing(this::joinsOf)
+                    .thenComparing(instance -> testsOf(instance, true))
+                    .thenComparing(instance -> testsOf(instance, false))
+                    .thenComparing(Instance::occurrence));
             for (int number = 0; number < family.size(); number++) {
                 if (family.get(number).occurrence() != number) {
                     numbers.put(family.get(number), number);
@@ -129,15 +135,27 @@ public final class Canonical {
         return numbers;
     }
 
-    private Identity usage(Instance instance) {
+    private Identity joinsOf(Instance instance) {
         Identity joins = Identity.of("usage");
         for (List<Leaf> members : classes) {
             if (members.stream().anyMatch(member -> member.instance().equals(instance))) {
                 joins = joins.plus(anonymous(members, instance).and("class"));
             }
         }
-        joins = joins.and(anonymous(instance.anchors(), instance));
-        return joins.and(anonymous(conditions, instance)).shapedAs(joins);
+        return joins.and(anonymous(instance.anchors(), instance));
+    }
+
+    /** How the instance is used by the conditions that compare several instances, or by the others. */
+    private Identity testsOf(Instance instance, boolean comparing) {
+        return anonymous(
+                conditions.stream()
+                        .filter(condition -> comparesInstances(condition) == comparing)
+                        .toList(),
+                instance);
+    }
+
+    private static boolean comparesInstances(Term condition) {
+        return Terms.leaves(condition).stream().map(Leaf::instance).distinct().count() > 1;
     }
 
     /** A hash that knows which leaves are the given instance's, but not the number of any instance. */
@@ -153,12 +171,21 @@ public final class Canonical {
                                     .and(leaf.attribute().id())
                                     .and(leaf.instance().equals(marked) ? 1 : 0);
                         case Term.Literal literal -> literal.id();
-                        case Term.Call call ->
-                            anonymous(call.arguments(), marked)
-                                    .and(call.function().name());
+                        case Term.Call call -> anonymous(call, marked);
                     });
         }
         return sum;
+    }
+
+    private static Identity anonymous(Term.Call call, Instance marked) {
+        Identity id = Identity.of(call.function().name());
+        if (Spelling.commutes(call.function())) {
+            return id.and(anonymous(call.arguments(), marked));
+        }
+        for (Term argument : call.arguments()) {
+            id = id.and(anonymous(List.of(argument), marked));
+        }
+        return id;
     }
 
     private void renumber(Map<Instance, Integer> numbers) {

@@ -1,6 +1,7 @@
 package dev.shunt.planner.form;
 
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -33,22 +34,26 @@ public final class Derivation {
     /** The month of an instant is the month of its day. A period will do if the normal form shows no difference. */
     private static Optional<Term> fromFinerPeriod(Term.Call call, Function<Term, Optional<Term>> known) {
         // The other arguments are kept as they are, so they must not need a row.
-        if (!call.arguments().reversed().stream().skip(1).allMatch(Term.Literal.class::isInstance)) {
+        List<Term> varying = call.arguments().stream()
+                .filter(argument -> !(argument instanceof Term.Literal))
+                .toList();
+        if (varying.size() != 1) {
             return Optional.empty();
         }
-        for (Term period : Periods.around(call.arguments().getLast())) {
+        Term moment = varying.getFirst();
+        for (Term period : Periods.around(moment)) {
             Optional<Term> atHand = known.apply(period);
-            if (atHand.isPresent() && Logic.normalize(over(call, period)).equals(call)) {
-                return Optional.of(over(call, atHand.get()));
+            if (atHand.isPresent()
+                    && Logic.normalize(over(call, moment, period)).equals(call)) {
+                return Optional.of(over(call, moment, atHand.get()));
             }
         }
         return Optional.empty();
     }
 
-    private static Term over(Term.Call call, Term period) {
+    private static Term over(Term.Call call, Term moment, Term period) {
         var arguments = new ArrayList<>(call.arguments());
-        arguments.set(
-                arguments.size() - 1, Terms.cast(period, arguments.getLast().type()));
+        arguments.set(arguments.indexOf(moment), Terms.cast(period, moment.type()));
         return Terms.call(call.function(), call.type(), arguments);
     }
 }

@@ -35,6 +35,10 @@ final class Spelling {
                 .orElseGet(() -> plain(function, type, arguments));
     }
 
+    static boolean commutes(Function function) {
+        return COMMUTATIVE.contains(function);
+    }
+
     private static Optional<Term> shortcut(Function function, Type type, List<Term> arguments) {
         Term first = arguments.isEmpty() ? Terms.TRUE : arguments.getFirst();
         return Optional.ofNullable(

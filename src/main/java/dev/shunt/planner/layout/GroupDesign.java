@@ -33,6 +33,7 @@ public final class GroupDesign implements Design {
     private final GroupKey key;
     private final Store.Groups shape;
     private final String view;
+    private final Cell first;
     private final List<Column> columns = new ArrayList<>();
     private final Map<Identity, Integer> positions = new HashMap<>();
 
@@ -43,9 +44,12 @@ public final class GroupDesign implements Design {
         this.shape = new Store.Groups(
                 placeholder, key.terms().size(), key.partitionWidth(), List.of(), List.of(), Optional.empty());
         this.view = blueprint.currentView();
-        // It counts the rows at the bottom, however it is fed, so that its state is the same by any route.
-        held(new Cell(
-                Kind.BIGINT_TOTAL, Terms.ONE, List.of(), group.finer().stream().toList()));
+        this.first = new Cell(
+                Kind.BIGINT_TOTAL,
+                Summands.weightOf(group),
+                List.of(),
+                group.finer().stream().toList());
+        held(first);
     }
 
     @Override
@@ -77,10 +81,7 @@ public final class GroupDesign implements Design {
 
     /** A global group counts one more than its rows, by its last wire, so that it is there without any. */
     public boolean countsUnit(Cell cell) {
-        return group.global()
-                && cell.kind() == Kind.BIGINT_TOTAL
-                && cell.argument().equals(Terms.ONE)
-                && cell.levels().isEmpty();
+        return group.global() && cell.id().equals(first.id());
     }
 
     Expression read(Attribute attribute) {
@@ -109,29 +110,38 @@ public final class GroupDesign implements Design {
         return switch (measure.kind()) {
             case COUNT -> count(measure.argument(), measure);
             case SUM -> sum(measure);
-            case TOTAL -> held(Kind.NUMERIC_TOTAL, measure.argument(), measure);
+            case TOTAL -> total(measure.argument(), measure);
             case MIN -> held(Kind.MINIMUM, measure.argument(), measure);
             case MAX -> held(Kind.MAXIMUM, measure.argument(), measure);
         };
     }
 
     private Term count(Term filter, Measure measure) {
-        var cell = new Cell(Kind.BIGINT_TOTAL, Terms.when(filter, Terms.ONE), measure.levels(), measure.route());
+        return total(Terms.when(filter, Terms.ONE), measure);
+    }
+
+    /** Integers of every width share one kind of total, so that widening a column leaves its sums as they are. */
+    private Term total(Term argument, Measure measure) {
+        Term summand = Summands.of(argument);
+        Kind kind = summand.type().kind().integral() ? Kind.BIGINT_TOTAL : Kind.NUMERIC_TOTAL;
+        var cell = new Cell(kind, summand, measure.levels(), measure.route());
         return countsUnit(cell) ? Terms.call(Function.SUBTRACT, Type.BIGINT, held(cell), Terms.ONE) : held(cell);
     }
 
     /** As in PostgreSQL, a sum of no values is NULL, and a sum shows as many decimals as any of its values does. */
     private Term sum(Measure measure) {
         Term argument = measure.argument();
-        Term total;
-        if (measure.type().equals(Type.BIGINT)) {
-            total = held(Kind.BIGINT_TOTAL, argument, measure);
+        Term total = total(argument, measure);
+        if (total.type().kind().integral()) {
+            total = measure.type().equals(Type.BIGINT)
+                    ? total
+                    : Terms.call(Function.EXACT_NUMERIC, Type.NUMERIC, total);
         } else {
             OptionalInt scale = Logic.scale(argument);
             Term decimals = scale.isPresent()
                     ? Terms.literal((long) scale.getAsInt(), Type.INT)
                     : held(Kind.MAXIMUM, Terms.call(Function.SCALE, Type.INT, argument), measure);
-            total = Terms.call(Function.ROUND, Type.NUMERIC, held(Kind.NUMERIC_TOTAL, argument, measure), decimals);
+            total = Terms.call(Function.ROUND, Type.NUMERIC, total, decimals);
             if (scale.isEmpty()) {
                 return total;
             }

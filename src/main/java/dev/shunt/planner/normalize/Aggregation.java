@@ -87,7 +87,7 @@ final class Aggregation {
     }
 
     /** A condition on the keys passes or fails each group whole, so it may as well be tested on the groups. */
-    private static Block filteredAfter(Rows rows, List<Term> keys, List<Call> calls, List<Term> lifted) {
+    static Block filteredAfter(Rows rows, List<Term> keys, List<Call> calls, List<Term> lifted) {
         var canonical = new Canonical(
                 rows.instances(),
                 rows.conjuncts().stream()

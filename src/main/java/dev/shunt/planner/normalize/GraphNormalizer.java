@@ -8,6 +8,7 @@ import dev.shunt.planner.form.Attribute;
 import dev.shunt.planner.form.Instance;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
+import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,12 +25,13 @@ public final class GraphNormalizer {
     private GraphNormalizer() {}
 
     /** Each view must come after those that it reads. */
-    public static List<NormalView> normalize(Map<String, Catalog.Writable> tables, List<ViewDefinition> views) {
+    public static List<NormalView> normalize(
+            Map<String, Catalog.Writable> tables, List<ViewDefinition> views, SharedGroups sharedGroups) {
         var readable = new HashMap<String, Block>();
         tables.forEach((name, table) -> readable.put(name, blockOf(table)));
         var normal = new ArrayList<NormalView>();
         for (ViewDefinition definition : views) {
-            NormalView view = new ViewNormalizer(readable).normalize(definition);
+            NormalView view = new ViewNormalizer(definition, readable, sharedGroups).normalize();
             normal.add(view);
             readable.put(view.name(), isLarge(view.block()) ? sealed(view.block()) : view.block());
         }
@@ -41,13 +43,26 @@ public final class GraphNormalizer {
         for (ColumnDefinition column : table.definition().columns()) {
             boolean notNull =
                     column.notNull() || table.definition().primaryKey().contains(slots.size());
-            slots.add(new Attribute.Slot(table.slots().get(slots.size()), column.type(), notNull));
+            slots.add(slot(table, table.slots().get(slots.size()), column.type(), notNull));
         }
         var atom = new Atom.Table(
                 table.store().id(),
                 table.definition().primaryKey().stream().map(slots::get).toList());
         return new Block(
                 Rows.of(atom), slots.stream().<Term>map(Instance.of(atom)::leaf).toList());
+    }
+
+    private static Attribute.Slot slot(Catalog.Writable table, int number, Type type, boolean notNull) {
+        return new Attribute.Slot(
+                number,
+                type,
+                notNull,
+                table.conversions().stream()
+                        .filter(conversion -> conversion.toSlot() == number)
+                        .findFirst()
+                        .map(conversion -> new Attribute.Slot.Former(
+                                slot(table, conversion.fromSlot(), conversion.fromType(), false),
+                                conversion.toType())));
     }
 
     private static boolean isLarge(Block block) {

@@ -100,6 +100,20 @@ final class Grouping {
         return Logic.normalize(Terms.replaceLeaves(key, leaf -> ((Attribute.Passed) leaf.attribute()).term()));
     }
 
+    /** The month of a key that is a month already is that key. Any other term comes back as it is. */
+    static Term withoutIdleTruncation(Term term) {
+        if (term.type().kind() != Type.Kind.DATE && term.type().kind() != Type.Kind.TIMESTAMP) {
+            return term;
+        }
+        List<Term.Leaf> leaves = List.copyOf(Terms.leaves(term));
+        return leaves.size() == 1
+                        && leaves.getFirst().instance().atom() instanceof Group
+                        && leaves.getFirst().attribute() instanceof Attribute.Passed key
+                        && beneath(term).equals(key.term())
+                ? leaves.getFirst()
+                : term;
+    }
+
     Group group() {
         return group;
     }
@@ -213,6 +227,12 @@ final class Grouping {
             return Optional.empty();
         }
         Term first = call.argument(0);
+        if (call.function() == Function.CAST
+                && first.type().kind() == Type.Kind.BOOLEAN
+                && call.type().kind().integral()) {
+            Term flags = measure(Kind.COUNT, Logic.normalize(Terms.present(first)));
+            return Optional.of(Terms.when(Aggregation.positive(flags), measure(Kind.COUNT, first)));
+        }
         if (!isInteger(call.arguments().getLast(), 0)) {
             return Optional.empty();
         }

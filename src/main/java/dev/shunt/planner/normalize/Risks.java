@@ -7,6 +7,7 @@ import dev.shunt.expression.logic.Facts;
 import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Attribute;
 import dev.shunt.planner.form.Attribute.Measure;
+import dev.shunt.planner.form.Logic;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
 import dev.shunt.value.Type;
@@ -48,6 +49,37 @@ final class Risks {
 
     private static boolean usesRisky(Expression expression, List<Boolean> risky) {
         return Expressions.columns(expression).stream().anyMatch(risky::get);
+    }
+
+    /**
+     * A term that fails for the same rows, without what cannot. So {@code ROUND(a / b, 2)} and {@code 100 * c / b} share a
+     * check.
+     */
+    static Term culprit(Term term) {
+        // Other functions may leave an argument unevaluated.
+        if (!(term instanceof Term.Call call)
+                || !call.function().propagatesNull()
+                || call.arguments().stream().anyMatch(Terms::isNull)) {
+            return term;
+        }
+        var risks = new Risks();
+        List<Term> failing = call.arguments().stream()
+                .filter(argument -> Facts.canFail(Terms.toExpression(argument, risks::bounded)))
+                .toList();
+        var ownStep = new Expression.Call(
+                call.function(), call.arguments().stream().map(risks::standIn).toList(), call.type());
+        if (failing.size() == 1 && !Facts.canFail(ownStep)) {
+            return culprit(failing.getFirst());
+        }
+        // A NUMERIC quotient cannot overflow, but NULL may be divided by zero.
+        boolean onlyDivisorMatters = failing.isEmpty()
+                && call.function() == Function.DIVIDE
+                && call.type().kind() == Type.Kind.NUMERIC
+                && Logic.neverNull(call.argument(0));
+        return onlyDivisorMatters
+                ? Terms.call(
+                        Function.DIVIDE, call.type(), Terms.literal(BigDecimal.ONE, Type.NUMERIC), call.argument(1))
+                : term;
     }
 
     /** Whether the term is either NULL or at least 1. */

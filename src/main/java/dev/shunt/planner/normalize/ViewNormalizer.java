@@ -23,16 +23,20 @@ import java.util.Set;
 
 /** Walks one view's query from the bottom up. */
 final class ViewNormalizer {
+    private final ViewDefinition view;
     private final Map<String, Block> readable;
+    private final SharedGroups sharedGroups;
     private final List<Hazard> hazards = new ArrayList<>();
     private final Set<String> inputs = new LinkedHashSet<>();
     private final AntiJoins antiJoins = new AntiJoins();
 
-    ViewNormalizer(Map<String, Block> readable) {
+    ViewNormalizer(ViewDefinition view, Map<String, Block> readable, SharedGroups sharedGroups) {
+        this.view = view;
         this.readable = readable;
+        this.sharedGroups = sharedGroups;
     }
 
-    NormalView normalize(ViewDefinition view) {
+    NormalView normalize() {
         Block block = evaluated(view.query());
         return new NormalView(view, block, List.copyOf(hazards), List.copyOf(inputs));
     }
@@ -124,7 +128,7 @@ final class ViewNormalizer {
             }
             calls.add(new Aggregation.Call(call.kind(), argument, call.distinct(), call.type()));
         }
-        return Draft.safe(Aggregation.of(input.block().rows(), keys, calls));
+        return Draft.safe(sharedGroups.aggregate(view.name(), input.block().rows(), keys, calls));
     }
 
     private Draft inputOf(Relation.Aggregate aggregate) {
@@ -193,12 +197,13 @@ final class ViewNormalizer {
 
     private void note(Rows rows, Term value) {
         if (value instanceof Term.Call) {
-            hazards.add(new Hazard(rows.supplying(List.of(value)), value));
+            Term culprit = Risks.culprit(value);
+            hazards.add(new Hazard(rows.supplying(List.of(culprit)), culprit));
         }
     }
 
     private static Term term(Expression expression, Draft input) {
         Term term = Terms.from(expression, input.columns());
-        return expression instanceof Expression.Call ? Logic.normalize(term) : term;
+        return expression instanceof Expression.Call ? Grouping.withoutIdleTruncation(Logic.normalize(term)) : term;
     }
 }

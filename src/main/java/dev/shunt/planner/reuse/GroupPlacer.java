@@ -197,7 +197,8 @@ final class GroupPlacer {
      */
     private boolean startsAtNothing(Wire wire, Cell cell) {
         Expression value = wire.columns().getLast();
-        while (value instanceof Expression.Call call && call.function() == Function.ROUND) {
+        while (value instanceof Expression.Call call
+                && (call.function() == Function.ROUND || call.function() == Function.EXACT_NUMERIC)) {
             value = call.argument(0);
         }
         return cell.isTotal()

@@ -11,7 +11,9 @@ import dev.shunt.planner.layout.Cell;
 import dev.shunt.planner.layout.GroupDesign;
 import dev.shunt.planner.layout.GroupKey;
 import dev.shunt.planner.layout.StoredColumns;
+import dev.shunt.planner.wiring.Circuit;
 import dev.shunt.planner.wiring.Input;
+import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Wire;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -41,20 +43,25 @@ final class RollUp {
 
     /** The wires to use until the swap, if some live groups are nearer than what {@code usual} reads. */
     static Optional<List<Wire>> of(GroupDesign design, Cell cell, List<Wire> usual, LiveState live) {
-        boolean readsLiveGroups = usual.getFirst().input() instanceof Input.Scan scan
-                && live.circuit().store(scan.store()) instanceof Store.Groups
-                && !cell.route().isEmpty();
-        if (readsLiveGroups) {
-            return Optional.empty();
-        }
+
         return filtersToLift(design.input()).stream()
                 .flatMap(filter -> live.grouping(design.input().without(filter)).stream()
+                        .filter(label -> isNearer(label, cell, usual, live))
                         .flatMap(label -> new RollUp(
                                         label, live.store(label).keyColumns().size())
                                 .candidate(design, cell, filter).stream()))
                 .min(Comparator.comparingInt(Candidate::keyWidth).thenComparingInt(Candidate::formulaSize))
                 .map(nearest ->
                         design.countsUnit(cell) ? List.of(nearest.wire, usual.getLast()) : List.of(nearest.wire));
+    }
+
+    /** If the cell is to be fed by live groups anyway, only groups that are made from those are fewer. */
+    private static boolean isNearer(Label label, Cell cell, List<Wire> usual, LiveState live) {
+        Circuit circuit = live.circuit();
+        return cell.route().isEmpty()
+                || !(usual.getFirst().input() instanceof Input.Scan scan)
+                || !(circuit.store(scan.store()) instanceof Store.Groups)
+                || circuit.dependsOn(circuit.wiresInto(Part.first(live.store(label))), scan.store());
     }
 
     /**

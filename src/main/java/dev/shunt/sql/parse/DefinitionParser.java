@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Parses a file of a graph. */
 public final class DefinitionParser {
@@ -22,6 +24,8 @@ public final class DefinitionParser {
     private static final Set<String> UNSUPPORTED_IN_TABLE =
             Keywords.words("unique check references generated deferrable initially like include");
     private static final Set<String> STORAGE_OPTIONS = Keywords.words("inherits partition using with tablespace");
+
+    private static final Pattern RENAMED = Pattern.compile("(?i)\\h*/\\*\\s*renamed\\s+from\\s+(.+?)\\s*\\*/");
 
     private final Tokens tokens;
 
@@ -88,7 +92,26 @@ public final class DefinitionParser {
         return new Definition.View(name, columns, query, queries.inputs(), tokens.textSince(start));
     }
 
+    /** It is a comment so that the file stays valid in PostgreSQL, and follows the name so that it is clear whose it is. */
+    private Optional<String> formerName() {
+        Matcher comment = RENAMED.matcher(tokens.gap());
+        if (!comment.lookingAt()) {
+            return Optional.empty();
+        }
+        try {
+            var inner = new Tokens(comment.group(1));
+            Name name = inner.name();
+            if (!inner.atEnd()) {
+                throw inner.unexpected();
+            }
+            return Optional.of(name.text());
+        } catch (SourceError _) {
+            throw SourceError.syntax(tokens.offset(), "\"renamed from\" must be followed by one name");
+        }
+    }
+
     private Definition table(Name name, int start) {
+        Optional<String> formerName = formerName();
         if (tokens.sees("as")) {
             throw SourceError.unsupported(tokens.offset(), "CREATE TABLE AS");
         }
@@ -112,11 +135,12 @@ public final class DefinitionParser {
         } while (tokens.accept(","));
         tokens.expect(")");
         refuseStorageOptions();
-        return new Definition.Table(name, List.copyOf(columns), List.copyOf(key), tokens.textSince(start));
+        return new Definition.Table(name, formerName, List.copyOf(columns), List.copyOf(key), tokens.textSince(start));
     }
 
     private Definition.Column column(List<Name> key) {
         Name name = tokens.name();
+        Optional<String> formerName = formerName();
         TypeName type = TypeParser.type(tokens);
         boolean notNull = false;
         boolean nullable = false;
@@ -137,7 +161,7 @@ public final class DefinitionParser {
                 key.add(name);
             }
         }
-        return new Definition.Column(name, type, notNull, defaultValue);
+        return new Definition.Column(name, formerName, type, notNull, defaultValue);
     }
 
     private void expectFirstKey(List<Name> key) {

@@ -65,6 +65,11 @@ final class Tokens {
         return text.substring(offset, tokens.get(at - 1).end());
     }
 
+    /** The blanks and comments between the last token taken and the next. */
+    String gap() {
+        return text.substring(tokens.get(at - 1).end(), offset());
+    }
+
     boolean sees(String... sequence) {
         for (int ahead = 0; ahead < sequence.length; ahead++) {
             if (!peek(ahead).is(sequence[ahead])) {

@@ -11,9 +11,11 @@ public sealed interface Definition {
     String sql();
 
     /** {@code primaryKey} is empty if none was declared. */
-    record Table(Name name, List<Column> columns, List<Name> primaryKey, String sql) implements Definition {}
+    record Table(Name name, Optional<String> formerName, List<Column> columns, List<Name> primaryKey, String sql)
+            implements Definition {}
 
-    record Column(Name name, TypeName type, boolean notNull, Optional<Term> defaultValue) {}
+    record Column(
+            Name name, Optional<String> formerName, TypeName type, boolean notNull, Optional<Term> defaultValue) {}
 
     /** {@code inputs} holds each mention of a table or view. */
     record View(Name name, List<Name> columns, Query query, List<Name> inputs, String sql) implements Definition {}

@@ -26,6 +26,7 @@ public enum RuleEdit implements Edit {
     DROP_BRANCH,
     ADD_VIEW,
     ADD_ROLLUP_VIEW,
+    ADD_VIEW_OF_SOME_GROUPS,
     COPY_VIEW,
     DROP_VIEW,
     REPLACE_QUERY;
@@ -66,6 +67,11 @@ public enum RuleEdit implements Edit {
             case ADD_ROLLUP_VIEW ->
                 site.grouped()
                         .flatMap(it -> coarsen(it, site.dice()))
+                        .map(it -> schema.inserting(
+                                site.position(), new View(site.dice().name("view"), it, false, 7)));
+            case ADD_VIEW_OF_SOME_GROUPS ->
+                site.grouped()
+                        .flatMap(it -> someGroups(it, site.dice()))
                         .map(it -> schema.inserting(
                                 site.position(), new View(site.dice().name("view"), it, false, 7)));
             case DROP_VIEW ->
@@ -120,6 +126,16 @@ public enum RuleEdit implements Edit {
         return select.grouping()
                 .map(old -> wider.withGrouping(Lists.plus(old.keys(), column), old.having()))
                 .orElse(wider);
+    }
+
+    private static Optional<Select> someGroups(Select select, Dice dice) {
+        return dice.any(select.grouping().orElseThrow().keys().stream())
+                .map(key -> "(%s %s %s)"
+                        .formatted(
+                                key,
+                                dice.oneOf("<", ">=", "<>"),
+                                Scope.domainOfKey(key).literal(dice)))
+                .map(test -> select.withWhere(Lists.plus(select.where(), test)));
     }
 
     /** Drops a key, or keeps less of it. */

@@ -97,7 +97,14 @@ public record Schema(List<Table> tables, List<View> views) {
 
     /** Changes names throughout the views. */
     Schema renaming(Map<String, String> newNames) {
-        UnaryOperator<String> rename = renamer(newNames);
+        return rewriting(renamer(newNames));
+    }
+
+    Schema replacing(Table old, Table altered) {
+        return new Schema(Lists.replaced(tables, tables.indexOf(old), altered), views);
+    }
+
+    Schema rewriting(UnaryOperator<String> rename) {
         return new Schema(
                 tables,
                 views.stream()

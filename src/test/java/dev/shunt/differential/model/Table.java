@@ -3,10 +3,16 @@ package dev.shunt.differential.model;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
-/** A base table whose first {@code keyWidth} columns are its key. */
-public record Table(String name, List<Column> columns, int keyWidth) {
+/** A base table whose first {@code keyWidth} columns are its key. {@code formerNames} are by the present names. */
+public record Table(String name, List<Column> columns, int keyWidth, Map<String, String> formerNames) {
+    public Table(String name, List<Column> columns, int keyWidth) {
+        this(name, columns, keyWidth, Map.of());
+    }
+
     /** {@code defaultValue} is empty if there is none. */
     public record Column(String name, String type, boolean notNull, String defaultValue) {
         static Column draw(Dice dice, Domain domain, boolean notNull, boolean withDefault) {
@@ -20,6 +26,17 @@ public record Table(String name, List<Column> columns, int keyWidth) {
                 case "INT" -> "BIGINT";
                 case "VARCHAR(8)" -> "TEXT";
                 case "NUMERIC(12,2)" -> "NUMERIC(16,2)";
+                default -> type;
+            };
+            return new Column(name, wider, notNull, defaultValue);
+        }
+
+        /** In a wider type whose values are stored in another way. */
+        Column converted() {
+            String wider = switch (type) {
+                case "SMALLINT", "INT" -> "NUMERIC(22,0)";
+                case "NUMERIC(12,2)" -> "NUMERIC(18,4)";
+                case "DATE" -> "TIMESTAMP";
                 default -> type;
             };
             return new Column(name, wider, notNull, defaultValue);
@@ -55,6 +72,29 @@ public record Table(String name, List<Column> columns, int keyWidth) {
 
     public String sql() {
         return "CREATE TABLE %s (%s, PRIMARY KEY (%s));"
-                .formatted(name, columns.stream().map(Column::sql).collect(joining(", ")), String.join(", ", key()));
+                .formatted(
+                        name + comment(name),
+                        columns.stream()
+                                .map(column -> column.sql().replaceFirst(" ", comment(column.name) + " "))
+                                .collect(joining(", ")),
+                        String.join(", ", key()));
+    }
+
+    /** With another name for the table, or for one of its columns. */
+    public Table renaming(String from, String to) {
+        var former = new HashMap<>(formerNames);
+        former.put(to, from);
+        return new Table(
+                name.equals(from) ? to : name,
+                columns.stream()
+                        .map(old ->
+                                old.name.equals(from) ? new Column(to, old.type, old.notNull, old.defaultValue) : old)
+                        .toList(),
+                keyWidth,
+                former);
+    }
+
+    private String comment(String named) {
+        return formerNames.containsKey(named) ? " /* renamed from %s */".formatted(formerNames.get(named)) : "";
     }
 }

@@ -1,0 +1,98 @@
+package dev.shunt.planner.normalize;
+
+import dev.shunt.planner.form.Atom;
+import dev.shunt.planner.form.Derivation;
+import dev.shunt.planner.form.Identity;
+import dev.shunt.planner.form.Logic;
+import dev.shunt.planner.form.Rows;
+import dev.shunt.planner.form.Term;
+import dev.shunt.planner.form.Terms;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Lets the parts of a view that is split by a test on its keys read the groups that are stored for the whole.
+ *
+ * <p>Safety: such a test passes or fails each group whole, so it may be made before or after grouping. Made after, it
+ * keeps groups that the view does not show, and so that is chosen only where they are stored already.
+ */
+public final class SharedGroups {
+    /** {@code rows} tells the parts of one whole apart. */
+    private record Use(String view, Identity rows, boolean isPart) {}
+
+    private final Predicate<Identity> isStored;
+    private final Map<Identity, List<Use>> uses = new HashMap<>();
+
+    public SharedGroups(Predicate<Identity> isStored) {
+        this.isStored = isStored;
+    }
+
+    /**
+     * The groups that were narrowed rather than split: all of their readers test them alike, and one is new to it. They
+     * had better lose the rest than keep it for good.
+     */
+    public Set<Identity> onlyNarrowed(Predicate<String> hasOtherRows) {
+        return uses.entrySet().stream()
+                .filter(whole ->
+                        whole.getValue().stream().map(Use::rows).distinct().count() == 1)
+                .filter(whole -> whole.getValue().stream().anyMatch(use -> use.isPart && hasOtherRows.test(use.view)))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+
+    Block aggregate(String view, Rows rows, List<Term> keys, List<Aggregation.Call> calls) {
+        Block written = Aggregation.of(rows, keys, calls);
+        if (!readsStoredGroups(written)) {
+            for (List<Term> test : testsOnKeys(rows, keys)) {
+                if (readsStoredGroups(Aggregation.filteredAfter(rows, keys, List.of(), test))) {
+                    return noted(view, Aggregation.filteredAfter(rows, keys, calls, test), true);
+                }
+            }
+        }
+        return noted(view, written, false);
+    }
+
+    private Block noted(String view, Block block, boolean isPart) {
+        groupOf(block)
+                .ifPresent(group -> uses.computeIfAbsent(group, _ -> new ArrayList<>())
+                        .add(new Use(view, block.rows().id(), isPart)));
+        return block;
+    }
+
+    private boolean readsStoredGroups(Block block) {
+        return groupOf(block).filter(isStored).isPresent();
+    }
+
+    private static Optional<Identity> groupOf(Block block) {
+        return block.rows().soleAtom().filter(Atom.Group.class::isInstance).map(Atom::id);
+    }
+
+    /** Each condition on the keys alone, and then all of them. */
+    private static List<List<Term>> testsOnKeys(Rows rows, List<Term> keys) {
+        List<Term> all = rows.conditions().stream()
+                .filter(condition -> isOnKeys(condition, keys))
+                .toList();
+        var tests = new ArrayList<List<Term>>();
+        all.forEach(condition -> tests.add(List.of(condition)));
+        if (all.size() > 1) {
+            tests.add(all);
+        }
+        return tests;
+    }
+
+    /** A key such as 1.0 stands for 1.00 too, which a test could tell from it. */
+    private static boolean isOnKeys(Term condition, List<Term> keys) {
+        return !Terms.leaves(condition).isEmpty()
+                && Derivation.derive(
+                                condition,
+                                part -> Optional.of(part).filter(keys::contains).filter(Logic::equalMeansSame))
+                        .isPresent();
+    }
+}

@@ -1,0 +1,80 @@
+package dev.shunt.planner.tables;
+
+import dev.shunt.algebra.Field;
+import dev.shunt.algebra.Graph;
+import dev.shunt.algebra.Renaming;
+import dev.shunt.algebra.TableDefinition;
+import dev.shunt.planner.Refusal;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Matches desired tables, or one table's columns, to the live ones: by name, or by a "renamed from" comment.
+ *
+ * <p>Safety: a comment may outlive its change, and the planner cannot tell how old it is. So it counts only where it has
+ * one reading: the former name is live and no longer wanted, and the new name is not live.
+ */
+final class FormerNames {
+    private final Collection<String> live;
+    private final List<String> desired;
+    private final Map<String, String> liveNames = new HashMap<>();
+
+    private FormerNames(Collection<String> live, List<String> desired) {
+        this.live = live;
+        this.desired = desired;
+    }
+
+    static FormerNames ofTables(Graph graph, Collection<String> live) {
+        var names = new FormerNames(
+                live, graph.tables().stream().map(TableDefinition::name).toList());
+        graph.renamings().stream()
+                .filter(renaming -> renaming.column().isEmpty())
+                .forEach(renaming -> names.rename("table ", renaming.formerName(), renaming.table()));
+        return names;
+    }
+
+    static FormerNames ofColumns(Graph graph, TableDefinition table, List<String> live) {
+        var names =
+                new FormerNames(live, table.fields().stream().map(Field::name).toList());
+        for (Renaming renaming : graph.renamings()) {
+            if (renaming.table().equals(table.name()) && renaming.column().isPresent()) {
+                names.rename(
+                        "column " + table.name() + ".",
+                        renaming.formerName(),
+                        renaming.column().get());
+            }
+        }
+        return names;
+    }
+
+    /** The name to look for among the live ones. */
+    String liveName(String name) {
+        return liveNames.getOrDefault(name, name);
+    }
+
+    List<String> dropped() {
+        return live.stream()
+                .filter(name -> !desired.contains(name) && !liveNames.containsValue(name))
+                .sorted()
+                .toList();
+    }
+
+    boolean addsAny() {
+        return !desired.stream().map(this::liveName).allMatch(live::contains);
+    }
+
+    private void rename(String what, String former, String name) {
+        if (!live.contains(former)) {
+            return;
+        }
+        if (desired.contains(former) || live.contains(name) || liveNames.containsValue(former)) {
+            throw new Refusal(
+                    ("Cannot tell whether to rename %s%s to %s: one of the names has another use. Rename to a name that is"
+                                    + " free, and remove the comment before the old name is used again.")
+                            .formatted(what, former, name));
+        }
+        liveNames.put(name, former);
+    }
+}
