@@ -4,9 +4,11 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.EnumNamingStrategies;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -44,6 +46,14 @@ public final class Json {
     /** For a file that people will review. */
     public static String writeIndented(Object value) {
         return MAPPER.valueToTree(value).toPrettyString();
+    }
+
+    /** The same object, but with this text in that field. */
+    public static String with(String json, String field, String text) {
+        if (read(json, JsonNode.class) instanceof ObjectNode object) {
+            return write(object.put(field, text));
+        }
+        throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "the request must be a JSON object");
     }
 
     public static <T> T read(String json, Class<T> type) {

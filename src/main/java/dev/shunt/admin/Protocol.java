@@ -3,51 +3,84 @@ package dev.shunt.admin;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.security.Role;
+import dev.shunt.security.UserChange;
+import dev.shunt.security.scram.Verifier;
 import dev.shunt.topology.Standing;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Each command's request and reply. Every command may be repeated, on any node. */
+/**
+ * Each command's request and reply. Every command may be repeated, on any node. Each says which role it
+ * {@link Needs}. In any request of a user who gave a password, {@code author} is that user's name, whatever was sent.
+ */
 public interface Protocol {
     /** Takes a {@link PlanRequest} and gives a {@link PlanReply}. */
+    @Needs(Role.MIGRATE)
     String PLAN = "plan";
     /** Takes a {@link PlanRequest} and gives an {@link Explanation}: the same plan, and what is needed only to show it. */
+    @Needs(Role.MIGRATE)
     String EXPLAIN = "explain";
     /** Takes {@code {}} and gives the live graph's {@link Lineage}. */
+    @Needs(Role.READ)
     String LINEAGE = "lineage";
     /** Takes {@code {}} and gives the live graph's {@link Sources}. */
+    @Needs(Role.READ)
     String EXPORT = "export";
     /** Takes an {@link ApplyRequest} and gives an {@link ApplyReply} as soon as the migration is in the journal. */
+    @Needs(Role.MIGRATE)
     String APPLY = "apply";
     /** Takes a {@link Watch} and gives a {@link MigrationReport} when it has ended, or after about half a second. */
+    @Needs(Role.READ)
     String WATCH = "watch";
     /** Takes {@code {}} and gives a {@link Status}. */
+    @Needs(Role.READ)
     String STATUS = "status";
     /** Takes {@code {}} and gives a {@link History}. */
+    @Needs(Role.READ)
     String HISTORY = "history";
-    /** Takes a {@link Watch}, rolls that migration back unless it has ended, and gives its {@link MigrationReport}. */
+    /** Takes a {@link Cancel}, rolls that migration back unless it has ended, and gives its {@link MigrationReport}. */
+    @Needs(Role.MIGRATE)
     String CANCEL = "cancel";
 
     /**
      * Takes a {@link Watch}, swaps that migration in if it is held, and gives an {@link ApplyReply}. While the report
      * in that is FILLING or HELD, nothing was done yet.
      */
+    @Needs(Role.MIGRATE)
     String PROMOTE = "promote";
     /** Takes {@code {}} and gives the {@link Sources} that revert is to apply. */
+    @Needs(Role.MIGRATE)
     String PRIOR = "prior";
 
     /** Takes a {@link NewNode} and gives an {@link AddReply}. */
+    @Needs(Role.ADMIN)
     String ADD_NODE = "add_node";
 
     /** Takes a {@link Drain}, starts it unless it has begun, and gives a {@link DrainReply} at once. */
+    @Needs(Role.ADMIN)
     String DRAIN = "drain";
 
     /** Takes a {@link DeclareSources} and gives {@link SourceChanges}. */
+    @Needs(Role.ADMIN)
     String DECLARE_SOURCES = "declare_sources";
 
     /** Takes a {@link ResetSource}, makes that source forget its position, and gives {@link SourceChanges}. */
+    @Needs(Role.ADMIN)
     String RESET_SOURCE = "reset_source";
+
+    /** Takes {@code {}} and gives a {@link UserList}. */
+    @Needs(Role.ADMIN)
+    String USERS = "users";
+
+    /** Takes a {@link ChangeUser} and gives a {@link Changed}. */
+    @Needs(Role.ADMIN)
+    String CHANGE_USER = "change_user";
+
+    /** Takes an {@link OwnPassword} and gives a {@link Changed}. */
+    @Needs(Role.READ)
+    String CHANGE_OWN_PASSWORD = "change_own_password";
 
     record PlanRequest(List<SourceFile> sources, PlanOptions options) {}
 
@@ -122,6 +155,8 @@ public interface Protocol {
     }
 
     record Watch(long migration) {}
+
+    record Cancel(long migration, Optional<String> author) {}
 
     /**
      * The times are the coordinator's, and only for show. The counts stop when a version is held.
@@ -230,6 +265,16 @@ public interface Protocol {
             List<String> peers,
             List<String> hosts,
             boolean founderMustRestart) {}
+
+    record UserList(List<User> users) {}
+
+    record User(String name, Role role) {}
+
+    record ChangeUser(String author, UserChange change) {}
+
+    record OwnPassword(String author, Verifier verifier) {}
+
+    record Changed(long usersVersion) {}
 
     record Drain(int node) {}
 

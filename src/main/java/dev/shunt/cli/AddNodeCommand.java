@@ -56,7 +56,7 @@ final class AddNodeCommand implements Callable<Integer> {
                         String.join(",", invitation.peers()),
                         String.join(",", invitation.hosts()),
                         address,
-                        loopback ? "" : " --password-file FILE");
+                        loopback ? "" : " --credentials DIR");
     }
 
     private static String instructionsForFounder(Protocol.Invitation invitation) {

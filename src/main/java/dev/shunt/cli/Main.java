@@ -50,6 +50,7 @@ public final class Main {
                     UpCommand.class,
                     DownCommand.class,
                     NodeCommand.class,
+ CredentialsCommand.class,
                     AddNodeCommand.class,
                     DrainCommand.class,
                     ResetSourceCommand.class),

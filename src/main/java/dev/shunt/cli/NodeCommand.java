@@ -2,12 +2,11 @@ package dev.shunt.cli;
 
 import dev.shunt.node.Node;
 import dev.shunt.node.NodeSettings;
+import dev.shunt.security.tls.Credentials;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -65,11 +64,14 @@ final class NodeCommand implements Callable<Integer> {
     @Option(
             names = "--listen",
             defaultValue = "127.0.0.1",
-            description = "The address to listen on. Beyond loopback, a password is needed.")
+            description = "The address to listen on. Beyond loopback, --credentials are needed.")
     private String listen;
 
-    @Option(names = "--password-file", description = "Holds the password of user shunt.")
-    private Optional<Path> passwordFile = Optional.empty();
+    @Option(
+            names = "--credentials",
+            paramLabel = "DIR",
+            description = "This node's folder from `shunt credentials`. With it, all connections need TLS and a proof.")
+    private Optional<Path> credentialsFolder = Optional.empty();
 
     // The launcher turns these two into options of the JVM, and the node sizes itself from what it finds.
     @SuppressWarnings("unused")
@@ -96,7 +98,7 @@ final class NodeCommand implements Callable<Integer> {
         List<Peer> known = IntStream.range(0, peers.size()).mapToObj(this::peer).toList();
         var founding = new ClusterShape(
                 cluster, known.subList(0, founderCount), shards.orElse(DEFAULT_SHARDS_PER_NODE * founderCount));
-        Node.run(new NodeSettings(folder, new NodeId(id), founding, known, listen, password(), firstStart));
+        Node.run(new NodeSettings(folder, new NodeId(id), founding, known, listen, credentials(), firstStart));
         return Exit.DONE;
     }
 
@@ -107,12 +109,9 @@ final class NodeCommand implements Callable<Integer> {
                 hosts.isEmpty() ? Optional.empty() : Optional.of(hosts.get(number)));
     }
 
-    private Optional<String> password() throws IOException {
-        String password =
-                passwordFile.isPresent() ? Files.readString(passwordFile.get()).strip() : "";
-        if (password.isEmpty() && !InetAddress.getByName(listen).isLoopbackAddress()) {
-            throw new IllegalArgumentException("listening on " + listen + " needs a password; pass --password-file");
-        }
-        return Optional.of(password).filter(secret -> !secret.isEmpty());
+    private Optional<Credentials> credentials() throws IOException {
+        return credentialsFolder.isPresent()
+                ? Optional.of(Credentials.read(credentialsFolder.get()))
+                : Optional.empty();
     }
 }

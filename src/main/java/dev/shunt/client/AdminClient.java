@@ -9,6 +9,8 @@ import dev.shunt.admin.Protocol.MigrationReport;
 import dev.shunt.admin.Protocol.PlanReply;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.value.SqlState;
+import java.io.FileNotFoundException;
+import java.security.GeneralSecurityException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -20,6 +22,7 @@ import java.util.Objects;
 import java.util.TimeZone;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.postgresql.Driver;
 
 /** Makes the requests of {@link Protocol}, moving on from nodes that are dead, frozen or cut off. */
@@ -224,6 +227,16 @@ public final class AdminClient implements AutoCloseable {
     /** Trouble with the connection, the node's resources or the cluster, and not with the request or the login. */
     private static boolean isPassing(SQLException failure) {
         String state = Objects.requireNonNullElse(failure.getSQLState(), "08");
-        return (state.startsWith("08") && !state.equals("08004")) || state.startsWith("53") || state.startsWith("57");
+        return (state.startsWith("08") && !state.equals("08004") && !isDistrust(failure))
+                || state.startsWith("53")
+                || state.startsWith("57");
+    }
+
+    /** The driver reports a certificate that it does not accept as it does a broken connection. */
+    private static boolean isDistrust(SQLException failure) {
+        return String.valueOf(failure.getMessage()).contains("hostnameverifier")
+                || Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+                        .anyMatch(cause ->
+                                cause instanceof GeneralSecurityException || cause instanceof FileNotFoundException);
     }
 }

@@ -16,10 +16,13 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.postgresql.Driver;
 
-/** {@code postgresql://USER[:PASSWORD]@HOST:PORT,HOST:PORT/shunt}. Without a password, PGPASSWORD is used. */
-public record ClusterUrl(String user, Optional<String> password, List<String> addresses) {
+/**
+ * {@code postgresql://USER[:PASSWORD]@HOST:PORT,HOST:PORT/shunt[?sslmode=...]}. Without a password, PGPASSWORD is used,
+ * and without that the driver looks in PGPASSFILE or ~/.pgpass.
+ */
+public record ClusterUrl(String user, Optional<String> password, List<String> addresses, TlsOptions tls) {
     private static final Pattern FORM =
-            Pattern.compile("postgres(?:ql)?://(?:([^:@/]+)(?::([^@]*))?@)?([^/?@]+)(?:/(?:shunt)?)?");
+            Pattern.compile("postgres(?:ql)?://(?:([^:@/]+)(?::([^@]*))?@)?([^/?@]+)(?:/(?:shunt)?)?(?:\\?(.+))?");
 
     public static ClusterUrl parse(String url) {
         Matcher parts = FORM.matcher(url);
@@ -31,7 +34,8 @@ public record ClusterUrl(String user, Optional<String> password, List<String> ad
                 Optional.ofNullable(parts.group(2))
                         .map(escaped -> URLDecoder.decode(escaped.replace("+", "%2B"), StandardCharsets.UTF_8))
                         .or(() -> Optional.ofNullable(System.getenv("PGPASSWORD"))),
-                List.of(parts.group(3).split(",")));
+                List.of(parts.group(3).split(",")),
+                Optional.ofNullable(parts.group(4)).map(TlsOptions::parse).orElse(TlsOptions.UNSTATED));
     }
 
     /** SHUNT_URL, or else what psql would make of PGHOST, PGPORT and PGUSER. The first two may be lists. */
@@ -73,13 +77,15 @@ public record ClusterUrl(String user, Optional<String> password, List<String> ad
         properties.setProperty("user", user);
         password.ifPresent(secret -> properties.setProperty("password", secret));
         properties.setProperty("loginTimeout", Long.toString(timeout.toSeconds()));
-        properties.setProperty("sslmode", "disable");
+        tls.addTo(properties);
+        // No node asks for the password itself, so whoever does is not one.
+        properties.setProperty("requireAuth", "none,scram-sha-256");
         properties.setProperty("assumeMinServerVersion", "15");
         return new Driver().connect("jdbc:postgresql://" + addresses.get(node) + "/shunt", properties);
     }
 
     @Override
     public String toString() {
-        return "postgresql://" + user + "@" + String.join(",", addresses) + "/shunt";
+        return "postgresql://" + user + "@" + String.join(",", addresses) + "/shunt" + tls.query();
     }
 }

@@ -29,7 +29,8 @@ public record LocalLayout(String name, int founders, int nodes, int port, int sh
         return new ClusterUrl(
                 "shunt",
                 Optional.empty(),
-                IntStream.range(0, nodes).mapToObj(this::endpoint).toList());
+                IntStream.range(0, nodes).mapToObj(this::endpoint).toList(),
+                TlsOptions.forLocalCluster());
     }
 
     String endpoint(int node) {

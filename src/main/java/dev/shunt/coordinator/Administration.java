@@ -16,6 +16,7 @@ final class Administration {
     private final Explanations explanations;
     private final Membership membership;
     private final StatusReporter status;
+    private final Accounts accounts;
 
     Administration(
             Term term, Migrations migrations, Explanations explanations, Membership membership, StatusReporter status) {
@@ -24,6 +25,7 @@ final class Administration {
         this.explanations = explanations;
         this.membership = membership;
         this.status = status;
+        this.accounts = new Accounts(term);
     }
 
     CompletableFuture<String> run(ToCoordinator.Command command) {
@@ -45,10 +47,13 @@ final class Administration {
             case Protocol.APPLY -> migrations.apply(Json.read(json, Protocol.ApplyRequest.class));
             case Protocol.WATCH ->
                 migrations.watch(Json.read(json, Protocol.Watch.class).migration());
-            case Protocol.CANCEL ->
-                migrations.cancel(Json.read(json, Protocol.Watch.class).migration());
+            case Protocol.CANCEL -> migrations.cancel(Json.read(json, Protocol.Cancel.class));
             case Protocol.PROMOTE ->
                 migrations.promote(Json.read(json, Protocol.Watch.class).migration());
+            case Protocol.USERS -> CompletableFuture.completedFuture(accounts.list());
+            case Protocol.CHANGE_USER -> accounts.change(Json.read(json, Protocol.ChangeUser.class));
+            case Protocol.CHANGE_OWN_PASSWORD ->
+                accounts.changeOwnPassword(Json.read(json, Protocol.OwnPassword.class));
             case Protocol.ADD_NODE -> membership.add(Json.read(json, Protocol.NewNode.class));
             case Protocol.DRAIN ->
                 membership.drain(Json.read(json, Protocol.Drain.class).node());

@@ -8,6 +8,7 @@ import dev.shunt.planner.Planner;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
+import dev.shunt.security.Users;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.transport.Transport;
 import java.time.Duration;
@@ -96,6 +97,10 @@ final class Coordinator {
     CompletableFuture<ToCoordinator.Sources> sources(long version) {
         return CompletableFuture.completedFuture(
                 new ToCoordinator.Sources(layouts.graph(version).sources()));
+    }
+
+    CompletableFuture<Users> users() {
+        return CompletableFuture.completedFuture(term.state().users());
     }
 
     CompletableFuture<String> administer(ToCoordinator.Command command) {

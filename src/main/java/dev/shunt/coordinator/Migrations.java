@@ -1,5 +1,6 @@
 package dev.shunt.coordinator;
 
+import dev.shunt.admin.Protocol;
 import dev.shunt.admin.Protocol.ApplyReply;
 import dev.shunt.admin.Protocol.ApplyRequest;
 import dev.shunt.admin.Protocol.MigrationReport;
@@ -85,9 +86,11 @@ final class Migrations {
         return watcher.report;
     }
 
-    CompletableFuture<MigrationReport> cancel(long migration) {
-        return term.append(new Step.RollBack(
-                        migration, "it was cancelled", term.loop().wallMillis()))
+    CompletableFuture<MigrationReport> cancel(Protocol.Cancel request) {
+        long migration = request.migration();
+        String reason = "it was cancelled"
+                + request.author().map(author -> " by " + author).orElse("");
+        return term.append(new Step.RollBack(migration, reason, term.loop().wallMillis()))
                 .thenComposeAsync(_ -> watch(migration), term.loop());
     }
 

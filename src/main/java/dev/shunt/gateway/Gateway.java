@@ -13,6 +13,7 @@ import dev.shunt.protocol.ToCoordinator.FindFrontier;
 import dev.shunt.protocol.ToCoordinator.Frontier;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.query.spill.SpillSpace;
+import dev.shunt.security.UserSource;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Transport;
 import dev.shunt.worker.Worker;
@@ -32,6 +33,7 @@ public final class Gateway implements Database, Worker.Readers {
     private final LayoutCache layouts;
     private final WriteSender writes;
     private final Inspector inspector;
+    private final UserCache users;
     private final long maxWriteBytes;
 
     public Gateway(long incarnation, Transport transport, long maxWriteBytes, SpillSpace spill) {
@@ -41,6 +43,11 @@ public final class Gateway implements Database, Worker.Readers {
         layouts = new LayoutCache(coordinator);
         writes = new WriteSender(incarnation, coordinator);
         inspector = new Inspector(() -> pin(new FindFrontier(CommitPoint.START, true)), coordinator, spill);
+        users = new UserCache(coordinator);
+    }
+
+    public UserSource users() {
+        return users;
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.shunt.ledger;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.protocol.Publication;
+import dev.shunt.security.Users;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.ClusterShape;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Optional;
 /** All of the ledger but the writes. {@code shape} is absent for as long as the nodes are just the founders. */
 public record ClusterState(
         Optional<ClusterShape> shape,
+        Users users,
         Placement placement,
         Generation generation,
         Checkpoint checkpoint,
@@ -17,6 +19,7 @@ public record ClusterState(
         Journal journal) {
     static final ClusterState EMPTY = new ClusterState(
             Optional.empty(),
+            Users.AT_FIRST,
             Placement.NONE,
             new Generation(0, List.of()),
             new Checkpoint(CheckpointId.ORIGIN, CommitPoint.START),
@@ -27,11 +30,19 @@ public record ClusterState(
         if (next.version() != shape.map(ClusterShape::version).orElse(0L) + 1) {
             return Optional.empty();
         }
-        return Optional.of(new ClusterState(Optional.of(next), placement, generation, checkpoint, published, journal));
+        return Optional.of(
+                new ClusterState(Optional.of(next), users, placement, generation, checkpoint, published, journal));
+    }
+
+    Optional<ClusterState> change(Users next) {
+        if (next.version() != users.version() + 1) {
+            return Optional.empty();
+        }
+        return Optional.of(new ClusterState(shape, next, placement, generation, checkpoint, published, journal));
     }
 
     ClusterState placed(Placement next) {
-        return new ClusterState(shape, next, generation, checkpoint, published, journal);
+        return new ClusterState(shape, users, next, generation, checkpoint, published, journal);
     }
 
     Optional<ClusterState> start(Step.StartGeneration step) {
@@ -39,7 +50,8 @@ public record ClusterState(
                 || !step.from().equals(checkpoint.id())) {
             return Optional.empty();
         }
-        return Optional.of(new ClusterState(shape, placement, step.generation(), checkpoint, published, journal));
+        return Optional.of(
+                new ClusterState(shape, users, placement, step.generation(), checkpoint, published, journal));
     }
 
     Optional<ClusterState> record(Step.RecordCheckpoint step) {
@@ -47,7 +59,7 @@ public record ClusterState(
             return Optional.empty();
         }
         Journal next = step.progress().map(journal::progressed).orElse(journal);
-        return Optional.of(new ClusterState(shape, placement, generation, step.checkpoint(), published, next));
+        return Optional.of(new ClusterState(shape, users, placement, generation, step.checkpoint(), published, next));
     }
 
     /** The frontier never goes back, in its point or its version, however far a replay has to. */
@@ -64,7 +76,7 @@ public record ClusterState(
             return Optional.empty();
         }
         return Optional.of(new ClusterState(
-                shape, placement, generation, checkpoint, next, journal.published(next, step.atMillis())));
+                shape, users, placement, generation, checkpoint, next, journal.published(next, step.atMillis())));
     }
 
     /** If the frontier has the new version's stores, reads turn to that at once. Otherwise they do with the next epoch. */
@@ -80,7 +92,7 @@ public record ClusterState(
     }
 
     ClusterState journalled(Journal next) {
-        return new ClusterState(shape, placement, generation, checkpoint, published, next);
+        return new ClusterState(shape, users, placement, generation, checkpoint, published, next);
     }
 
     CheckpointId nextCheckpoint() {

@@ -5,6 +5,7 @@ import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
 import dev.shunt.log.LogApplier;
 import dev.shunt.protocol.WritePart;
+import dev.shunt.security.Users;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.transport.Codec;
 import java.io.IOException;
@@ -99,6 +100,7 @@ public final class Ledger implements LogApplier {
                 yield Verdict.APPLIED;
             }
             case Step.Reshape(ClusterShape shape) -> moveTo(state.reshape(shape));
+            case Step.ChangeUsers(Users users) -> moveTo(state.change(users));
             case Step.Place(Placement placement) -> moveTo(Optional.of(state.placed(placement)));
             case Step.StartGeneration step -> moveTo(state.start(step));
             case Step.RecordCheckpoint step -> moveTo(state.record(step));

@@ -2,6 +2,7 @@ package dev.shunt.ledger;
 
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.WritePart;
+import dev.shunt.security.Users;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.ClusterShape;
 import java.util.List;
@@ -18,6 +19,8 @@ public sealed interface Step {
     record AbandonWrite(WritePart.Id transaction) implements Step {}
 
     record Reshape(ClusterShape shape) implements Step {}
+
+    record ChangeUsers(Users users) implements Step {}
 
     record Place(Placement placement) implements Step {}
 

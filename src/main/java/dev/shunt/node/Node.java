@@ -8,12 +8,15 @@ import dev.shunt.pgwire.SqlServer;
 import dev.shunt.query.spill.SpillSpace;
 import dev.shunt.replica.DiskReplicas;
 import dev.shunt.sources.Sources;
+import dev.shunt.security.Logins;
+import dev.shunt.security.tls.Credentials;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.Standing;
 import dev.shunt.transport.NettyTransport;
 import dev.shunt.worker.Worker;
 import java.io.IOException;
 import java.lang.ref.Reference;
+import java.net.InetSocketAddress;
 import java.nio.channels.FileLock;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
@@ -52,8 +55,12 @@ public final class Node {
         ExecutorService compute = Executors.newFixedThreadPool(
                 cores, Thread.ofPlatform().name("shard-", 0).daemon().factory());
 
-        var transport =
-                new NettyTransport(settings.self(), settings.peers(), settings.listenAddress(), settings.clusterId());
+        var transport = new NettyTransport(
+                settings.self(),
+                settings.peers(),
+                settings.listenAddress(),
+                settings.clusterId(),
+                settings.credentials());
         var replicas =
                 new DiskReplicas(folder.shards(), transport, memory.shardHeapBytes(), memory.shardNativeBytes(), cores);
         var gateway = new Gateway(incarnation, transport, memory.maxWriteBytes(), new SpillSpace(folder.path()));
@@ -90,7 +97,10 @@ public final class Node {
         }
         transport.start();
         log.start();
-        new SqlServer(gateway, settings.listenAddress(), settings.peer().sqlPort(), settings.password()).start();
+        var logins = new Logins(gateway.users(), settings.credentials().map(Credentials::firstPassword));
+        var sqlAddress =
+                new InetSocketAddress(settings.listenAddress(), settings.peer().sqlPort());
+        new SqlServer(gateway, logins, settings.credentials(), sqlAddress).start();
         LOG.info(
                 "{} serves SQL on {}:{}",
                 settings.self(),

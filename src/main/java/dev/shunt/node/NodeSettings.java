@@ -1,10 +1,14 @@
 package dev.shunt.node;
 
+import dev.shunt.security.tls.Credentials;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -14,6 +18,7 @@ import java.util.UUID;
  *
  * @param founding the cluster as it was first started
  * @param peers the founders and any nodes added since, by number, at least up to this one
+ * @param credentials without them nothing is encrypted and user shunt needs no password, so only loopback is allowed
  * @param firstStart whether the cluster is new; at any other time an empty disk is one that has lost its data
  */
 public record NodeSettings(
@@ -22,8 +27,14 @@ public record NodeSettings(
         ClusterShape founding,
         List<Peer> peers,
         String listenAddress,
-        Optional<String> password,
+        Optional<Credentials> credentials,
         boolean firstStart) {
+    public NodeSettings {
+        if (credentials.isEmpty() && !isLoopback(listenAddress)) {
+            throw new IllegalArgumentException("listening on " + listenAddress
+                    + " needs credentials: make them with `shunt credentials`, and pass --credentials");
+        }
+    }
 
     /** Nodes that disagree on the shards would route keys differently, and on the founders, begin different logs. */
     String clusterIdentity() {
@@ -37,5 +48,13 @@ public record NodeSettings(
 
     Peer peer() {
         return peers.get(self.number());
+    }
+
+    private static boolean isLoopback(String address) {
+        try {
+            return Arrays.stream(InetAddress.getAllByName(address)).allMatch(InetAddress::isLoopbackAddress);
+        } catch (UnknownHostException e) {
+            throw new IllegalArgumentException("cannot listen on " + address + ", which is not known", e);
+        }
     }
 }

@@ -10,56 +10,39 @@ import dev.shunt.session.Prepared;
 import dev.shunt.session.Result;
 import dev.shunt.session.Session;
 import dev.shunt.session.Sessions;
-import dev.shunt.session.Settings;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
-import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One connection: the handshake, then each message in turn until the client leaves. */
+/** One connection after its handshake: each message in turn, until the client leaves. */
 final class ClientConnection implements Client {
     private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
-    private static final int HANDSHAKE_TIMEOUT_MILLIS = 30_000;
 
-    private final Socket socket;
-    private final Roster roster;
+    private final Line line;
     private final Frontend frontend;
     private final Backend backend;
     private final Replies replies;
     private final PreparedStatements statements = new PreparedStatements();
 
-    ClientConnection(Socket socket, Roster roster) throws IOException {
-        this.socket = socket;
-        this.roster = roster;
-        this.frontend = new Frontend(socket.getInputStream());
-        this.backend = new Backend(socket.getOutputStream());
+    ClientConnection(Line line) {
+        this.line = line;
+        this.frontend = line.frontend();
+        this.backend = line.backend();
         this.replies = new Replies(backend);
     }
 
-    void serve(Sessions sessions, Optional<Scram> scram) throws IOException {
-        socket.setTcpNoDelay(true);
-        socket.setKeepAlive(true);
-        socket.setSoTimeout(HANDSHAKE_TIMEOUT_MILLIS);
-        try {
-            Optional<Settings> settings = new Handshake(frontend, backend).perform(scram, roster);
-            if (settings.isPresent()) {
-                socket.setSoTimeout(0);
-                try (Session session = sessions.open(this, settings.get())) {
-                    replies.welcome(session, roster.admit(socket, session));
-                    converse(session);
-                }
-            }
-        } catch (FatalException e) {
-            replies.fatal(e.state(), e.getMessage());
-        } catch (SqlException e) {
-            replies.fatal(e.state(), e.getMessage());
+    void serve(Sessions sessions, Handshake.Guest guest, Function<Session, Roster.CancelKey> admission) {
+        try (Session session = sessions.open(this, guest.login(), guest.settings())) {
+            replies.welcome(session, admission.apply(session));
+            converse(session);
         }
     }
 
@@ -85,9 +68,11 @@ final class ClientConnection implements Client {
 
         // After an error in the extended protocol, the rest of the batch is ignored.
         boolean skippingToSync = false;
-        for (Message next = frontend.read(); next.type() != 'X'; next = frontend.read()) {
+        boolean betweenBatches = true;
+        for (Message next = next(session, true); next.type() != 'X'; next = next(session, betweenBatches)) {
             Message message = next;
-            if (message.type() == 'S' || (message.type() == 'Q' && !skippingToSync)) {
+            betweenBatches = message.type() == 'S' || (message.type() == 'Q' && !skippingToSync);
+            if (betweenBatches) {
                 skippingToSync = false;
                 attempt(
                         session,
@@ -98,6 +83,17 @@ final class ClientConnection implements Client {
                 skippingToSync = !attempt(session, () -> handle(extended, message));
             }
         }
+    }
+
+    /** Only a client that holds nothing, not even part of a batch or of a message, may be silent for ever. */
+    private Message next(Session session, boolean betweenBatches) {
+        if (betweenBatches && session.status() == Session.Status.IDLE) {
+            frontend.release();
+            line.allowSilence(Duration.ZERO);
+            var _ = frontend.peekType();
+        }
+        line.allowSilence(session.settings().idleTransactionLimit());
+        return frontend.read();
     }
 
     private void handle(ExtendedProtocol extended, Message message) {

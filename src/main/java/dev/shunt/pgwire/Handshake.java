@@ -4,14 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shunt.pgwire.message.Backend;
 import dev.shunt.pgwire.message.FatalException;
-import dev.shunt.pgwire.message.Frontend;
 import dev.shunt.pgwire.message.Message;
+import dev.shunt.security.Login;
+import dev.shunt.security.Logins;
+import dev.shunt.security.scram.Scram;
+import dev.shunt.security.tls.Credentials;
 import dev.shunt.session.Settings;
 import dev.shunt.value.SqlState;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -20,32 +25,42 @@ import java.util.regex.Pattern;
 final class Handshake {
     private static final int PROTOCOL_3_0 = 3 << 16;
     private static final int CANCEL_REQUEST = 80_877_102;
-    private static final Set<Integer> SSL_AND_GSS_REQUESTS = Set.of(80_877_103, 80_877_104);
-    private static final String USER_AND_DATABASE = "shunt";
+    private static final int SSL_REQUEST = 80_877_103;
+    private static final int GSS_REQUEST = 80_877_104;
+    private static final String DATABASE = "shunt";
     private static final String EXTENSION_PREFIX = "_pq_.";
-    private static final Pattern OPTION = Pattern.compile("(?:-c *|--)([\\w.-]+)=((?:\\\\.|\\S)*)");
+    private static final Pattern OPTION = Pattern.compile("(?:-c *|--)([\\w.-]+)=((?:\\\\.|\\S)*+)");
 
     private static final int AUTHENTICATED = 0;
     private static final int SASL_OFFER = 10;
     private static final int SASL_CONTINUE = 11;
     private static final int SASL_FINAL = 12;
 
-    private final Frontend frontend;
-    private final Backend backend;
+    /** A client that was let in, and the settings that it asks for. */
+    record Guest(Login login, Settings settings) {}
 
-    Handshake(Frontend frontend, Backend backend) {
-        this.frontend = frontend;
-        this.backend = backend;
+    private final Line line;
+    private final Logins logins;
+    private final Optional<Credentials> credentials;
+
+    Handshake(Line line, Logins logins, Optional<Credentials> credentials) {
+        this.line = line;
+        this.logins = logins;
+        this.credentials = credentials;
     }
 
-    /** Gives the settings that the client asks for, or nothing if it only came to cancel another's statement. */
-    Optional<Settings> perform(Optional<Scram> scram, Roster roster) {
-        Message greeting = frontend.readGreeting();
+    /** Empty if the client only came to cancel another's statement, which most do without TLS. */
+    Optional<Guest> perform(Roster roster) throws IOException {
+        Message greeting = line.frontend().readGreeting();
         int code = greeting.readInt();
-        var undeclined = new HashSet<>(SSL_AND_GSS_REQUESTS);
-        while (undeclined.remove(code)) {
-            backend.decline();
-            greeting = frontend.readGreeting();
+        var unanswered = new HashSet<>(Set.of(SSL_REQUEST, GSS_REQUEST));
+        while (unanswered.remove(code)) {
+            boolean accepted = code == SSL_REQUEST && credentials.isPresent();
+            line.backend().answerEncryption(accepted);
+            if (accepted) {
+                line.encrypt(credentials.get());
+            }
+            greeting = line.frontend().readGreeting();
             code = greeting.readInt();
         }
         if (code == CANCEL_REQUEST) {
@@ -54,19 +69,14 @@ final class Handshake {
         }
         var parameters = new LinkedHashMap<String, String>();
         negotiate(code, greeting, parameters);
-        String user = parameters.remove("user");
+        Login login = authenticate(Objects.requireNonNullElse(parameters.remove("user"), ""));
+        line.backend().begin('R').int32(AUTHENTICATED).end();
         String database = parameters.remove("database");
-        if (!USER_AND_DATABASE.equals(user)) {
-            throw new FatalException(
-                    SqlState.INVALID_AUTHORIZATION, "role \"" + user + "\" does not exist; connect as shunt");
-        }
-        scram.ifPresent(this::authenticate);
-        backend.begin('R').int32(AUTHENTICATED).end();
-        if (database != null && !database.isEmpty() && !database.equals(USER_AND_DATABASE)) {
+        if (database != null && !database.isEmpty() && !database.equals(DATABASE)) {
             throw new FatalException(
                     SqlState.UNDEFINED_DATABASE, "database \"" + database + "\" does not exist; connect to shunt");
         }
-        return Optional.of(new Settings(withOptionsUnpacked(parameters)));
+        return Optional.of(new Guest(login, new Settings(login.name(), withOptionsUnpacked(parameters))));
     }
 
     /** Reads the parameters, and tells a client that offers more than version 3.0 to do without. */
@@ -84,25 +94,48 @@ final class Handshake {
             }
         }
         if (version != PROTOCOL_3_0 || !extensions.isEmpty()) {
+            Backend backend = line.backend();
             backend.begin('v').int32(PROTOCOL_3_0).int32(extensions.size());
             extensions.forEach(backend::string);
             backend.end();
         }
     }
 
-    private void authenticate(Scram scram) {
-        backend.begin('R').int32(SASL_OFFER).string(Scram.MECHANISM).string("").end();
-        Message choice = answer();
-        byte[] clientFirst = choice.readString().equals(Scram.MECHANISM) ? choice.readValue() : null;
-        String serverFinal = Optional.ofNullable(clientFirst)
-                .flatMap(first -> scram.verify(new String(first, UTF_8), this::challenge))
+    private Login authenticate(String user) {
+        if (credentials.isPresent() && line.certificateHash().isEmpty()) {
+            throw new FatalException(
+                    SqlState.INVALID_AUTHORIZATION,
+                    "this node takes only encrypted connections; turn on TLS (sslmode)");
+        }
+        return logins.trusted(user).orElseGet(() -> askForPassword(user));
+    }
+
+    private Login askForPassword(String user) {
+        if (logins.isKnownToBeMissing(user)) {
+            throw new FatalException(
+                    SqlState.INVALID_AUTHORIZATION, "role \"" + user + "\" does not exist; connect as shunt");
+        }
+        return logins.check(user, verifier -> isProved(new Scram(verifier, line.certificateHash())), line.origin())
                 .orElseThrow(() -> new FatalException(
-                        SqlState.INVALID_PASSWORD, "password authentication failed for user \"shunt\""));
-        backend.begin('R').int32(SASL_FINAL).bytes(serverFinal.getBytes(UTF_8)).end();
+                        SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + user + '"'));
+    }
+
+    private boolean isProved(Scram scram) {
+        Backend backend = line.backend().begin('R').int32(SASL_OFFER);
+        scram.mechanisms().forEach(backend::string);
+        backend.string("").end();
+        Message choice = answer();
+        String mechanism = choice.readString();
+        Optional<String> serverFinal = Optional.ofNullable(choice.readValue())
+                .flatMap(first -> scram.verify(mechanism, new String(first, UTF_8), this::challenge));
+        serverFinal.ifPresent(text ->
+                backend.begin('R').int32(SASL_FINAL).bytes(text.getBytes(UTF_8)).end());
+        return serverFinal.isPresent();
     }
 
     private String challenge(String serverFirst) {
-        backend.begin('R')
+        line.backend()
+                .begin('R')
                 .int32(SASL_CONTINUE)
                 .bytes(serverFirst.getBytes(UTF_8))
                 .end();
@@ -110,8 +143,8 @@ final class Handshake {
     }
 
     private Message answer() {
-        backend.flush();
-        Message answer = frontend.readUnauthenticated();
+        line.backend().flush();
+        Message answer = line.frontend().readUnauthenticated();
         if (answer.type() != 'p') {
             throw new FatalException(SqlState.PROTOCOL_VIOLATION, "expected a SASL response");
         }

@@ -14,19 +14,24 @@ import java.util.stream.IntStream;
 /** A connection's prepared statements. The one whose name is empty is replaced freely. */
 final class PreparedStatements {
     private static final int MAX_STATEMENTS = 10_000;
+    private static final long MAX_CHARACTERS = 16 << 20;
 
     /** A statement, and the types in which its parameters travel. */
     record Entry(Prepared statement, List<WireType> parameterTypes) {}
 
     private final Map<String, Entry> byName = new HashMap<>();
+    private long characters;
 
     /** A type that the client declared is kept, as it will encode its values by that. */
     void add(String name, Prepared statement, List<WireType> declared) {
         if (byName.containsKey(name)) {
             throw new SqlException(SqlState.DUPLICATE_STATEMENT, "prepared statement \"" + name + "\" already exists");
-        } else if (!name.isEmpty() && byName.size() >= MAX_STATEMENTS) {
+        } else if (!name.isEmpty()
+                && (byName.size() >= MAX_STATEMENTS || characters + statement.length() > MAX_CHARACTERS)) {
             throw new SqlException(
-                    SqlState.LIMIT_EXCEEDED, "a connection may keep " + MAX_STATEMENTS + " prepared statements");
+                    SqlState.LIMIT_EXCEEDED,
+                    "a connection may keep %d prepared statements, of %d characters in all"
+                            .formatted(MAX_STATEMENTS, MAX_CHARACTERS));
         }
         List<Type> inferred = statement.parameterTypes();
         List<WireType> types = IntStream.range(0, inferred.size())
@@ -35,6 +40,7 @@ final class PreparedStatements {
                         : WireType.of(inferred.get(i)))
                 .toList();
         byName.put(name, new Entry(statement, types));
+        characters += statement.length();
     }
 
     Entry get(String name) {
@@ -46,14 +52,20 @@ final class PreparedStatements {
     }
 
     void removeIfPresent(String name) {
-        byName.remove(name);
+        Entry removed = byName.remove(name);
+        if (removed != null) {
+            characters -= removed.statement().length();
+        }
     }
 
     /** Without a name, all of them. */
     void deallocate(Optional<String> name) {
         if (name.isEmpty()) {
             byName.clear();
-        } else if (byName.remove(name.get()) == null) {
+            characters = 0;
+        } else if (byName.containsKey(name.get())) {
+            removeIfPresent(name.get());
+        } else {
             throw missing(name.get());
         }
     }

@@ -7,7 +7,8 @@ import java.io.IOException;
 import java.net.Socket;
 import java.security.SecureRandom;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -20,7 +21,7 @@ final class Roster {
 
     private final int maxSessions;
     private final SecureRandom random = new SecureRandom();
-    private final Set<Socket> sockets = new HashSet<>();
+    private final Set<Socket> sockets = new LinkedHashSet<>();
     private final Map<Socket, Member> members = new HashMap<>();
     private int lastProcess;
     private boolean closed;
@@ -29,9 +30,27 @@ final class Roster {
         this.maxSessions = maxSessions;
     }
 
-    /** Takes more sockets than sessions, so that a full server can still say so, and still hears cancel requests. */
+    /**
+     * Takes more sockets than sessions, so that a full server can still say so, and still hears cancel requests. Beyond
+     * that the oldest that has not logged in makes way, or strangers could keep everyone out by saying nothing.
+     */
     synchronized boolean arrive(Socket socket) {
-        return !closed && sockets.size() < 2 * maxSessions && sockets.add(socket);
+        if (sockets.size() >= 2 * maxSessions) {
+            sockets.stream()
+                    .filter(other -> !members.containsKey(other))
+                    .findFirst()
+                    .ifPresent(this::expel);
+        }
+        return !closed && sockets.add(socket);
+    }
+
+    synchronized void expel(Socket socket) {
+        sockets.remove(socket);
+        try {
+            socket.close();
+        } catch (IOException _) {
+            // It is unusable either way.
+        }
     }
 
     synchronized CancelKey admit(Socket socket, Session session) {
@@ -59,12 +78,6 @@ final class Roster {
     synchronized void close() {
         closed = true;
         members.values().forEach(member -> member.session().cancel());
-        for (Socket socket : sockets) {
-            try {
-                socket.close();
-            } catch (IOException _) {
-                // It is unusable either way, and the others must still be closed.
-            }
-        }
+        List.copyOf(sockets).forEach(this::expel);
     }
 }

@@ -1,7 +1,8 @@
 package dev.shunt.pgwire;
 
 import dev.shunt.database.Database;
-import dev.shunt.session.Sessions;
+import dev.shunt.security.Logins;
+import dev.shunt.security.tls.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -20,21 +21,24 @@ public final class SqlServer implements AutoCloseable {
     private static final Duration ACCEPT_BACKOFF = Duration.ofMillis(100);
 
     private final InetSocketAddress address;
-    private final Sessions sessions;
-    private final Optional<Scram> scram;
+    private final Reception reception;
     private final Roster roster;
     private ServerSocket listener;
 
-    /** With a password, clients must prove that they know it, by SCRAM-SHA-256. Port 0 takes any free port. */
-    public SqlServer(Database database, String bindAddress, int port, Optional<String> password) {
-        this(database, new InetSocketAddress(bindAddress, port), password, MAX_CONNECTIONS);
+    /** With credentials, clients must use TLS. Port 0 takes any free port. */
+    public SqlServer(Database database, Logins logins, Optional<Credentials> credentials, InetSocketAddress address) {
+        this(database, logins, credentials, address, MAX_CONNECTIONS);
     }
 
-    SqlServer(Database database, InetSocketAddress address, Optional<String> password, int maxConnections) {
+    SqlServer(
+            Database database,
+            Logins logins,
+            Optional<Credentials> credentials,
+            InetSocketAddress address,
+            int maxConnections) {
         this.address = address;
-        this.sessions = new Sessions(database);
-        this.scram = password.map(Scram::new);
         this.roster = new Roster(maxConnections);
+        this.reception = new Reception(database, logins, credentials, roster);
     }
 
     /** Returns once the port is open. Throws {@link UncheckedIOException} if it cannot be had. */
@@ -87,7 +91,7 @@ public final class SqlServer implements AutoCloseable {
 
     private void serve(Socket socket) {
         try (socket) {
-            new ClientConnection(socket, roster).serve(sessions, scram);
+            reception.serve(socket);
         } catch (IOException | UncheckedIOException e) {
             LOG.debug("A SQL connection was lost", e);
         } finally {

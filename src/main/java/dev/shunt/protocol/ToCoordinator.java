@@ -4,6 +4,7 @@ import dev.shunt.algebra.SourceFile;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
+import dev.shunt.security.Users;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Endpoint;
 import java.util.List;
@@ -17,6 +18,9 @@ public interface ToCoordinator {
     Endpoint<FetchLayout, byte[]> LAYOUT = new Endpoint<>("layout", FetchLayout.class, byte[].class);
 
     Endpoint<FetchLayout, Sources> SOURCES = new Endpoint<>("sources", FetchLayout.class, Sources.class);
+
+    Endpoint<Void, Users> USERS = new Endpoint<>("users", Void.class, Users.class);
+
     Endpoint<Command, Answer> ADMINISTER = new Endpoint<>("administer", Command.class, Answer.class);
 
     /** With {@code flush}, the frontier must also cover everything in the log. */

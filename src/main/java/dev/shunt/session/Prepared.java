@@ -16,6 +16,7 @@ import java.util.Optional;
 /** One statement, which may be run many times and outlive many versions of the graph. */
 public final class Prepared {
     private final Command command;
+    private final int length;
     private List<Type> parameterTypes;
     private Catalog boundAgainst;
     private BoundStatement bound;
@@ -23,7 +24,8 @@ public final class Prepared {
     /** The columns that the client has been told of, and may rely on from then on. */
     private List<Field> promisedFields;
 
-    private Prepared(Command command, List<Type> parameterTypes) {
+    private Prepared(Command command, int length, List<Type> parameterTypes) {
+        this.length = length;
         this.command = command;
         this.parameterTypes = parameterTypes;
     }
@@ -32,10 +34,10 @@ public final class Prepared {
     public static List<Prepared> parse(String script, List<Type> parameterTypes) {
         List<Span> statements = Span.of(script).statements();
         if (statements.isEmpty()) {
-            return List.of(new Prepared(new Command.Empty(), parameterTypes));
+            return List.of(new Prepared(new Command.Empty(), 0, parameterTypes));
         }
         return statements.stream()
-                .map(sql -> new Prepared(CommandParser.parse(sql), parameterTypes))
+                .map(sql -> new Prepared(CommandParser.parse(sql), script.length(), parameterTypes))
                 .toList();
     }
 
@@ -49,6 +51,11 @@ public final class Prepared {
     /** Whether it can be started without any effect, which is the sure way to learn its columns. */
     public boolean isQuery() {
         return command instanceof Command.Query;
+    }
+
+    /** How many characters of text it keeps in memory. */
+    public int length() {
+        return length;
     }
 
     Command command() {

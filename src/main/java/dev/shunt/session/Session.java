@@ -2,7 +2,8 @@ package dev.shunt.session;
 
 import dev.shunt.admin.Inspection;
 import dev.shunt.algebra.Field;
-import dev.shunt.database.Database;
+import dev.shunt.security.Role;
+import dev.shunt.security.UserChange;
 import dev.shunt.session.syntax.Command;
 import dev.shunt.session.transaction.Cancellation;
 import dev.shunt.value.SqlException;
@@ -30,8 +31,10 @@ public final class Session implements AutoCloseable {
 
     private static final List<Field> REPLY_FIELDS = textFields(Stream.of("reply"));
     private static final List<Field> TABLE_FIELDS = textFields(Stream.of("name", "kind", "columns"));
+    private static final List<Field> USER_FIELDS = textFields(Stream.of("name", "role"));
 
-    private final Database database;
+    private final GuardedDatabase database;
+    private final UserStatements users;
     private final Client client;
     private final TransactionBlock block;
     private final DataStatements data;
@@ -39,13 +42,14 @@ public final class Session implements AutoCloseable {
     private final Cancellation cancellation;
 
     Session(
-            Database database,
+            GuardedDatabase database,
             Client client,
             TransactionBlock block,
             DataStatements data,
             Settings settings,
             Cancellation cancellation) {
         this.database = database;
+        this.users = new UserStatements(database, database.login());
         this.client = client;
         this.block = block;
         this.data = data;
@@ -76,6 +80,7 @@ public final class Session implements AutoCloseable {
             case Command.Query _, Command.Modify _ -> statement.promise(data.bindRecent(statement));
             case Command.Show show -> Optional.of(fieldsOf(show));
             case Command.ShowTables _ -> Optional.of(TABLE_FIELDS);
+            case Command.ShowUsers _ -> Optional.of(USER_FIELDS);
             case Command.Administer _ -> Optional.of(REPLY_FIELDS);
             default -> Optional.empty();
         };
@@ -105,6 +110,8 @@ public final class Session implements AutoCloseable {
                 oneRow(fieldsOf(show), show.columns().stream().map(column -> block.show(column.setting())), show.tag());
             case Command.ShowTables _ -> Result.Rows.of(TABLE_FIELDS, data.listRelations(), "SHOW");
             case Command.Administer call -> oneRow(REPLY_FIELDS, Stream.of(administer(call, parameters)), "CALL");
+            case Command.ChangeUser user -> done(user.tag(), () -> changeUser(user.change()));
+            case Command.ShowUsers _ -> Result.Rows.of(USER_FIELDS, users.list(), "SHOW");
             case Command.Flush _ -> done("FLUSH", this::flush);
         };
     }
@@ -134,6 +141,10 @@ public final class Session implements AutoCloseable {
 
     private void admit(Prepared statement) {
         block.admit(statement.command());
+        // The database would refuse the commit, but the client should hear before it has sent all its rows.
+        if (statement.command() instanceof Command.Modify || statement.command() instanceof Command.CopyFrom) {
+            database.login().require(Role.WRITE, "writing");
+        }
         resume();
     }
 
@@ -141,6 +152,14 @@ public final class Session implements AutoCloseable {
     private void flush() {
         endBatch();
         data.flush();
+    }
+
+    /** It could not be rolled back. */
+    private void changeUser(UserChange change) {
+        if (status() != Status.IDLE) {
+            throw new SqlException(SqlState.TRANSACTION_ACTIVE, "users cannot be changed inside a transaction block");
+        }
+        users.change(change);
     }
 
     private void discardAll() {

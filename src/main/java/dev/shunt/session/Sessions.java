@@ -2,6 +2,7 @@ package dev.shunt.session;
 
 import dev.shunt.database.Database;
 import dev.shunt.query.QueryRunner;
+import dev.shunt.security.Login;
 import dev.shunt.session.transaction.Cancellation;
 import dev.shunt.session.transaction.Transaction;
 import dev.shunt.session.transaction.WriteMemory;
@@ -23,11 +24,12 @@ public final class Sessions {
         this.database = database;
     }
 
-    public Session open(Client client, Settings settings) {
+    public Session open(Client client, Login login, Settings settings) {
+        var guarded = new GuardedDatabase(database, login);
         var cancellation = new Cancellation();
-        var transaction = new Transaction(database, memory, cancellation);
+        var transaction = new Transaction(guarded, memory, cancellation);
         return new Session(
-                database,
+                guarded,
                 client,
                 new TransactionBlock(transaction, settings, client),
                 new DataStatements(runner, transaction, client),

@@ -25,6 +25,7 @@ enum Setting {
     SESSION_AUTHORIZATION("session_authorization", "shunt"),
     MAX_IDENTIFIER_LENGTH("max_identifier_length", "63"),
     VERSION("version", "PostgreSQL 15.0 (Shunt)"),
+    PASSWORD_ENCRYPTION("password_encryption", "scram-sha-256"),
     CURRENT_DATABASE("current_database", "shunt"),
     CURRENT_SCHEMA("current_schema", "public"),
     CLIENT_ENCODING("client_encoding", "UTF8", only("UTF8", "utf-?8|unicode|sql_ascii")),
@@ -43,7 +44,7 @@ enum Setting {
     EXTRA_FLOAT_DIGITS("extra_float_digits", "1", UnaryOperator.identity()),
     CLIENT_MIN_MESSAGES("client_min_messages", "notice", UnaryOperator.identity()),
     LOCK_TIMEOUT("lock_timeout", "0", UnaryOperator.identity()),
-    IDLE_TIMEOUT("idle_in_transaction_session_timeout", "0", UnaryOperator.identity()),
+    IDLE_TIMEOUT("idle_in_transaction_session_timeout", "0", Setting::inMilliseconds),
     SYNCHRONOUS_COMMIT("synchronous_commit", "on", UnaryOperator.identity());
 
     /** Those that a client is told of without asking. */

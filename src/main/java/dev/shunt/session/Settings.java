@@ -9,6 +9,8 @@ import java.util.function.BiConsumer;
 
 /** One connection's settings. As in PostgreSQL, a change is undone if its transaction rolls back. */
 public final class Settings {
+    private static final Duration LONGEST_IDLE_TRANSACTION = Duration.ofMinutes(10);
+
     private final Map<Setting, String> atStart = new EnumMap<>(Setting.class);
     private final Map<Setting, String> committed = new EnumMap<>(Setting.class);
     private final Map<Setting, String> uncommitted = new EnumMap<>(Setting.class);
@@ -16,10 +18,11 @@ public final class Settings {
     private final Map<Setting, String> reported = new EnumMap<>(Setting.class);
 
     /** Takes what the client asked for when it connected. */
-    public Settings(Map<String, String> requested) {
+    public Settings(String user, Map<String, String> requested) {
         for (Setting setting : Setting.values()) {
             atStart.put(setting, setting.initialValue());
         }
+        atStart.put(Setting.SESSION_AUTHORIZATION, user);
         requested.forEach((name, value) -> {
             Setting setting = Setting.named(name);
             atStart.put(setting, setting.normalize(value));
@@ -39,6 +42,12 @@ public final class Settings {
 
     public String timeZone() {
         return get(Setting.TIME_ZONE);
+    }
+
+    /** How long the client may be silent while it has a transaction open. It can shorten that, but not lengthen it. */
+    public Duration idleTransactionLimit() {
+        var asked = Duration.ofMillis(Long.parseLong(get(Setting.IDLE_TIMEOUT)));
+        return asked.isZero() || asked.compareTo(LONGEST_IDLE_TRANSACTION) > 0 ? LONGEST_IDLE_TRANSACTION : asked;
     }
 
     Isolation defaultIsolation() {

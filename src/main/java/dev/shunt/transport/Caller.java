@@ -7,10 +7,17 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The answering end of a connection that a peer opened. */
 final class Caller implements Connection.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(Caller.class);
+    private static final long NANOS_BETWEEN_WARNINGS = TimeUnit.MINUTES.toNanos(1);
+    private static final AtomicLong NEXT_WARNING_NANOS = new AtomicLong(System.nanoTime());
+
     /**
      * Answering bytes rather than pings shows a peer that it is heard even while its pings wait behind other data. This
      * is under the interval between pings, so that each is answered.
@@ -46,6 +53,16 @@ final class Caller implements Connection.Listener {
         } else if (message.kind() == Message.Kind.REQUEST) {
             var _ = services.answer(peer.get(), message)
                     .thenAccept(answer -> connection.execute(() -> connection.write(answer)));
+        }
+    }
+
+    /** A stranger can try many times a second, so few of its attempts are logged. */
+    @Override
+    public void distrusted(Connection connection, String reason) {
+        long now = System.nanoTime();
+        long due = NEXT_WARNING_NANOS.get();
+        if (peer.isEmpty() && now - due >= 0 && NEXT_WARNING_NANOS.compareAndSet(due, now + NANOS_BETWEEN_WARNINGS)) {
+            LOG.warn("refused {}, which lacks this cluster's credentials ({})", connection.remoteAddress(), reason);
         }
     }
 

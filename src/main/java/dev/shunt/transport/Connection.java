@@ -4,11 +4,15 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.netty.handler.timeout.IdleStateEvent;
+import java.net.SocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +34,9 @@ final class Connection extends LengthFieldBasedFrameDecoder {
         void heard(Connection connection);
 
         void received(Connection connection, Message message);
+
+        /** TLS failed, and the connection is about to be closed. */
+        void distrusted(Connection connection, String reason);
 
         void closed(Connection connection);
     }
@@ -72,6 +79,10 @@ final class Connection extends LengthFieldBasedFrameDecoder {
 
     long nanosSinceWrite() {
         return System.nanoTime() - lastWriteNanos;
+    }
+
+    SocketAddress remoteAddress() {
+        return channel.remoteAddress();
     }
 
     void close() {
@@ -173,6 +184,8 @@ final class Connection extends LengthFieldBasedFrameDecoder {
     public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
         if (event instanceof IdleStateEvent) {
             close();
+        } else if (event instanceof SslHandshakeCompletionEvent handshake) {
+            reportIfTls(handshake.cause());
         }
         super.userEventTriggered(context, event);
     }
@@ -180,6 +193,14 @@ final class Connection extends LengthFieldBasedFrameDecoder {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         LOG.debug("Closing the connection to {}", channel.remoteAddress(), cause);
+        reportIfTls(cause.getCause());
         close();
+    }
+
+    /** In TLS 1.3 a caller learns that its certificate was refused only after its own handshake has ended. */
+    private void reportIfTls(Throwable failure) {
+        if (failure instanceof SSLException && !(failure instanceof SslHandshakeTimeoutException)) {
+            listener.distrusted(this, String.valueOf(failure.getMessage()));
+        }
     }
 }

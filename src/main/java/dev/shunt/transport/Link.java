@@ -7,6 +7,7 @@ import dev.shunt.topology.Peer;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -37,6 +38,7 @@ final class Link implements Connection.Listener {
 
     private final Peer peer;
     private final Hello hello;
+    private final Encryption encryption;
     private final EventLoop loop;
     private final Map<Long, CompletableFuture<Message>> awaitingReply = new HashMap<>();
     private final List<Waiting> awaitingConnection = new ArrayList<>();
@@ -62,7 +64,8 @@ final class Link implements Connection.Listener {
 
     private record Waiting(Message message, CompletableFuture<Void> written) {}
 
-    Link(Peer peer, Hello hello, EventLoop loop) {
+    Link(Peer peer, Hello hello, Encryption encryption, EventLoop loop) {
+        this.encryption = encryption;
         this.peer = peer;
         this.hello = hello;
         this.loop = loop;
@@ -167,7 +170,13 @@ final class Link implements Connection.Listener {
                 .option(ChannelOption.TCP_NODELAY, true)
                 // The kernel would wait ever longer between attempts, and so be late to notice a healed network.
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 1_000)
-                .handler(attempt)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel dialled) {
+                        dialled.pipeline().addLast(attempt);
+                        encryption.dialled().accept(dialled);
+                    }
+                })
                 .connect(peer.address(), peer.transportPort());
         channel = connecting.channel();
         var _ = connecting.addListener(result -> {
@@ -198,6 +207,13 @@ final class Link implements Connection.Listener {
                 }
             }
             case PING, REQUEST, ONE_WAY -> {}
+        }
+    }
+
+    @Override
+    public void distrusted(Connection from, String reason) {
+        if (from == connection && state == State.DIALING) {
+            refused("TLS failed, so one of the two lacks this cluster's credentials (" + reason + ")");
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.shunt.transport;
 
+import dev.shunt.security.tls.Credentials;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
 import io.netty.bootstrap.ServerBootstrap;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -41,6 +43,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private final int port;
     private final String bindAddress;
     private final UUID clusterId;
+    private final Encryption encryption;
     private final Services services;
     private final EventLoopGroup threads;
     private final EventLoop ownCalls;
@@ -48,8 +51,15 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private final AtomicLong calls = new AtomicLong();
     private boolean started;
 
-    /** {@code peers} includes this node. */
+    /** In the clear, and open to anyone who can reach it. {@code peers} includes this node. */
     public NettyTransport(NodeId self, List<Peer> peers, String bindAddress, UUID clusterId) {
+        this(self, peers, bindAddress, clusterId, Optional.empty());
+    }
+
+    /** With credentials, it talks only to nodes that have theirs from the same authority, and only over TLS. */
+    public NettyTransport(
+            NodeId self, List<Peer> peers, String bindAddress, UUID clusterId, Optional<Credentials> credentials) {
+        this.encryption = credentials.map(Encryption::mutualTls).orElse(Encryption.NONE);
         this.self = self;
         this.bindAddress = bindAddress;
         this.clusterId = clusterId;
@@ -80,6 +90,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
                         var caller = new Caller(clusterId, self, services, NettyTransport.this::peerCalled);
                         channel.pipeline()
                                 .addLast(new IdleStateHandler(0, 0, ABANDONED_SECONDS), new Connection(caller));
+                        encryption.accepted().accept(channel);
                     }
                 })
                 .bind(bindAddress, port)
@@ -97,7 +108,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
         if (peer.id().equals(self) || links.containsKey(peer.id())) {
             return;
         }
-        var link = new Link(peer, new Hello(clusterId, self, peer.id()), threads.next());
+        var link = new Link(peer, new Hello(clusterId, self, peer.id()), encryption, threads.next());
         links.put(peer.id(), link);
         if (started) {
             link.start();

@@ -49,6 +49,7 @@ class ArchitectureTest {
         assertThat(usersOf("io.netty")).containsOnly("transport");
         assertThat(usersOf("org.rocksdb")).containsOnly("storage");
         assertThat(usersOf("org.apache.kafka")).containsOnly("sources");
+        assertThat(usersOf("org.bouncycastle")).containsOnly("security");
         assertThat(usersOf("picocli")).containsOnly("cli");
     }
 

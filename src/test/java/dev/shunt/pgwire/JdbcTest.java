@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.shunt.security.Users;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -208,21 +209,8 @@ class JdbcTest {
     }
 
     @Test
-    void aPasswordMustBeProved() {
-        try (var guarded = new ServerRig(Optional.of("pässword"), 50)) {
-            assertThat(outcome(() -> guarded.connect("password=p%C3%A4ssword").close()))
-                    .isEqualTo("ok");
-            assertThat(outcome(() -> guarded.connect("password=password").close()))
-                    .isEqualTo("28P01");
-            assertThat(outcome(() -> guarded.connect("password=p%C3%A4ssword", "user=root")
-                            .close()))
-                    .isEqualTo("28000");
-        }
-    }
-
-    @Test
     void aFullServerSaysSoUntilSomeoneLeaves() throws SQLException {
-        try (var small = new ServerRig(Optional.empty(), 1)) {
+        try (var small = new ServerRig(Users.AT_FIRST, Optional.empty(), 1)) {
             try (Connection _ = small.connect()) {
                 assertThat(outcome(small::connect)).isEqualTo("53300");
             }

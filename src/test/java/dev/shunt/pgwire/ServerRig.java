@@ -3,6 +3,9 @@ package dev.shunt.pgwire;
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.security.Logins;
+import dev.shunt.security.Users;
+import dev.shunt.security.tls.Credentials;
 import dev.shunt.session.FakeDatabase;
 import dev.shunt.testing.Postgres;
 import java.net.InetAddress;
@@ -27,12 +30,13 @@ public final class ServerRig implements AutoCloseable {
     private final SqlServer server;
 
     public ServerRig() {
-        this(Optional.empty(), 50);
+        this(Users.AT_FIRST, Optional.empty(), 50);
     }
 
-    ServerRig(Optional<String> password, int maxConnections) {
-        server = new SqlServer(
-                database, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), password, maxConnections);
+    ServerRig(Users users, Optional<Credentials> credentials, int maxConnections) {
+        var logins = new Logins(_ -> users, credentials.map(Credentials::firstPassword));
+        var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        server = new SqlServer(database, logins, credentials, address, maxConnections);
         server.start();
     }
 

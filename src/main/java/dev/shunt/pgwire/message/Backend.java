@@ -62,9 +62,9 @@ public final class Backend {
         }
     }
 
-    /** The bare letter that declines encryption. */
-    public void decline() {
-        complete = letter('N').buffer.position();
+    /** The bare letter that answers a request for encryption. */
+    public void answerEncryption(boolean accepted) {
+        complete = letter(accepted ? 'S' : 'N').buffer.position();
         flush();
     }
 

@@ -7,6 +7,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.SocketTimeoutException;
 
 /** Reads a client's messages. A closed or broken connection is an {@link UncheckedIOException}. */
 public final class Frontend {
@@ -15,8 +16,11 @@ public final class Frontend {
     private static final char UNTYPED = '\0';
 
     private final DataInputStream input;
+    private final MessageMemory memory;
+    private int held;
 
-    public Frontend(InputStream input) {
+    public Frontend(InputStream input, MessageMemory memory) {
+        this.memory = memory;
         this.input = new DataInputStream(new BufferedInputStream(input));
     }
 
@@ -42,11 +46,18 @@ public final class Frontend {
             input.reset();
             return type;
         } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            throw failure(e);
         }
     }
 
+    /** Gives back the room of the last message, as reading the next one does. */
+    public void release() {
+        memory.giveBack(held);
+        held = 0;
+    }
+
     private Message read(boolean typed, int maxBytes) {
+        release();
         try {
             char type = typed ? (char) input.readUnsignedByte() : UNTYPED;
             int length = input.readInt() - Integer.BYTES;
@@ -55,14 +66,22 @@ public final class Frontend {
                         SqlState.PROTOCOL_VIOLATION,
                         "a message of %d bytes is refused; the limit is %d".formatted(length, maxBytes));
             }
-            // This grows with what arrives, so a length alone reserves nothing.
+            held = memory.take(length);
+            // This grows with what arrives, so a length alone allocates nothing.
             byte[] body = input.readNBytes(length);
             if (body.length < length) {
                 throw new EOFException();
             }
             return new Message(type, body);
         } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            throw failure(e);
         }
+    }
+
+    private static RuntimeException failure(IOException cause) {
+        return cause instanceof SocketTimeoutException
+                ? new FatalException(
+                        SqlState.IDLE_IN_TRANSACTION, "terminating connection due to idle-in-transaction timeout")
+                : new UncheckedIOException(cause);
     }
 }

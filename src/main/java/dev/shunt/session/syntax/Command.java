@@ -1,5 +1,6 @@
 package dev.shunt.session.syntax;
 
+import dev.shunt.security.UserChange;
 import java.util.List;
 import java.util.Optional;
 
@@ -46,6 +47,10 @@ public sealed interface Command {
 
     /** {@code CALL shunt.command(request)}. Without a literal request, the first parameter holds it. */
     record Administer(String command, Optional<String> request) implements Command {}
+
+    record ChangeUser(String tag, UserChange change) implements Command {}
+
+    record ShowUsers() implements Command {}
 
     record Flush() implements Command {}
 

@@ -90,7 +90,10 @@ public final class CommandParser {
             case "rollback", "abort" -> ending(new Command.Rollback());
             case "set" -> settings.set();
             case "reset" -> settings.reset();
-            case "show" -> lexer.accept("tables") ? new Command.ShowTables() : settings.show();
+            case "show" -> show();
+            case "create" -> aboutUser(verb).create();
+            case "alter" -> aboutUser(verb).alter();
+            case "drop" -> aboutUser(verb).drop();
             case "discard" -> {
                 lexer.expect("all");
                 yield new Command.DiscardAll();
@@ -104,6 +107,20 @@ public final class CommandParser {
             case "flush" -> new Command.Flush();
             default -> throw refusal(verb);
         };
+    }
+
+    private Command show() {
+        if (lexer.accept("tables")) {
+            return new Command.ShowTables();
+        }
+        return lexer.accept("users") ? new Command.ShowUsers() : settings.show();
+    }
+
+    private UserParser aboutUser(String verb) {
+        if (!lexer.accept("user")) {
+            throw refusal(verb);
+        }
+        return new UserParser(lexer);
     }
 
     private Command ending(Command command) {

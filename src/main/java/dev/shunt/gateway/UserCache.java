@@ -1,0 +1,53 @@
+package dev.shunt.gateway;
+
+import dev.shunt.protocol.ToCoordinator;
+import dev.shunt.security.UserSource;
+import dev.shunt.security.Users;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * The users as this node last heard of them. It falls back on those while no coordinator answers, so that a failover
+ * keeps nobody from logging in. That gives nothing away: without a coordinator a node can neither read nor write.
+ */
+final class UserCache implements UserSource {
+    /** Below the time that the command line allows for a login. */
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+    private record Heard(Users users, long askedAtNanos) {}
+
+    private final CoordinatorLink coordinator;
+    private final AtomicReference<Optional<Heard>> newest = new AtomicReference<>(Optional.empty());
+
+    UserCache(CoordinatorLink coordinator) {
+        this.coordinator = coordinator;
+    }
+
+    @Override
+    public Users noOlderThan(Duration age) {
+        long now = System.nanoTime();
+        Optional<Heard> known = newest.get();
+        if (known.isEmpty() || now - known.get().askedAtNanos >= age.toNanos()) {
+            coordinator
+                    .attempt(ToCoordinator.USERS, null)
+                    .ifPresent(call -> call.thenAccept(users -> hear(new Heard(users, now)))
+                            .completeOnTimeout(null, PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                            .exceptionally(_ -> null)
+                            .join());
+        }
+        return newest.get()
+                .orElseThrow(() -> new SqlException(
+                        SqlState.CLUSTER_UNAVAILABLE,
+                        "the cluster is unavailable: this node has yet to hear from a coordinator who the users are"))
+                .users;
+    }
+
+    private void hear(Heard heard) {
+        newest.updateAndGet(known -> known.filter(earlier -> earlier.users.version() > heard.users.version())
+                .or(() -> Optional.of(heard)));
+    }
+}

@@ -1,0 +1,27 @@
+package dev.shunt.security;
+
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Optional;
+
+/** What a user may do. Each role includes those before it. */
+public enum Role {
+    READ,
+    WRITE,
+    MIGRATE,
+    ADMIN;
+
+    public static Optional<Role> named(String name) {
+        return Arrays.stream(values())
+                .filter(role -> role.sqlName().equals(name))
+                .findAny();
+    }
+
+    public boolean includes(Role other) {
+        return compareTo(other) >= 0;
+    }
+
+    public String sqlName() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

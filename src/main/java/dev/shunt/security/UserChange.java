@@ -1,0 +1,18 @@
+package dev.shunt.security;
+
+import dev.shunt.security.scram.Verifier;
+import java.util.Optional;
+
+/** CREATE, ALTER or DROP USER. The password has become a verifier before it leaves the node that heard it. */
+public record UserChange(Kind kind, String name, Optional<Role> role, Optional<Verifier> verifier) {
+    public enum Kind {
+        CREATE,
+        ALTER,
+        DROP,
+        DROP_IF_EXISTS
+    }
+
+    public static UserChange ofPassword(String name, Verifier verifier) {
+        return new UserChange(Kind.ALTER, name, Optional.empty(), Optional.of(verifier));
+    }
+}

@@ -1,0 +1,12 @@
+package dev.shunt.security;
+
+import java.time.Duration;
+
+/** Where a node learns who the users are. */
+public interface UserSource {
+    /**
+     * The users as they were at most {@code age} ago, or the last that this node knew if it is cut off. May block for a
+     * moment, and throws CLUSTER_UNAVAILABLE if it has never known any.
+     */
+    Users noOlderThan(Duration age);
+}

@@ -1,0 +1,58 @@
+package dev.shunt.session;
+
+import dev.shunt.admin.Json;
+import dev.shunt.admin.Rights;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Database;
+import dev.shunt.database.Snapshot;
+import dev.shunt.database.Write;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.security.Login;
+import dev.shunt.security.Role;
+
+/**
+ * The database as one user may use it. Whatever serves a client holds only this, so a new statement is checked without
+ * its author's doing anything, and a new method of {@link Database} does not compile until it is given a role here.
+ */
+public record GuardedDatabase(Database database, Login login) implements Database {
+    @Override
+    public Catalog recentCatalog() {
+        login.require(Role.READ, "reading");
+        return database.recentCatalog();
+    }
+
+    @Override
+    public Snapshot snapshot(CommitPoint atLeast) {
+        login.require(Role.READ, "reading");
+        return database.snapshot(atLeast);
+    }
+
+    @Override
+    public Snapshot flushedSnapshot() {
+        login.require(Role.READ, "reading");
+        return database.flushedSnapshot();
+    }
+
+    @Override
+    public Outcome commit(Write write) {
+        login.require(Role.WRITE, "writing");
+        return database.commit(write);
+    }
+
+    @Override
+    public long maxWriteBytes() {
+        return database.maxWriteBytes();
+    }
+
+    /** A proved name replaces the author that any request claims. Where nobody proves anything, the claim says more. */
+    @Override
+    public String administer(String command, String request) {
+        login.require(Rights.neededFor(command), command);
+        return database.administer(
+                command,
+                switch (login) {
+                    case Login.Proved proved -> Json.with(request, "author", proved.name());
+                    case Login.Trusted _ -> request;
+                });
+    }
+}

@@ -1,0 +1,59 @@
+package dev.shunt.transport;
+
+import dev.shunt.security.tls.Credentials;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProtocols;
+import io.netty.handler.ssl.SslProvider;
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
+
+/** Sets up each new connection, before any byte of the protocol crosses it. */
+record Encryption(Consumer<Channel> dialled, Consumer<Channel> accepted) {
+    static final Encryption NONE = new Encryption(_ -> {}, _ -> {});
+
+    /**
+     * Both ends must have a certificate from the cluster's authority. Addresses are not compared with it: every node is
+     * trusted with everything, and may be moved or be behind a relay.
+     */
+    static Encryption mutualTls(Credentials credentials) {
+        SslContext client = context(
+                SslContextBuilder.forClient()
+                        .keyManager(credentials.key(), credentials.chain())
+                        .endpointIdentificationAlgorithm(null),
+                credentials);
+        SslContext server = context(
+                SslContextBuilder.forServer(credentials.key(), credentials.chain())
+                        .clientAuth(ClientAuth.REQUIRE),
+                credentials);
+        return new Encryption(channel -> secure(channel, client), channel -> secure(channel, server));
+    }
+
+    private static SslContext context(SslContextBuilder builder, Credentials credentials) {
+        try {
+            return builder.sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
+                    .protocols(SslProtocols.TLS_v1_3)
+                    .trustManager(credentials.authorities())
+                    .build();
+        } catch (SSLException e) {
+            throw new UncheckedIOException("Cannot set up TLS between nodes", e);
+        }
+    }
+
+    private static void secure(Channel channel, SslContext tls) {
+        channel.pipeline().addFirst(new SslHandler(tls.newEngine(channel.alloc())) {
+            /** Saying goodbye would keep a stuck connection alive beside its successor. Frames show a cut anyway. */
+            @Override
+            public void close(ChannelHandlerContext context, ChannelPromise promise) {
+                var _ = context.close(promise);
+            }
+        });
+    }
+}
