@@ -50,7 +50,7 @@ public final class Main {
                     UpCommand.class,
                     DownCommand.class,
                     NodeCommand.class,
- CredentialsCommand.class,
+                    CredentialsCommand.class,
                     AddNodeCommand.class,
                     DrainCommand.class,
                     ResetSourceCommand.class),

@@ -11,6 +11,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -175,12 +176,18 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private Result run(List<String> command) {
+        return run(folder, Map.of(), command);
+    }
+
+    /** Keeps the command's output in {@code folder}. */
+    static Result run(Path folder, Map<String, String> environment, List<String> command) {
         try {
             Files.createDirectories(folder);
             Path out = Files.createTempFile(folder, "command", ".out");
             Path err = Files.createTempFile(folder, "command", ".err");
-            Process process = new ProcessBuilder(command)
-                    .redirectOutput(out.toFile())
+            var builder = new ProcessBuilder(command);
+            builder.environment().putAll(environment);
+            Process process = builder.redirectOutput(out.toFile())
                     .redirectError(err.toFile())
                     .start();
             process.getOutputStream().close();
