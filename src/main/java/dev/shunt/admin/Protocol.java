@@ -62,7 +62,11 @@ public interface Protocol {
     @Needs(Role.ADMIN)
     String DRAIN = "drain";
 
-    /** Takes a {@link DeclareSources} and gives {@link SourceChanges}. */
+    /** As {@link #DECLARE_SOURCES}, but always a dry run. */
+    @Needs(Role.MIGRATE)
+    String PLAN_SOURCES = "plan_sources";
+
+    /** Takes a {@link DeclareSources} and gives {@link SourceChanges}. It can have a node send any secret anywhere. */
     @Needs(Role.ADMIN)
     String DECLARE_SOURCES = "declare_sources";
 

@@ -129,7 +129,8 @@ public final class AdminClient implements AutoCloseable {
     }
 
     public Protocol.SourceChanges declareSources(Protocol.DeclareSources request) {
-        return call(Protocol.DECLARE_SOURCES, request, Protocol.SourceChanges.class, PLANNING);
+        String command = request.dryRun() ? Protocol.PLAN_SOURCES : Protocol.DECLARE_SOURCES;
+        return call(command, request, Protocol.SourceChanges.class, PLANNING);
     }
 
     public Protocol.SourceChanges resetSource(String name) {

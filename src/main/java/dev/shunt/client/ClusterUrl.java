@@ -69,7 +69,8 @@ public record ClusterUrl(String user, Optional<String> password, List<String> ad
         return new ClusterUrl(
                 user,
                 password,
-                Stream.concat(Stream.of(address), addresses.stream()).distinct().toList());
+                Stream.concat(Stream.of(address), addresses.stream()).distinct().toList(),
+                tls);
     }
 
     public Connection connect(int node, Duration timeout) throws SQLException {

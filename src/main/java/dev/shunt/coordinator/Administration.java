@@ -57,6 +57,10 @@ final class Administration {
             case Protocol.ADD_NODE -> membership.add(Json.read(json, Protocol.NewNode.class));
             case Protocol.DRAIN ->
                 membership.drain(Json.read(json, Protocol.Drain.class).node());
+            case Protocol.PLAN_SOURCES ->
+                term.inBackground(() -> term.sources()
+                        .declare(new Protocol.DeclareSources(
+                                Json.read(json, Protocol.DeclareSources.class).sources(), true)));
             case Protocol.DECLARE_SOURCES ->
                 term.inBackground(() -> term.sources().declare(Json.read(json, Protocol.DeclareSources.class)));
             case Protocol.RESET_SOURCE ->

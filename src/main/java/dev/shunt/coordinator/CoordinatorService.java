@@ -59,7 +59,8 @@ public final class CoordinatorService implements Ledger.Leadership {
         transport.serve(
                 ToCoordinator.SOURCES,
                 (_, request) -> loop.submit(() -> current().sources(request.version())));
-transport.serve(                ToCoordinator.USERS, (_, _) -> loop.submit(() -> current().users()));
+        transport.serve(
+                ToCoordinator.USERS, (_, _) -> loop.submit(() -> current().users()));
         transport.serve(
                 ToCoordinator.ADMINISTER,
                 (_, command) -> loop.submit(() -> current().administer(command)).thenApply(Answer::new));

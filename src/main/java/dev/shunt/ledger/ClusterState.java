@@ -87,7 +87,7 @@ public record ClusterState(
             }
             Publication next = published.readAs(swapped.live().number());
             return new ClusterState(
-                    shape, placement, generation, checkpoint, next, swapped.published(next, step.atMillis()));
+                    shape, users, placement, generation, checkpoint, next, swapped.published(next, step.atMillis()));
         });
     }
 
