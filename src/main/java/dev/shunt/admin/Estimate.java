@@ -1,6 +1,7 @@
 package dev.shunt.admin;
 
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What a migration is expected to take.
@@ -32,19 +33,29 @@ public record Estimate(
      * @param arrivingRowsPerSecond the changes that reach the new state, once those of one key in one epoch are merged
      * @param capacityRowsPerSecond how many of those the migration's share of the cluster could take in
      * @param loadBefore the part of the time that the cluster is busy now, as {@code loadAfter} is for the new graph
+     * @param hotRow present if one write could take long
      */
-    public record Upkeep(long arrivingRowsPerSecond, long capacityRowsPerSecond, double loadBefore, double loadAfter) {
-        public static final Upkeep NONE = new Upkeep(0, 0, 0, 0);
+    public record Upkeep(
+            long arrivingRowsPerSecond,
+            long capacityRowsPerSecond,
+            double loadBefore,
+            double loadAfter,
+            Optional<HotRow> hotRow) {
+        public static final Upkeep NONE = new Upkeep(0, 0, 0, 0, Optional.empty());
     }
 
+    /** A row that a new join pairs with so many others that changing it would hold back every view for {@code seconds}. */
+    public record HotRow(String view, long partners, double seconds) {}
+
     /**
-     * What the seconds were worked out from, so that later estimates can learn from the outcome.
+     * What the figures were worked out from, so that later estimates can learn from the outcome.
      *
      * @param stepsPerShard the work, in units of reading one row; 0 if nothing is to be learnt
      * @param share the part of the time that was thought to be free for it
      * @param waitSeconds for epochs of writes
+     * @param diskBytes as counted for the fullest node, with no allowance
      */
-    public record Basis(double stepsPerShard, double share, double waitSeconds) {
-        public static final Basis NONE = new Basis(0, 1, 0);
+    public record Basis(double stepsPerShard, double share, double waitSeconds, long diskBytes) {
+        public static final Basis NONE = new Basis(0, 1, 0, 0);
     }
 }

@@ -30,10 +30,17 @@ final class Contents {
      * A source's rows, and the steps that it takes to list them.
      *
      * @param indivisibleRows the most rows that must be given in one epoch, because they have one position
+     * @param partners the most rows that one row of a join's side is paired with
      */
-    record Supply(Sample rows, double entriesRead, double steps, double indivisibleRows, double indivisibleSteps) {
+    record Supply(
+            Sample rows,
+            double entriesRead,
+            double steps,
+            double indivisibleRows,
+            double indivisibleSteps,
+            double partners) {
         static Supply of(Sample rows) {
-            return new Supply(rows, rows.size(), rows.size() * Steps.READ, 0, 0);
+            return new Supply(rows, rows.size(), rows.size() * Steps.READ, 0, 0, 0);
         }
     }
 
@@ -120,6 +127,7 @@ final class Contents {
                 Math.max(entries, rows),
                 entries * Steps.READ + join.pairs() * Steps.PAIR,
                 join.indivisiblePairs() * Math.min(1, rows / Math.max(1, join.pairs())),
-                join.indivisiblePairs() * Steps.PAIR);
+                join.indivisiblePairs() * Steps.PAIR,
+                join.partners());
     }
 }

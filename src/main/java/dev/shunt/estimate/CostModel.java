@@ -6,7 +6,6 @@ import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.Plan;
-import dev.shunt.topology.ClusterShape;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -32,22 +31,16 @@ public final class CostModel {
     /** The epoch that is running, that which starts the fills, and that which shows the new version. */
     private static final int EPOCHS_OF_WAITING = 3;
 
-    /** Allows for a sample's error, and for files that a compaction holds twice. */
-    private static final double DISK_DOUBT = 2.5;
-
-    /** What is written stays in memory for about this much work: until a checkpoint is due, and then saved. */
-    private static final double UNSAVED_SECONDS = 4;
-
-    private static final double HEAP_PER_WRITTEN_ROW = 250;
-
     /** A fill that is over within this time cannot make an epoch too long, however costly its rows are. */
     private static final double HARMLESS_SECONDS = 1;
+
+    private static final double SECONDS_WORTH_A_WARNING = 2;
 
     private final Plan plan;
     private final Observations observed;
     private final Speed speed;
     private final double cpuShare;
-    private final int nodes;
+    private final Footprint footprint;
     private final WorkCount count;
     private final int shards;
 
@@ -66,13 +59,14 @@ public final class CostModel {
         this.observed = observed;
         this.speed = speed;
         this.cpuShare = cpuShare;
-        this.nodes = nodes;
+
         this.count = count;
         shards = observed.shape().shardCount();
+        footprint = new Footprint(count, shards, nodes);
     }
 
     CostModel withShare(double share) {
-        return new CostModel(plan, count, observed, speed, share, nodes);
+        return new CostModel(plan, count, observed, speed, share, footprint.nodes());
     }
 
     /** More nodes hold less each. They are not taken to be faster, as a shard may have a core of its own already. */
@@ -97,12 +91,16 @@ public final class CostModel {
         // On average half of the added state has been filled, and must be kept fresh out of the same share.
         double allowed = Math.max(cpuShare + freed - upkeep / 2, cpuShare / 2);
         double share = cpuShare < 1 ? Math.min(spare, allowed) : spare;
-        double stepsPerShard = (count.steps() + count.total(CostModel::waitForHotShard)) / shards;
+        double stepsPerShard = (count.steps()
+                        + count.total(CostModel::waitForHotShard)
+                        + sum(count.fills().values(), this::waitForHotScan))
+                / shards;
         double workSeconds = stepsPerShard / speed.stepsPerSecond();
         double waitSeconds = EPOCHS_OF_WAITING * observed.traffic().epochSeconds();
         double seconds = speed.overheadSeconds() + waitSeconds + workSeconds / share;
         double rowsWritten = count.total(work -> work.rowsWrittenIn(seconds));
-        double bytes = count.total(work -> bytesOnFullestNode(work, seconds));
+
+        var fanOut = new FanOut(count);
         var estimate = new Estimate(
                 seconds,
                 upperSeconds(seconds, speed),
@@ -110,18 +108,18 @@ public final class CostModel {
                         .mapToDouble(Contents.Supply::entriesRead)
                         .sum(),
                 (long) rowsWritten,
-                (long) (DISK_DOUBT * bytes),
-                (long) (memoryBytes(seconds) * Math.min(1, UNSAVED_SECONDS / Math.max(1, workSeconds))),
-                upkeep(upkeep, cpuShare + freed),
-                new Estimate.Basis(share < spare ? 0 : stepsPerShard, share, waitSeconds),
+                footprint.diskBound(seconds, speed.diskDoubt()),
+                footprint.memoryBound(seconds, workSeconds),
+                upkeep(upkeep, cpuShare + freed, hottestRow(fanOut.scans())),
+                new Estimate.Basis(
+                        share < spare ? 0 : stepsPerShard, share, waitSeconds, (long) footprint.diskBytes(seconds)),
                 tables(share, seconds));
-        var fanOut = new FanOut(count);
         return new Forecast(
                 estimate,
                 pacing(fanOut, share < spare ? Optional.of(workSeconds / share) : Optional.empty()),
                 upkeep - freed,
                 upkeepSteps / shards / bestStepsPerSecond(),
-                (long) (count.total(work -> bytesOnFullestNode(work, 0)) / DISK_DOUBT),
+                (long) (footprint.diskBytes(0) / Footprint.LEAST_DISK_DOUBT),
                 hottestKey(fanOut.scans()));
     }
 
@@ -164,18 +162,12 @@ public final class CostModel {
         return (work.skew - 1) * work.rowsWritten * Steps.WRITE;
     }
 
-    private double bytesOnFullestNode(WorkCount.StoreWork work, double seconds) {
-        double even = (double) Math.min(ClusterShape.REPLICAS, nodes) / nodes;
-        return work.bytesWrittenIn(seconds) * Math.min(1, even + (work.skew - 1) / shards);
+    /** The same while one shard goes through the rows of a join's hottest key. */
+    private double waitForHotScan(Contents.Supply supply) {
+        return Math.max(0, supply.partners() * shards - supply.rows().size()) * Steps.of(1, 0);
     }
 
-    private double memoryBytes(double seconds) {
-        double rowsWritten = count.total(work -> work.rowsWrittenIn(seconds));
-        double bytes = count.total(work -> work.bytesWrittenIn(seconds));
-        return (rowsWritten * HEAP_PER_WRITTEN_ROW + 2 * bytes) / nodes;
-    }
-
-    private Estimate.Upkeep upkeep(double share, double allowed) {
+    private Estimate.Upkeep upkeep(double share, double allowed, Optional<Estimate.HotRow> hotRow) {
         double freedRows = rowsPerSecondOutside(fed(plan.next().dataflow()));
 
         double load = observed.traffic().load();
@@ -184,7 +176,8 @@ public final class CostModel {
                 Math.round(arriving),
                 share == 0 ? 0 : Math.round(arriving * allowed / share),
                 load,
-                load * (1 - freedRows / Math.max(1, observed.traffic().allRowsPerSecond())) + share);
+                load * (1 - freedRows / Math.max(1, observed.traffic().allRowsPerSecond())) + share,
+                hotRow);
     }
 
     private List<Estimate.Table> tables(double share, double seconds) {
@@ -199,7 +192,7 @@ public final class CostModel {
                     secondsFor(sum(scans, Contents.Supply::steps)
                                     + sum(stores, store -> store.steps + waitForHotShard(store)))
                             / share,
-                    (long) (DISK_DOUBT * sum(stores, store -> bytesOnFullestNode(store, seconds)))));
+                    (long) (speed.diskDoubt() * sum(stores, store -> footprint.diskBytes(store, seconds)))));
         });
         return tables;
     }
@@ -232,6 +225,16 @@ public final class CostModel {
                         viewOf(scan.target()),
                         (long) scan.supply().indivisibleRows(),
                         scan.indivisibleSteps() / bestStepsPerSecond()));
+    }
+
+    private Optional<Estimate.HotRow> hottestRow(Collection<FanOut.Scan> scans) {
+        return scans.stream()
+                .max(Comparator.comparingDouble(FanOut.Scan::stepsOfHottestRow))
+                .map(scan -> new Estimate.HotRow(
+                        viewOf(scan.target()),
+                        (long) scan.supply().partners(),
+                        scan.stepsOfHottestRow() / speed.stepsPerSecond()))
+                .filter(row -> row.seconds() > SECONDS_WORTH_A_WARNING);
     }
 
     private String viewOf(StoreId store) {

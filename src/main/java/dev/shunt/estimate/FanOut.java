@@ -47,6 +47,11 @@ final class FanOut {
             return supply.indivisibleSteps() + stepsPerRow * supply.indivisibleRows();
         }
 
+        /** What a change to the row with the most partners sets off. */
+        double stepsOfHottestRow() {
+            return supply.partners() * (Steps.READ + WorkCount.ROWS_OF_A_CHANGE * (Steps.PAIR + stepsPerRow));
+        }
+
         private Scan plus(Scan other) {
             return new Scan(fill, supply, target, feeds + other.feeds, stepsPerRow + other.stepsPerRow);
         }

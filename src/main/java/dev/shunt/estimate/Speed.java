@@ -11,9 +11,10 @@ import java.util.List;
  * @param stepsPerSecond of one shard, while all are at work
  * @param overheadSeconds what even the smallest fill takes: an epoch, a checkpoint and the swap
  * @param doubt the factor by which a migration may plausibly take longer than expected
+ * @param diskDoubt the same for the disk that it takes
  */
-public record Speed(double stepsPerSecond, double overheadSeconds, double doubt) {
-    static final Speed FIRST_GUESS = new Speed(600_000, 0.6, 6);
+public record Speed(double stepsPerSecond, double overheadSeconds, double doubt, double diskDoubt) {
+    static final Speed FIRST_GUESS = new Speed(600_000, 0.6, 6, Footprint.LEAST_DISK_DOUBT);
 
     private static final double LEAST_DOUBT = 3;
 
@@ -46,7 +47,8 @@ public record Speed(double stepsPerSecond, double overheadSeconds, double doubt)
             }
         }
         double doubt = LEAST_DOUBT + (FIRST_GUESS.doubt - LEAST_DOUBT) * WEIGHT_OF_GUESS / rate.weight;
-        return new Speed(rate.value(), overhead.value(), Math.min(doubt, FIRST_GUESS.doubt));
+        return new Speed(
+                rate.value(), overhead.value(), Math.min(doubt, FIRST_GUESS.doubt), Footprint.diskDoubt(history));
     }
 
     /** How many times the estimated work was really done. A bad sample must not pass for a fast or a slow cluster. */

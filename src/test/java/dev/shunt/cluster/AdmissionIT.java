@@ -79,7 +79,7 @@ class AdmissionIT {
         assertThat(groups()).isEqualTo(modulus());
         assertThat(done.estimate().rowsRead()).isBetween(ROWS / 2L, ROWS * 2L);
         assertThat(done.diskBytes())
-                .isBetween(done.estimate().diskBytes() / 20, done.estimate().diskBytes());
+                .isBetween(done.estimate().diskBytes() / 50, done.estimate().diskBytes());
         assertThat(history().migrations().getLast().estimate()).isEqualTo(done.estimate());
     }
 

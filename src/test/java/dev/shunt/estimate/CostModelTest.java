@@ -10,6 +10,7 @@ import dev.shunt.engine.EpochOutcome;
 import dev.shunt.planner.Plan;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -99,6 +100,22 @@ class CostModelTest {
         assertThat(Judge.explain(Judge.objections(hot, Budget.UNLIMITED, MUCH_DISK), List.of()))
                 .contains("One key of a join for v");
         assertThat(Judge.objections(even, Budget.UNLIMITED, MUCH_DISK)).isEmpty();
+    }
+
+    @Test
+    void aRowWithMillionsOfPartnersIsWarnedOfUnlessTheyAreAggregatedFirst() {
+        String join = "SELECT c.tier, sum(o.id) FROM %s o JOIN customers c ON o.customer = c.id GROUP BY c.tier";
+        String totals = "(SELECT customer, sum(id) AS id FROM orders GROUP BY customer)";
+
+        assertThat(hotRowAtThousandTimes(join.formatted("orders")))
+                .hasValueSatisfying(row -> assertThat(row.partners()).isGreaterThan(1_000_000));
+        assertThat(hotRowAtThousandTimes(join.formatted(totals))).isEmpty();
+    }
+
+    private Optional<Estimate.HotRow> hotRowAtThousandTimes(String query) {
+        return EstimateRig.enlarged(rig.engine(), rig.live().dataflow(), rig.plan(with(query)), 1_000)
+                .upkeep()
+                .hotRow();
     }
 
     @Test

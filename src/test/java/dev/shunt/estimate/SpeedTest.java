@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 class SpeedTest {
     private static final double STEPS = 10 * Speed.FIRST_GUESS.stepsPerSecond();
     private static final long ROWS = 1_000_000;
+    private static final long COUNTED_BYTES = 100_000_000;
 
     @Test
     void aSlowClusterIsLearntAndTheDoubtShrinks() {
@@ -25,6 +26,16 @@ class SpeedTest {
     void aMiscountDoesNotPassForSlowness() {
         Speed speed = Speed.learntFrom(Collections.nCopies(5, migration(Protocol.Phase.DONE, 40, 4 * ROWS)));
         assertThat(speed.stepsPerSecond()).isCloseTo(Speed.FIRST_GUESS.stepsPerSecond(), withinPercentage(10));
+    }
+
+    @Test
+    void diskThatWasUndercountedWidensLaterBounds() {
+        assertThat(Speed.learntFrom(List.of(migration(Protocol.Phase.DONE, 10, ROWS)))
+                        .diskDoubt())
+                .isEqualTo(Speed.FIRST_GUESS.diskDoubt());
+        assertThat(Speed.learntFrom(List.of(migration(Protocol.Phase.DONE, 10, 4 * ROWS)))
+                        .diskDoubt())
+                .isEqualTo(8);
     }
 
     @Test
@@ -41,7 +52,15 @@ class SpeedTest {
 
     private static Protocol.MigrationReport migration(Protocol.Phase phase, int seconds, long rowsDone) {
         var estimate = new Estimate(
-                10, 60, ROWS, ROWS, 0, 0, Estimate.Upkeep.NONE, new Estimate.Basis(STEPS, 1, 0), List.of());
+                10,
+                60,
+                ROWS,
+                ROWS,
+                0,
+                0,
+                Estimate.Upkeep.NONE,
+                new Estimate.Basis(STEPS, 1, 0, COUNTED_BYTES),
+                List.of());
         return new Protocol.MigrationReport(
                 1,
                 "ann",
@@ -52,7 +71,7 @@ class SpeedTest {
                 estimate,
                 0,
                 1000L * seconds,
-                0,
+                COUNTED_BYTES * rowsDone / ROWS,
                 0);
     }
 }

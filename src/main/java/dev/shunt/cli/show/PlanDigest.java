@@ -71,17 +71,25 @@ final class PlanDigest {
     /** What the change asks of the cluster. Empty if it touches no row. */
     List<String> bounds() {
         return plan.estimate().filter(estimate -> estimate.rowsRead() + estimate.rowsWritten() > 0).stream()
-                .flatMap(estimate -> Stream.of(
-                        Words.format(
-                                "At most %s, a failover included, and %s of disk and %s of memory on a node.",
-                                Words.duration(estimate.upperSeconds()),
-                                Units.size(estimate.diskBytes()),
-                                Units.size(estimate.memoryBytes())),
-                        Words.format(
-                                "The present writes keep the cluster busy %.0f%% of the time, and would %.0f%%.",
-                                100 * estimate.upkeep().loadBefore(),
-                                100 * estimate.upkeep().loadAfter())))
+                .flatMap(estimate -> Stream.concat(
+                        Stream.of(
+                                Words.format(
+                                        "At most %s, a failover included, and %s of disk and %s of memory on a node.",
+                                        Words.duration(estimate.upperSeconds()),
+                                        Units.size(estimate.diskBytes()),
+                                        Units.size(estimate.memoryBytes())),
+                                Words.format(
+                                        "The present writes keep the cluster busy %.0f%% of the time, and would %.0f%%.",
+                                        100 * estimate.upkeep().loadBefore(),
+                                        100 * estimate.upkeep().loadAfter())),
+                        estimate.upkeep().hotRow().map(PlanDigest::warning).stream()))
                 .toList();
+    }
+
+    private static String warning(Estimate.HotRow row) {
+        return Words.format(
+                "Warning: a join for %s pairs one row with about %,d. A write to that row could hold back every view for %s, and take more memory than a node has. If it is ever written, aggregate before the join.",
+                row.view(), row.partners(), Words.duration(row.seconds()));
     }
 
     /** There is nothing to compare if the plan keeps nothing that a full refresh would not. */

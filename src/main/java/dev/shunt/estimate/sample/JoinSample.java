@@ -17,8 +17,9 @@ import java.util.stream.IntStream;
  *
  * @param pairs the pairs of rows with equal keys, which the condition has to look at
  * @param indivisiblePairs the most that a fill must make in one epoch, because they have one position
+ * @param partners the most rows that one row of either side is paired with, as far as common keys show
  */
-public record JoinSample(Sample rows, double pairs, double indivisiblePairs) {
+public record JoinSample(Sample rows, double pairs, double indivisiblePairs, double partners) {
     public static JoinSample of(
             Source.Joined join, Store leftStore, Sample leftRows, Store rightStore, Sample rightRows) {
         Side left = Side.of(join.left(), leftStore, leftRows, join.keyWidth());
@@ -31,23 +32,26 @@ public record JoinSample(Sample rows, double pairs, double indivisiblePairs) {
         ToDoubleFunction<List<Object>> onRight = right.rowsOfKey(keys);
         double pairs = Math.max(0, keys - common.size()) * onLeft.applyAsDouble(null) * onRight.applyAsDouble(null);
         double indivisible = 0;
+        double partners = 0;
         for (List<Object> key : common) {
             double lefts = onLeft.applyAsDouble(key);
             double rights = onRight.applyAsDouble(key);
             pairs += lefts * rights;
+            partners = Math.max(partners, Math.max(lefts, rights));
             indivisible =
                     Math.max(indivisible, join.kind() == JoinKind.FULL ? lefts * rights : Math.min(lefts, rights));
         }
         Sample paired = pairs == 0 ? Sample.EMPTY : pair(left, right, left.size() >= right.size() ? onRight : onLeft);
-        return of(join, left, right, paired.scaled(pairs / paired.size()), indivisible);
+        return of(join, left, right, paired.scaled(pairs / paired.size()), indivisible, partners);
     }
 
-    private static JoinSample of(Source.Joined join, Side left, Side right, Sample paired, double indivisible) {
+    private static JoinSample of(
+            Source.Joined join, Side left, Side right, Sample paired, double indivisible, double partners) {
         if (!join.kind().keepsRightColumns()) {
             // The search for a match ends at the first.
             double matched = Math.min(1, paired.where(join.condition()).size() / left.size());
             Sample kept = left.columns.scaled(join.kind() == JoinKind.SEMI ? matched : Math.max(0.05, 1 - matched));
-            return new JoinSample(kept, left.columns.size(), 0);
+            return new JoinSample(kept, left.columns.size(), 0, partners);
         }
         Sample rows = paired.where(join.condition());
         double matches = rows.size();
@@ -57,7 +61,7 @@ public record JoinSample(Sample rows, double pairs, double indivisiblePairs) {
         if (join.kind() == JoinKind.FULL) {
             rows = rows.plus(right.unmatched(matches, left.width, 0));
         }
-        return new JoinSample(rows, paired.size(), indivisible);
+        return new JoinSample(rows, paired.size(), indivisible, partners);
     }
 
     /** Gives each row of the larger side a partner: one with its key if the sample has that, or else any. */

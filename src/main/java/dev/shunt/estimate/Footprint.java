@@ -1,0 +1,53 @@
+package dev.shunt.estimate;
+
+import dev.shunt.admin.Protocol.MigrationReport;
+import dev.shunt.topology.ClusterShape;
+import java.util.List;
+
+/** The disk and memory that a migration's stores take on the fullest of so many nodes. */
+record Footprint(WorkCount count, int shards, int nodes) {
+    /** A compaction holds its files twice for a while. */
+    private static final double COPIES = 2;
+    /** The count is of entries before compression, so it leaves room for most errors of a sample, and this for the rest. */
+    static final double LEAST_DISK_DOUBT = 1.25 * COPIES;
+    /** The plan in the log and its snapshots, and the few rows that no sample shows. */
+    private static final long FIXED_BYTES = 1 << 20;
+
+    private static final int MIGRATIONS_REMEMBERED = 20;
+
+    /** What is written stays in memory for about this much work: until a checkpoint is due, and then saved. */
+    private static final double UNSAVED_SECONDS = 4;
+
+    private static final double HEAP_PER_WRITTEN_ROW = 250;
+
+    /** The factor from counted bytes to their bound: enough to have covered each recent migration of this cluster. */
+    static double diskDoubt(List<MigrationReport> history) {
+        return history.reversed().stream()
+                .filter(report -> report.estimate().basis().diskBytes() > FIXED_BYTES)
+                .limit(MIGRATIONS_REMEMBERED)
+                .mapToDouble(report ->
+                        COPIES * report.diskBytes() / report.estimate().basis().diskBytes())
+                .reduce(LEAST_DISK_DOUBT, Math::max);
+    }
+
+    /** As counted, if writers change the stores for so many seconds too. */
+    double diskBytes(double seconds) {
+        return count.total(work -> diskBytes(work, seconds));
+    }
+
+    double diskBytes(WorkCount.StoreWork work, double seconds) {
+        double even = (double) Math.min(ClusterShape.REPLICAS, nodes) / nodes;
+        return work.bytesWrittenIn(seconds) * Math.min(1, even + (work.skew - 1) / shards);
+    }
+
+    long diskBound(double seconds, double doubt) {
+        return FIXED_BYTES + (long) (doubt * diskBytes(seconds));
+    }
+
+    long memoryBound(double seconds, double workSeconds) {
+        double rowsWritten = count.total(work -> work.rowsWrittenIn(seconds));
+        double bytes = count.total(work -> work.bytesWrittenIn(seconds));
+        double unsaved = Math.min(1, UNSAVED_SECONDS / Math.max(1, workSeconds));
+        return (long) ((rowsWritten * HEAP_PER_WRITTEN_ROW + 2 * bytes) / nodes * unsaved);
+    }
+}
