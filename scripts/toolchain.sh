@@ -1,7 +1,10 @@
 # Sourced by ./shunt and ./check: finds the tools that they need, and installs those that Debian has.
 
 is_jdk_25() {
-  [[ -x $1/bin/javac ]] && grep -qs '^JAVA_VERSION="25' "$1/release"
+  local release
+  [[ -x $1/bin/javac && -r $1/release ]] || return 1
+  IFS= read -r -d '' release <"$1/release" || true
+  [[ $release == *'JAVA_VERSION="25'* ]]
 }
 
 # Sets JAVA_HOME. The default java is often an older one.

@@ -27,7 +27,7 @@ public record Budget(
     }
 
     public boolean isUnlimited() {
-        return new Budget(windowMillis, diskBytes, memoryBytes, cpuShare).equals(UNLIMITED);
+        return windowMillis.isEmpty() && diskBytes.isEmpty() && memoryBytes.isEmpty() && cpuShare.isEmpty();
     }
 
     public Budget withShare(double share) {

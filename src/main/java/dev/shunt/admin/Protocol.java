@@ -40,6 +40,11 @@ public interface Protocol {
     /** Takes {@code {}} and gives a {@link History}. */
     @Needs(Role.READ)
     String HISTORY = "history";
+
+    /** Gives a {@link Watch} with the number of the newest migration, or 0. */
+    @Needs(Role.READ)
+    String LATEST = "latest";
+
     /** Takes a {@link Cancel}, rolls that migration back unless it has ended, and gives its {@link MigrationReport}. */
     @Needs(Role.MIGRATE)
     String CANCEL = "cancel";

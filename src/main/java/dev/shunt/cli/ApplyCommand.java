@@ -34,7 +34,7 @@ final class ApplyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        try (AdminClient client = cluster.connect()) {
+        try (AdminClient client = cluster.connect().dialAhead()) {
             Optional<SavedPlan> saved = SavedPlan.at(graph);
             if (saved.isPresent()) {
                 return applier.apply(saved.get(), client, cluster);

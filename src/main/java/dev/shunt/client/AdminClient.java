@@ -12,14 +12,18 @@ import dev.shunt.value.SqlState;
 import java.io.FileNotFoundException;
 import java.security.GeneralSecurityException;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TimeZone;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -36,6 +40,7 @@ public final class AdminClient implements AutoCloseable {
     private final ClusterUrl url;
     private int node;
     private Connection connection;
+    private Optional<FutureTask<Connection>> dialling = Optional.empty();
 
     public AdminClient(ClusterUrl url) {
         this.url = url;
@@ -50,7 +55,16 @@ public final class AdminClient implements AutoCloseable {
         Thread.ofPlatform().daemon().start(() -> {
             Driver.isRegistered();
             TimeZone.getDefault();
+            var _ = UUID.randomUUID();
         });
+    }
+
+    /** Starts to connect on another thread, for a caller that has files to read first. */
+    public AdminClient dialAhead() {
+        var task = new FutureTask<>(() -> url.connect(0, LOGIN_TIMEOUT));
+        Thread.ofPlatform().daemon().start(task);
+        dialling = Optional.of(task);
+        return this;
     }
 
     public PlanReply plan(Protocol.PlanRequest request) {
@@ -71,9 +85,16 @@ public final class AdminClient implements AutoCloseable {
                 .orElseThrow();
     }
 
+    /** Asking first which migration it is to follow spares sending the definitions twice. */
     public ApplyReply apply(Protocol.ApplyRequest request) {
-        ApplyReply reply = call(Protocol.APPLY, request, ApplyReply.class, PLANNING);
-        return reply.mustFollow().map(last -> apply(request.following(last))).orElse(reply);
+        return applyAfter(
+                request,
+                call(Protocol.LATEST, Map.of(), Protocol.Watch.class, QUICK).migration());
+    }
+
+    private ApplyReply applyAfter(Protocol.ApplyRequest request, long migration) {
+        ApplyReply reply = call(Protocol.APPLY, request.following(migration), ApplyReply.class, PLANNING);
+        return reply.mustFollow().map(last -> applyAfter(request, last)).orElse(reply);
     }
 
     /** Returns once the migration is live, held or rolled back. */
@@ -158,12 +179,12 @@ public final class AdminClient implements AutoCloseable {
     }
 
     private <T> T call(String command, Object request, Class<T> reply, Duration timeout) {
-        String sql = "CALL shunt." + command + "('" + Json.write(request).replace("'", "''") + "')";
+        String json = Json.write(request);
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         String trouble = "";
         for (int tries = 1; ; tries++) {
             try {
-                return Json.read(query(sql, timeout), reply);
+                return Json.read(query(command, json, timeout), reply);
             } catch (SQLException failure) {
                 if (!isPassing(failure)) {
                     throw new IllegalStateException(failure.getMessage(), failure);
@@ -184,22 +205,38 @@ public final class AdminClient implements AutoCloseable {
         }
     }
 
-    private String query(String sql, Duration timeout) throws SQLException {
+    private String query(String command, String json, Duration timeout) throws SQLException {
         if (connection == null) {
-            connection = url.connect(node, LOGIN_TIMEOUT);
+            connection = connect();
         }
         connection.setNetworkTimeout(Runnable::run, (int) timeout.toMillis());
         Connection asked = connection;
         int askedNode = node;
         Thread watchdog = Thread.ofPlatform().daemon().start(() -> abortIfFrozen(asked, askedNode));
-        try (Statement statement = connection.createStatement()) {
-            statement.setEscapeProcessing(false);
-            try (ResultSet row = statement.executeQuery(sql)) {
+        try (PreparedStatement statement = connection.prepareStatement("CALL shunt." + command + "(?)")) {
+            statement.setString(1, json);
+            try (ResultSet row = statement.executeQuery()) {
                 row.next();
                 return row.getString(1);
             }
         } finally {
             watchdog.interrupt();
+        }
+    }
+
+    private Connection connect() throws SQLException {
+        if (dialling.isEmpty()) {
+            return url.connect(node, LOGIN_TIMEOUT);
+        }
+        FutureTask<Connection> dialled = dialling.get();
+        dialling = Optional.empty();
+        try {
+            return dialled.get();
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof SQLException failure ? failure : new SQLException(e.getCause());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException(e);
         }
     }
 

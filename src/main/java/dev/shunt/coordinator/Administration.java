@@ -45,6 +45,9 @@ final class Administration {
                 CompletableFuture.completedFuture(new Protocol.Sources(
                         Optional.of(term.state().journal().live().sources())));
             case Protocol.APPLY -> migrations.apply(Json.read(json, Protocol.ApplyRequest.class));
+            case Protocol.LATEST ->
+                CompletableFuture.completedFuture(
+                        new Protocol.Watch(term.state().journal().lastMigration()));
             case Protocol.WATCH ->
                 migrations.watch(Json.read(json, Protocol.Watch.class).migration());
             case Protocol.CANCEL -> migrations.cancel(Json.read(json, Protocol.Cancel.class));

@@ -137,7 +137,7 @@ final class Migrations {
         return term.state().journal().reports(term.loop().wallMillis());
     }
 
-    /** Whether or not the step took effect, asking again gives the answer: ours is running, or another's won. */
+    /** Whether or not the step took effect, asking again gives the answer: ours is running, or another's won. A short migration has ended by the time of the reply. */
     private CompletableFuture<ApplyReply> begin(ApplyRequest request, Journal journal, Migration migration) {
         Optional<String> stale = request.expected()
                 .flatMap(expected -> Staleness.ofPlan(expected, migration.plan().tables()));
@@ -159,6 +159,12 @@ final class Migrations {
                             term.wake();
                             return apply(request);
                         },
+                        term.loop())
+                .thenComposeAsync(
+                        reply -> reply.migration()
+                                .filter(report -> !report.phase().isAtRest())
+                                .map(report -> watch(report.id()).thenApply(ApplyReply::of))
+                                .orElseGet(() -> CompletableFuture.completedFuture(reply)),
                         term.loop());
     }
 
