@@ -28,7 +28,8 @@ final class ClusterOptions {
     private boolean json;
 
     AdminClient connect() {
-        return new AdminClient(url.orElseGet(() -> ClusterUrl.ofEnvironment(System.getenv(), DEFAULT_PORT)));
+        return new AdminClient(
+                url.orElseGet(() -> ClusterUrl.ofEnvironment(System.getenv(), DEFAULT_PORT)), System.err::println);
     }
 
     /** What another command needs to reach the same cluster, with a space before it. */

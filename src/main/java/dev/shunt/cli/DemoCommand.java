@@ -3,7 +3,9 @@ package dev.shunt.cli;
 import dev.shunt.admin.Protocol;
 import dev.shunt.cli.show.Palette;
 import dev.shunt.cli.show.PlanText;
+import dev.shunt.cli.show.Progress;
 import dev.shunt.cli.show.Reports;
+import dev.shunt.client.AdminClient;
 import dev.shunt.client.LocalLayout;
 import dev.shunt.client.ThrowawayCluster;
 import dev.shunt.demo.Demo;
@@ -16,10 +18,12 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "demo", description = "Start a throwaway cluster, load Larkspur, and apply its changes under traffic.")
+@Command(
+        name = "demo",
+        description =
+                "Watch 240 views change under traffic, and survive a crash. It runs on a throwaway cluster, in about a minute.")
 final class DemoCommand implements Callable<Integer>, Demo.Narrator {
     private static final int NODES = 3;
-    private static final int TABLES_SHOWN = 6;
 
     @Option(
             names = "--rows",
@@ -42,10 +46,11 @@ final class DemoCommand implements Callable<Integer>, Demo.Narrator {
         Workload workload = Workload.read(Main.launcher().resolveSibling("examples/larkspur"), rows, seed);
         say("Starting " + NODES + " nodes.");
         LocalLayout layout = LocalLayout.fresh(NODES, port, Optional.empty());
-        try (var _ = ThrowawayCluster.start(
-                Main.launcher(), Files.createTempDirectory("shunt-demo"), layout, Optional.empty())) {
+        try (var cluster = ThrowawayCluster.start(
+                        Main.launcher(), Files.createTempDirectory("shunt-demo"), layout, Optional.empty());
+                var admin = new AdminClient(layout.url())) {
             say("While this runs, you can query it: psql " + layout.url());
-            new Demo(layout.url(), workload, this).play(rate, seed);
+            new Demo(cluster, layout.url(), admin, workload, this).play(rate, seed);
             say("\nDone. The cluster and its data are being removed.");
         }
         return Exit.DONE;
@@ -57,12 +62,22 @@ final class DemoCommand implements Callable<Integer>, Demo.Narrator {
     }
 
     @Override
-    public void show(Protocol.Explanation plan) {
-        say(PlanText.of(plan, Palette.ofTerminal(), TABLES_SHOWN));
+    public void scene(String title) {
+        say("\n" + Palette.ofTerminal().bold("== " + title));
     }
 
     @Override
-    public void show(Protocol.MigrationReport migration) {
-        say(Reports.migration(migration));
+    public void show(Protocol.Explanation plan) {
+        say(PlanText.abridged(plan, Palette.ofTerminal()));
+    }
+
+    @Override
+    public Protocol.MigrationReport watch(Protocol.MigrationReport migration, AdminClient admin) {
+        Protocol.MigrationReport outcome;
+        try (var progress = new Progress(System.out)) {
+            outcome = admin.follow(migration, progress);
+        }
+        say(Reports.migration(outcome));
+        return outcome;
     }
 }

@@ -13,7 +13,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "drain",
         description =
-                "Move everything off a node, dead or alive, and remove it for good. Killing this does not stop the drain.")
+                "Move everything off a node, and remove it for good. It may be dead or alive. Killing this does not stop the drain.")
 final class DrainCommand implements Callable<Integer> {
     private static final Duration POLL = Duration.ofMillis(250);
 

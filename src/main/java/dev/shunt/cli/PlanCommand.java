@@ -89,6 +89,10 @@ final class PlanCommand implements Callable<Integer> {
             List<String> sourceChanges = settings.planSources(client);
             sourceChanges.forEach(cluster::say);
             out.ifPresent(file -> System.err.println("\nSaved. To run exactly this: shunt apply " + file));
+            if (out.isPresent() && !sourceChanges.isEmpty()) {
+                System.err.println("The changes to shunt.toml's sources are not saved. For those, apply " + graph
+                        + " afterwards.");
+            }
             return detailedExitCode && !sourceChanges.isEmpty() ? Exit.CHANGES_PLANNED : exit;
         }
     }

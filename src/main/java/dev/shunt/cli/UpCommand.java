@@ -10,7 +10,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "up", description = "Start a cluster on this machine, or those of its nodes that are down.")
+@Command(name = "up", description = "Start a cluster on this machine. Run again, it starts the nodes that are down.")
 final class UpCommand implements Callable<Integer> {
     private static final int DEFAULT_NODES = 3;
 

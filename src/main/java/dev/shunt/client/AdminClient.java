@@ -37,13 +37,22 @@ public final class AdminClient implements AutoCloseable {
     private static final Duration PLANNING = Duration.ofMinutes(2);
     private static final Duration PAUSE_BETWEEN_ROUNDS = Duration.ofMillis(250);
 
+    private static final int ROUNDS_WORTH_A_WORD = 8;
+
     private final ClusterUrl url;
+    private final Consumer<String> delays;
     private int node;
     private Connection connection;
     private Optional<FutureTask<Connection>> dialling = Optional.empty();
 
     public AdminClient(ClusterUrl url) {
+        this(url, _ -> {});
+    }
+
+    /** {@code delays} is told, once for each request, why that is still waiting after some seconds. */
+    public AdminClient(ClusterUrl url, Consumer<String> delays) {
         this.url = url;
+        this.delays = delays;
     }
 
     /** Loads the JSON mapper and the driver on other cores, while the caller is still reading its arguments. */
@@ -197,6 +206,9 @@ public final class AdminClient implements AutoCloseable {
                 node = (node + 1) % url.addresses().size();
                 if (tries >= url.addresses().size() && System.nanoTime() - deadline > 0) {
                     throw new Unreachable("Cannot reach the cluster at " + url + ": " + trouble);
+                }
+                if (tries == ROUNDS_WORTH_A_WORD * url.addresses().size()) {
+                    delays.accept("Waiting for the cluster at " + url + ": " + trouble);
                 }
                 if (tries % url.addresses().size() == 0) {
                     LockSupport.parkNanos(PAUSE_BETWEEN_ROUNDS.toNanos());

@@ -15,8 +15,10 @@ public final class ThrowawayCluster implements AutoCloseable {
     private final Path folder;
     private final LocalLayout layout;
     private final LocalNodes nodes;
+    private final Optional<String> memory;
 
-    private ThrowawayCluster(Path launcher, Path folder, LocalLayout layout) {
+    private ThrowawayCluster(Path launcher, Path folder, LocalLayout layout, Optional<String> memory) {
+        this.memory = memory;
         this.folder = folder;
         this.layout = layout;
         nodes = new LocalNodes(launcher, folder);
@@ -24,7 +26,7 @@ public final class ThrowawayCluster implements AutoCloseable {
 
     public static ThrowawayCluster start(Path launcher, Path folder, LocalLayout layout, Optional<String> memory)
             throws IOException, InterruptedException {
-        var cluster = new ThrowawayCluster(launcher, folder, layout);
+        var cluster = new ThrowawayCluster(launcher, folder, layout, memory);
         Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
         cluster.nodes.up(layout, memory);
         return cluster;
@@ -32,6 +34,16 @@ public final class ThrowawayCluster implements AutoCloseable {
 
     public List<NodeFolder> nodes() {
         return IntStream.range(0, layout.nodes()).mapToObj(nodes::node).toList();
+    }
+
+    /** As a crash would. */
+    public void kill(int node) throws IOException {
+        nodes.node(node).process().ifPresent(ProcessHandle::destroyForcibly);
+    }
+
+    /** Starts the nodes that are down. */
+    public void restart() throws IOException, InterruptedException {
+        nodes.up(nodes.layout().orElseThrow(), memory);
     }
 
     @Override

@@ -31,12 +31,19 @@ final class Seeds {
             new Guess("date", "\\d{4}-\\d\\d-\\d\\d"),
             new Guess("timestamp", "\\d{4}-\\d\\d-\\d\\d([ T]\\d\\d:\\d\\d(:\\d\\d(\\.\\d+)?)?)?"));
 
+    /** Planning an edit of a seed takes time that grows with the square of its rows. */
+    private static final int MOST_ROWS = 2_000;
+
     private Seeds() {}
 
     static SourceFile view(Node seed, Path file) throws IOException {
         List<List<String>> lines = read(seed, file);
         List<String> header = lines.getFirst();
         List<List<String>> rows = lines.subList(1, lines.size());
+        if (rows.size() > MOST_ROWS) {
+            throw new IllegalArgumentException(seed.label() + " has more than " + MOST_ROWS
+                    + " rows. Make it a source, and load its table with COPY.");
+        }
         String columns = IntStream.range(0, header.size())
                 .mapToObj(column -> "  CAST(column%d AS %s) AS %s"
                         .formatted(column + 1, typeOf(seed, header, rows, column), nameOf(seed, header.get(column))))

@@ -77,7 +77,7 @@ public final class Comparison {
         var columns = new Columns(onlyIn(now, old), onlyIn(old, now), changed);
         Stream<Origin> used = lineage.columns().stream().flatMap(column -> column.from().stream());
         List<Origin> through = Stream.concat(used, lineage.rowsFrom().stream())
-                .filter(this::differs)
+                .filter(origin -> differs(origin) && (otherRows || !changed.isEmpty() || diff.isEmpty()))
                 .distinct()
                 .sorted()
                 .toList();

@@ -47,7 +47,7 @@ record Headway(MigrationReport report, long countedAtMillis) {
                 estimate.rowsRead() + estimate.rowsWritten());
     }
 
-    /** The largest first. */
+    /** The largest first, and those that seem to be done last. */
     List<Share> views() {
         return report.estimate().tables().stream()
                 .map(table -> new Share(
@@ -58,7 +58,8 @@ record Headway(MigrationReport report, long countedAtMillis) {
                                 .sum(),
                         table.rowsRead() + table.rowsWritten()))
                 .filter(share -> share.expected > 0)
-                .sorted(Comparator.comparingLong(Share::expected).reversed())
+                .sorted(Comparator.comparing((Share share) -> share.rows >= share.expected)
+                        .thenComparingLong(share -> -share.expected))
                 .toList();
     }
 

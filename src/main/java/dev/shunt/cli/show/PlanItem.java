@@ -59,6 +59,12 @@ record PlanItem(
                 Units.size(table.diskBytes())));
     }
 
+    String briefCost() {
+        return estimate.map(table -> Words.duration(table.seconds()) + ", "
+                        + Words.amount(table.rowsRead() + table.rowsWritten()) + " rows")
+                .orElse("");
+    }
+
     /** What its readers will see. */
     Optional<String> outcome() {
         if (effect.isEmpty() || action() == Action.CREATE || action() == Action.DROP) {

@@ -3,64 +3,59 @@ package dev.shunt.cli.show;
 import dev.shunt.admin.Protocol.Explanation;
 import dev.shunt.admin.TableChange.Action;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** A plan for a terminal: the edits in full, then the views that they reach, and the summary last, where the eye rests. */
 public final class PlanText {
+    private static final int LINES_OF_ABRIDGED_DIFF = 12;
+
     private final PlanDigest digest;
     private final Palette palette;
-    private final int mostItems;
+    private final int mostDiffLines;
     private final List<String> lines = new ArrayList<>();
 
-    private PlanText(Explanation plan, Palette palette, int mostItems) {
+    private PlanText(Explanation plan, Palette palette, int mostDiffLines) {
         this.digest = new PlanDigest(plan);
         this.palette = palette;
-        this.mostItems = mostItems;
+        this.mostDiffLines = mostDiffLines;
     }
 
     public static String of(Explanation plan, Palette palette) {
-        return of(plan, palette, Integer.MAX_VALUE);
+        return new PlanText(plan, palette, Integer.MAX_VALUE).text();
     }
 
-    /** Shows at most so many edits, and as many of the views below. */
-    public static String of(Explanation plan, Palette palette, int mostItems) {
-        return new PlanText(plan, palette, mostItems).text();
+    /** With only the start of a long diff. */
+    public static String abridged(Explanation plan, Palette palette) {
+        return new PlanText(plan, palette, LINES_OF_ABRIDGED_DIFF).text();
     }
 
     private String text() {
         if (digest.isEmpty()) {
             return "No changes.";
         }
-        section(digest.edited(), this::edit);
-        if (!digest.indirect().isEmpty()) {
-            lines.add("Affected indirectly:");
-            int width = widthOf(digest.indirect());
-            section(digest.indirect(), item -> follower(item, width));
-        }
+        digest.edited().forEach(this::edit);
+        endParagraph();
+        followers(digest.indirect());
         lines.add(palette.bold("Plan: " + digest.summary()));
         lines.addAll(digest.bounds());
         return String.join("\n", lines);
     }
 
-    private void section(List<PlanItem> items, Consumer<PlanItem> show) {
-        items.stream().limit(mostItems).forEach(show);
-        if (items.size() > mostItems) {
-            lines.add("  and " + (items.size() - mostItems) + " more");
-        }
-        endParagraph();
-    }
-
     private void edit(PlanItem item) {
         if (!digest.showsSqlOf(item)) {
-            lines.add(heading(item, widthOf(digest.edited())) + "  "
+            lines.add(name(item, widthOf(digest.edited(), PlanItem::name)) + "  " + changeClass(item) + "  "
                     + item.cost().or(item::reason).orElseThrow());
             return;
         }
         endParagraph();
-        lines.add(heading(item, item.name().length()).stripTrailing());
-        item.diff().stream().skip(1).forEach(line -> lines.add("    " + diffLine(line)));
+        lines.add(name(item, 0) + "  " + changeClass(item));
+        item.diff().stream().skip(1).limit(mostDiffLines).forEach(line -> lines.add("    " + diffLine(line)));
+        if (item.diff().size() - 1 > mostDiffLines) {
+            lines.add(palette.faint("      ... and " + (item.diff().size() - 1 - mostDiffLines) + " more lines"));
+        }
         detail("result", item.outcome());
         detail("through", item.through());
         detail("how", item.reason());
@@ -70,24 +65,41 @@ public final class PlanText {
         endParagraph();
     }
 
-    private void follower(PlanItem item, int width) {
-        Optional<String> through = item.through().map(path -> "through " + path);
-        lines.add(heading(item, width) + "  "
-                + through.or(item::reason).or(item::outcome).orElseThrow());
-        if (item.obstacle().isPresent()) {
-            detail("how", item.reason().filter(_ -> through.isPresent()));
-            detail("cost", item.cost());
+    /** Dozens of views may follow for one reason, so that is said once for them all. */
+    private void followers(List<PlanItem> items) {
+        if (items.isEmpty()) {
+            return;
         }
+        int names = widthOf(items, PlanItem::name);
+        int costs = widthOf(items, PlanItem::briefCost);
+        var groups = new LinkedHashMap<String, List<String>>();
+        for (PlanItem item : items) {
+            String reason = item.reason().orElse("it shows what changes above it");
+            String cost = costs == 0 ? "" : padded(item.briefCost(), costs + 2);
+            groups.computeIfAbsent(changeClass(item) + ": " + reason, _ -> new ArrayList<>())
+                    .add(("    " + name(item, names) + "  " + cost
+                                    + item.through()
+                                            .map(path -> "through " + path)
+                                            .orElse(""))
+                            .stripTrailing());
+        }
+        lines.add("Affected indirectly:");
+        groups.forEach((heading, members) -> {
+            lines.add("  " + heading);
+            lines.addAll(members);
+        });
+        endParagraph();
     }
 
-    private String heading(PlanItem item, int width) {
-        String name =
-                item.sign() + " " + item.name() + " ".repeat(width - item.name().length());
-        String changeClass = Words.format("%-8s", item.changeClass());
-        return (item.action() == Action.DROP ? palette.red(name) : palette.bold(name)) + "  "
-                + item.change()
-                        .map(change -> palette.of(change.changeClass(), changeClass))
-                        .orElse(changeClass);
+    private String name(PlanItem item, int width) {
+        String name = item.sign() + " " + padded(item.name(), width);
+        return item.action() == Action.DROP ? palette.red(name) : palette.bold(name);
+    }
+
+    private String changeClass(PlanItem item) {
+        return item.change()
+                .map(change -> palette.of(change.changeClass(), item.changeClass()))
+                .orElse(item.changeClass());
     }
 
     private String diffLine(String line) {
@@ -110,7 +122,11 @@ public final class PlanText {
         }
     }
 
-    private static int widthOf(List<PlanItem> items) {
-        return items.stream().mapToInt(item -> item.name().length()).max().orElseThrow();
+    private static String padded(String text, int width) {
+        return text + " ".repeat(Math.max(0, width - text.length()));
+    }
+
+    private static int widthOf(List<PlanItem> items, Function<PlanItem, String> text) {
+        return items.stream().map(text).mapToInt(String::length).max().orElseThrow();
     }
 }

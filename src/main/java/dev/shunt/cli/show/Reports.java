@@ -30,23 +30,22 @@ public final class Reports {
             case ROLLING_BACK -> "is rolling back after";
             case ROLLED_BACK -> "was rolled back after";
         };
-        return String.format(
-                Locale.ROOT,
-                "Migration %d %s %.1f s: %s; %,d rows read, %,d written, %s of disk%s. %s%s",
+        return Words.format(
+                "Migration %d %s %.1f s: %s.%s%s%s%s",
                 report.id(),
                 state,
                 report.elapsedMillis() / 1000.0,
                 classes(report.tables()),
-                report.work().stream().mapToLong(Protocol.TableWork::rowsRead).sum(),
-                report.work().stream()
-                        .mapToLong(Protocol.TableWork::rowsWritten)
-                        .sum(),
-                Units.size(report.diskBytes()),
+                report.detail().isEmpty() ? "" : " Reason: " + report.detail(),
+                report.late()
+                        ? Words.format(
+                                " Late: the bound was %.1f s.",
+                                report.estimate().upperSeconds())
+                        : "",
                 report.refusedSteps() == 0
                         ? ""
-                        : "; " + report.refusedSteps() + " steps of a deposed coordinator refused",
-                againstOutcome(report),
-                report.detail().isEmpty() ? "" : " Reason: " + report.detail());
+                        : " " + report.refusedSteps() + " steps of a deposed coordinator were refused.",
+                report.work().isEmpty() ? " No row was touched." : work(report));
     }
 
     public static String history(Protocol.History history) {
@@ -127,14 +126,18 @@ public final class Reports {
                 .collect(Collectors.joining(", "));
     }
 
-    private static String againstOutcome(MigrationReport report) {
+    private static String work(MigrationReport report) {
         Estimate estimate = report.estimate();
         return Words.format(
-                "Estimated: %.1f s, %,d read, %,d written, up to %s.%s",
+                "\n  %,d rows read, %,d written, %s of disk. Estimated: %.1f s, %,d read, %,d written, up to %s.",
+                report.work().stream().mapToLong(Protocol.TableWork::rowsRead).sum(),
+                report.work().stream()
+                        .mapToLong(Protocol.TableWork::rowsWritten)
+                        .sum(),
+                Units.size(report.diskBytes()),
                 estimate.seconds(),
                 estimate.rowsRead(),
                 estimate.rowsWritten(),
-                Units.size(estimate.diskBytes()),
-                report.late() ? Words.format(" Late: the bound was %.1f s.", estimate.upperSeconds()) : "");
+                Units.size(estimate.diskBytes()));
     }
 }

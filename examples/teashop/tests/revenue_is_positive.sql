@@ -1,0 +1,1 @@
+select * from {{ ref('fct_daily_revenue') }} where revenue <= 0

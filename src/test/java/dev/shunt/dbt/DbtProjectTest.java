@@ -1,0 +1,153 @@
+package dev.shunt.dbt;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.shunt.algebra.Field;
+import dev.shunt.algebra.Graph;
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.algebra.TableDefinition;
+import dev.shunt.algebra.ViewDefinition;
+import dev.shunt.sql.GraphReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each test edits a copy of the example project. */
+class DbtProjectTest {
+    private static final Path EXAMPLE = Path.of("examples/teashop");
+
+    @TempDir
+    Path project;
+
+    private ObjectNode manifest;
+
+    @BeforeEach
+    void copyTheExample() throws IOException {
+        try (var files = Files.walk(EXAMPLE)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                Path copy = project.resolve(EXAMPLE.relativize(file));
+                Files.createDirectories(copy.getParent());
+                Files.copy(file, copy);
+            }
+        }
+        manifest = (ObjectNode) new ObjectMapper()
+                .readTree(project.resolve("target/manifest.json").toFile());
+    }
+
+    @Test
+    void modelsAndSeedsBecomeViewsUnderTheirAliases() throws IOException {
+        Graph graph = graph("");
+
+        assertThat(graph.tables())
+                .extracting(TableDefinition::name)
+                .containsExactlyInAnyOrder("raw_customers", "raw_orders");
+        assertThat(graph.views())
+                .extracting(ViewDefinition::name)
+                .containsExactlyInAnyOrder("countries", "stg_customers", "stg_orders", "customers", "daily_revenue");
+    }
+
+    @Test
+    void aSourceWithoutAKeyNamesALiveTableAndNoTableIsDropped() throws IOException {
+        source("customers").remove(List.of("meta", "config"));
+        assertThatThrownBy(() -> graph("")).hasMessageContainingAll("source shop.customers", "raw_customers");
+
+        Graph graph = graph("""
+                CREATE TABLE raw_customers (id BIGINT PRIMARY KEY, name TEXT, country_code TEXT, undocumented INT);
+                CREATE TABLE unrelated (id INT PRIMARY KEY);
+                CREATE MATERIALIZED VIEW gone AS SELECT id FROM unrelated
+                """);
+        assertThat(graph.tables())
+                .flatExtracting(TableDefinition::fields)
+                .extracting(Field::name)
+                .contains("undocumented");
+        assertThat(graph.tables()).extracting(TableDefinition::name).contains("unrelated");
+        assertThat(graph.views()).extracting(ViewDefinition::name).doesNotContain("gone");
+    }
+
+    @Test
+    void namesAreShortenedInCodeAndLeftAloneInStrings() throws IOException {
+        source("orders").put("relation_name", "shunt.raw.Raw_Orders").put("identifier", "Raw_Orders");
+        model("stg_orders").put("compiled_code", """
+                -- it's from shunt.raw.Raw_Orders
+                select 'shunt.raw.Raw_Orders' as origin, shunt.raw.Raw_Orders.id as order_id, customer_id, status,
+                  amount_cents as amount, ordered_at as order_date from shunt.raw.Raw_Orders -- the end""");
+
+        assertThat(view("stg_orders").sql())
+                .contains("'shunt.raw.Raw_Orders' as origin", "\"raw_orders\".id")
+                .endsWith("from \"raw_orders\"");
+    }
+
+    @Test
+    void aSeedsTypesAreGuessedUnlessGiven() throws IOException {
+        Files.writeString(project.resolve("seeds/countries.csv"), """
+                code,country,small,large,rate,flag,day,zip
+                DE,"O'Land, ""North""\",1,5000000000,0.5,true,2026-01-31,01234
+                IE,,,2,3,FALSE,null,2
+                """);
+        manifest.withObject("/nodes/seed.teashop.countries/config/column_types").put("zip", "text");
+
+        assertThat(view("countries").fields())
+                .extracting(field -> field.type().sqlName())
+                .containsExactly("text", "text", "integer", "bigint", "numeric", "boolean", "date", "text");
+        assertThat(view("countries").sql()).contains("'O''Land, \"North\"'", "('IE', NULL, NULL,");
+    }
+
+    @Test
+    void anErrorHasTheModelsFileAndLine() {
+        model("stg_orders")
+                .put(
+                        "compiled_code",
+                        model("stg_orders").get("compiled_code").asText().replace("status", "staus"));
+
+        assertThatThrownBy(() -> graph("")).hasMessageStartingWith("models/staging/stg_orders.sql:8:5: ");
+    }
+
+    @Test
+    void whatCannotBeAViewIsRefusedByName() {
+        model("stg_orders").put("compiled_code", "select * from \"shunt\".\"analytics_staging\".\"stg_orders\"");
+        assertThatThrownBy(() -> graph("")).hasMessageContainingAll("stg_orders", "--full-refresh");
+
+        model("stg_orders").putNull("compiled_code");
+        assertThatThrownBy(() -> graph("")).hasMessageContainingAll("stg_orders", "not compiled");
+
+        model("customers").put("alias", "raw_orders");
+        assertThatThrownBy(() -> graph("")).hasMessageContaining("would both be called raw_orders");
+
+        model("stg_orders").put("resource_type", "snapshot");
+        assertThatThrownBy(() -> graph("")).hasMessageContaining("Snapshots are not supported");
+    }
+
+    @Test
+    void aManifestOlderThanAModelIsRefused() throws IOException {
+        Files.writeString(project.resolve("models/marts/customers.sql"), "select 1");
+
+        assertThatThrownBy(() -> DbtProject.inFolder(project)).hasMessageContainingAll("customers.sql", "dbt compile");
+    }
+
+    private ObjectNode model(String name) {
+        return manifest.withObject("/nodes/model.teashop." + name);
+    }
+
+    private ObjectNode source(String name) {
+        return manifest.withObject("/sources/source.teashop.shop." + name);
+    }
+
+    private ViewDefinition view(String name) throws IOException {
+        return graph("").views().stream()
+                .filter(view -> view.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private Graph graph(String live) throws IOException {
+        Files.writeString(project.resolve("target/manifest.json"), manifest.toString());
+        return new GraphReader().read(DbtProject.inFolder(project).graph(List.of(new SourceFile("live.sql", live))));
+    }
+}
