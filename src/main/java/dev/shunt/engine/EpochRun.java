@@ -67,7 +67,7 @@ final class EpochRun {
                         .add(parcel));
         return step(level + 1, id -> {
             ShardEpoch shard = shards.get(id);
-            shard.runLevel(level, byShard.getOrDefault(id.number(), List.of()));
+            shard.runLevel(level, byShard.getOrDefault(id.number(), List.of()), arrived.fillingAbove());
             return shard;
         });
     }

@@ -41,8 +41,8 @@ final class Exchange {
             leaving.getOrDefault(leaders.get(parcel.shard()), staying).add(parcel);
         }
         leaving.forEach((peer, parcels) ->
-                Message.encode(round, parcels, outgoing.busyLevel()).forEach(part -> outbox.send(peer, part)));
-        Shipment own = new Shipment(staying, outgoing.busyLevel());
+                Message.encode(round, outgoing.withParcels(parcels)).forEach(part -> outbox.send(peer, part)));
+        Shipment own = outgoing.withParcels(staying);
         return mailbox.collect(round).thenApply(arrived -> Shipment.merge(List.of(own, arrived)));
     }
 

@@ -12,8 +12,8 @@ public record Message(Round round, int part, int parts, Shipment shipment) {
     private static final int LONGEST_PARCEL_HEADER = 10;
 
     /** Gives at least one part. */
-    public static List<byte[]> encode(Round round, List<Parcel> parcels, int busyLevel) {
-        List<List<Parcel>> parts = split(parcels);
+    public static List<byte[]> encode(Round round, Shipment shipment) {
+        List<List<Parcel>> parts = split(shipment.parcels());
         List<byte[]> encoded = new ArrayList<>(parts.size());
         for (List<Parcel> part : parts) {
             int capacity = LONGEST_HEADER;
@@ -25,7 +25,8 @@ public record Message(Round round, int part, int parts, Shipment shipment) {
             writer.writeVarLong(round.level());
             writer.writeVarLong(encoded.size());
             writer.writeVarLong(parts.size());
-            writer.writeVarLong(busyLevel);
+            writer.writeVarLong(shipment.busyLevel());
+            writer.writeByte(shipment.fillingAbove() ? 1 : 0);
             for (Parcel parcel : part) {
                 writer.writeVarLong(parcel.shard());
                 writer.writeVarLong(parcel.length());
@@ -58,6 +59,7 @@ public record Message(Round round, int part, int parts, Shipment shipment) {
         int part = reader.readVarInt();
         int parts = reader.readVarInt();
         int busyLevel = reader.readVarInt();
+        boolean fillingAbove = reader.readByte() != 0;
         List<Parcel> parcels = new ArrayList<>();
         while (reader.hasRemaining()) {
             int shard = reader.readVarInt();
@@ -65,6 +67,6 @@ public record Message(Round round, int part, int parts, Shipment shipment) {
             parcels.add(new Parcel(shard, bytes, reader.position(), length));
             reader.skip(length);
         }
-        return new Message(round, part, parts, new Shipment(parcels, busyLevel));
+        return new Message(round, part, parts, new Shipment(parcels, busyLevel, fillingAbove));
     }
 }

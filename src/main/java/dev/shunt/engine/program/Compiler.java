@@ -1,5 +1,6 @@
 package dev.shunt.engine.program;
 
+import dev.shunt.algebra.JoinKind;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Feed;
 import dev.shunt.dataflow.Source;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 
 /** Goes through the stores once to learn the levels and what is read of each, and then builds the program. */
 final class Compiler {
@@ -79,8 +81,12 @@ final class Compiler {
     }
 
     private int inletOf(Feed feed, StoreUse target) {
-        if (feed.fill().isEmpty() || !(target.store instanceof Store.Groups)) {
+        if (feed.fill().isEmpty() || !(target.store instanceof Store.Groups groups)) {
             return target.index;
+        }
+        if (groups.forkOf().isPresent() && !target.fillInlets.isEmpty()) {
+            // What one fill of a fork takes back, another mostly gives again. In one spool the two cancel.
+            return target.fillInlets.firstEntry().getValue().index();
         }
         return target.fillInlets
                 .computeIfAbsent(feed.fill().getAsInt(), fill -> new FillInlet(inletCount++, fill))
@@ -165,7 +171,14 @@ final class Compiler {
                 new Input.Joined(
                         use(joined.left().store()).index, use(joined.right().store()).index, use.join);
         };
-        return new SourceNode(input, live, List.copyOf(fills.values()));
+        return new SourceNode(input, live, List.copyOf(fills.values()), awaitsMatches(source));
+    }
+
+    private boolean awaitsMatches(Source source) {
+        return source instanceof Source.Joined joined
+                && (joined.kind() == JoinKind.ANTI || joined.kind() == JoinKind.LEFT)
+                && use(joined.right().store()).store instanceof Store.Derived right
+                && right.feeds().stream().anyMatch(feed -> feed.fill().isPresent());
     }
 
     private static final class StoreUse {
@@ -173,7 +186,7 @@ final class Compiler {
         private final int index;
         private final BitSet needed = new BitSet();
         private final BitSet readerLevels = new BitSet();
-        private final Map<Integer, FillInlet> fillInlets = new LinkedHashMap<>();
+        private final SequencedMap<Integer, FillInlet> fillInlets = new LinkedHashMap<>();
         private int level;
 
         StoreUse(Store store, int index) {

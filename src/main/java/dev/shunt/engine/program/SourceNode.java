@@ -10,8 +10,10 @@ import java.util.List;
  * One source and all the feeds that read it, so that its changes are found once.
  *
  * @param feeds those without a fill
+ * @param awaitsMatches whether it gives rows for want of a match in a store that is being filled. A scan that did not
+ *     wait for that would give rows only to take them back
  */
-public record SourceNode(Input input, List<FeedNode> feeds, List<FillNode> fills) {
+public record SourceNode(Input input, List<FeedNode> feeds, List<FillNode> fills, boolean awaitsMatches) {
     /** Where the changes come from; the numbers are {@link StoreNode#index indexes}. */
     public sealed interface Input {
         record Unit() implements Input {}

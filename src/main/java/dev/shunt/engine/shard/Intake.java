@@ -9,7 +9,7 @@ import dev.shunt.engine.store.Tally;
 import java.util.List;
 
 /** Finds the tallies that a level's stores apply now: those that arrived, less what is spooled, and what is drained. */
-record Intake(Shard shard, FillScans fills, Inbox inbox) {
+record Intake(Shard shard, FillScans fills, Inbox inbox, boolean fillingAbove) {
     List<Tally> take(StoreNode.Derived store) {
         List<Section> direct = inbox.take(store.index());
         if (direct.isEmpty() && store.fillInlets().isEmpty()) {
@@ -21,11 +21,10 @@ record Intake(Shard shard, FillScans fills, Inbox inbox) {
         return sums.tallies();
     }
 
-    /** All shards scan at one pace, so this one's own cursor tells well enough when the others will have finished. */
     private void take(StoreNode.Derived store, FillInlet inlet, Sums sums) {
         List<Section> arrived = inbox.take(inlet.index());
         Spool spool = shard.spool(store, inlet);
-        boolean scanning = !shard.cursors.of(inlet.fill()).finished();
+        boolean scanning = isScanning(store, inlet);
         if (spool.isEmpty() && !(scanning && Spool.isWorthStarting(tallies(arrived)))) {
             arrived.forEach(sums::add);
             return;
@@ -35,6 +34,16 @@ record Intake(Shard shard, FillScans fills, Inbox inbox) {
             long arrivedBytes = arrived.stream().mapToLong(Section::length).sum();
             fills.spend(inlet.fill(), budget -> spool.drain(sums, budget, arrivedBytes));
         }
+    }
+
+    /**
+     * All shards scan at one pace, so this one's own cursor tells well enough when the others will have finished. A
+     * fork waits for them all, as a tally that comes late has missed the one that it cancels.
+     */
+    private boolean isScanning(StoreNode.Derived store, FillInlet inlet) {
+        return store.store().forkOf().isPresent()
+                ? fillingAbove
+                : !shard.cursors.of(inlet.fill()).finished();
     }
 
     private static int tallies(List<Section> sections) {

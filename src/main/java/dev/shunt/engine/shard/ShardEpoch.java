@@ -65,18 +65,18 @@ public final class ShardEpoch {
                 }
             }
         }
-        runSources(0);
+        runSources(0, false);
     }
 
     /** Any other level, given all that the shards sent to this one for it. */
-    public void runLevel(int level, List<Parcel> parcels) {
-        Intake intake = new Intake(shard, fills, new Inbox(parcels));
+    public void runLevel(int level, List<Parcel> parcels, boolean fillingAbove) {
+        Intake intake = new Intake(shard, fills, new Inbox(parcels), fillingAbove);
         for (StoreNode node : program.levels().get(level).stores()) {
             if (node instanceof StoreNode.Derived derived) {
                 apply(derived, intake.take(derived));
             }
         }
-        runSources(level);
+        runSources(level, fillingAbove);
     }
 
     private void apply(StoreNode.Derived node, List<Tally> tallies) {
@@ -101,12 +101,12 @@ public final class ShardEpoch {
         }
     }
 
-    private void runSources(int level) {
+    private void runSources(int level, boolean fillingAbove) {
         for (SourceNode source : program.levels().get(level).sources()) {
             if (levelsWithChanges.get(level) || source.input() instanceof Input.Values) {
                 feedChanges(source);
             }
-            if (unfilledLevels.get(level)) {
+            if (unfilledLevels.get(level) && !(fillingAbove && source.awaitsMatches())) {
                 fills.advance(source, () -> arrivals(source.input()));
             }
         }
@@ -198,7 +198,12 @@ public final class ShardEpoch {
             busy.or(unfilledLevels);
         }
         int busyLevel = busy.nextSetBit(level);
-        return new Shipment(outgoing.ship(level), busyLevel < 0 ? Shipment.IDLE : busyLevel);
+        boolean fillingAbove = hasAnyAbove(unfilledLevels, level) && hasAnyAbove(shard.unfilledLevels(), level);
+        return new Shipment(outgoing.ship(level), busyLevel < 0 ? Shipment.IDLE : busyLevel, fillingAbove);
+    }
+
+    private static boolean hasAnyAbove(BitSet levels, int level) {
+        return levels.previousSetBit(level - 1) >= 0;
     }
 
     public ShardReport report() {

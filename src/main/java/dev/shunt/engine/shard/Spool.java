@@ -100,7 +100,7 @@ final class Spool {
     }
 
     /**
-     * Moves tallies to the sums, bucket by bucket, and returns how much of the budget that took.
+     * Moves tallies to the sums, a whole bucket at a time, and returns how much of the budget that took.
      *
      * @param freeBytes how much to move on top of the budget, so that the spool shrinks however fast it is added to
      */
@@ -111,7 +111,8 @@ final class Spool {
         long free = freeBytes;
         boolean hasMore;
         try (StateReader.Entries chunks = state.scan(space, Keys.EMPTY, Keys.EMPTY)) {
-            while ((hasMore = chunks.next() && chunks.key().length > APPENDS.length) && spent < budget) {
+            while ((hasMore = chunks.next() && chunks.key().length > APPENDS.length)
+                    && (spent < budget || chunks.key()[0] == drained.getLast()[0])) {
                 byte[] chunk = chunks.value();
                 int groups = sums.entries();
                 long rows = sums.add(chunk) + (long) ROWS_FOR_A_GROUP * (sums.entries() - groups);

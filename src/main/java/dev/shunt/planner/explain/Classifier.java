@@ -63,12 +63,13 @@ public final class Classifier {
         if (change.refreshed) {
             return line(ChangeClass.GREEN, reason, "a full refresh was asked for");
         }
-        boolean replaced = uses(Method.BUILD) ? !change.readsAsBefore : uses(Method.INDEX) && change.losesState;
+        String unproven = "its rows change by more than a filter, and no live state adds up to them";
+        if (uses(Method.RECOMPUTE)) {
+            return line(ChangeClass.GREEN, reason(Method.RECOMPUTE), unproven);
+        }
+        boolean replaced = !change.readsAsBefore && (uses(Method.BUILD) || (uses(Method.INDEX) && change.losesState));
         if (change.before.isPresent() && !same(ViewDigest::rows) && replaced) {
-            return line(
-                    ChangeClass.GREEN,
-                    reason,
-                    "its rows change by more than a filter, and no live state adds up to them");
+            return line(ChangeClass.GREEN, reason, unproven);
         }
         return line(ChangeClass.BACKFILL, describe(this::reason), describe(this::obstacle));
     }
@@ -101,6 +102,8 @@ public final class Classifier {
                 scans(method)
                         ? "a fork of its state takes the rows that differ"
                         : "a fork of its state takes the changes that the forks above it make";
+            case SET_ASIDE -> "the rows by which a side of its join differs are indexed until the swap";
+            case RECOMPUTE -> "its groups are computed again, and only those that differ are written and passed on";
             case EXTEND -> "its groups stay and gain hidden aggregates";
             case ROLL_UP -> "it is rolled up from finer groups of the same rows";
             case WIDEN -> "its rows stay, and are indexed again with other columns";
@@ -112,7 +115,8 @@ public final class Classifier {
 
     private String obstacle(Method method) {
         return switch (method) {
-            case PATCH -> "rows that it has stored change";
+            case PATCH, RECOMPUTE -> "rows that it has stored change";
+            case SET_ASIDE -> "no state holds just those rows";
             case EXTEND -> "an aggregate cannot be computed from those stored";
             case ROLL_UP -> "no state holds its aggregates at this grain";
             case WIDEN -> "a column is missing from the index that it reads";

@@ -12,6 +12,7 @@ import dev.shunt.planner.form.Logic;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
 import dev.shunt.planner.form.Types;
+import dev.shunt.planner.wiring.Half;
 import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Port;
 import dev.shunt.value.Type;
@@ -41,7 +42,7 @@ record BinaryJoin(
 
     private record Side(StoreId store, Expression filter, java.util.function.Function<Term, Expression> read) {}
 
-    Tap tap(Blueprint blueprint) {
+    List<Tap> taps(Blueprint blueprint) {
         var equalities = new ArrayList<Equality>();
         var others = new ArrayList<Term>();
         shared.forEach(
@@ -57,15 +58,30 @@ record BinaryJoin(
         java.util.function.Function<Term.Leaf, Expression> leaves = leaf ->
                 left.supplies().test(leaf) ? read(leaf, left, first, Port.LEFT) : read(leaf, right, second, Port.RIGHT);
 
-        var matching = new ArrayList<>(List.of(second.filter));
+        var matching = new ArrayList<Expression>();
         others.forEach(conjunct -> matching.add(Terms.toExpression(conjunct, leaves)));
         equalities.forEach(equality -> matching.add(leftToTest(equality, key, first, second)));
+        var join = new Input.Join(kind, key.parts.size(), first.store, second.store, Expressions.and(matching));
+        return filtered(join, first.filter, second.filter, leaves).stream()
+                .map(tap -> tap.where(filter))
+                .toList();
+    }
+
+    /** The join of the rows that pass each side's filter. */
+    private List<Tap> filtered(
+            Input.Join join,
+            Expression leftFilter,
+            Expression rightFilter,
+            java.util.function.Function<Term.Leaf, Expression> leaves) {
+        if (kind == JoinKind.FULL && !(leftFilter.equals(Expression.TRUE) && rightFilter.equals(Expression.TRUE))) {
+            return Half.of(join, leftFilter, rightFilter).stream()
+                    .map(half -> new Tap(half.join(), half.filter(), Expression.ONE, leaves.andThen(half.restate())))
+                    .toList();
+        }
         boolean inner = kind == JoinKind.INNER;
-        Expression matches = Expressions.and(matching);
-        var input =
-                new Input.Join(kind, key.parts.size(), first.store, second.store, inner ? Expression.TRUE : matches);
-        Expression passes = inner ? Expressions.and(List.of(first.filter, matches)) : first.filter;
-        return new Tap(input, passes, Expression.ONE, leaves).where(filter);
+        Expression matches = Expressions.and(List.of(rightFilter, join.condition()));
+        Expression passes = inner ? Expressions.and(List.of(leftFilter, matches)) : leftFilter;
+        return List.of(new Tap(join.as(kind, inner ? Expression.TRUE : matches), passes, Expression.ONE, leaves));
     }
 
     private static Expression read(Term.Leaf leaf, Operand operand, Side side, int port) {
@@ -114,8 +130,7 @@ record BinaryJoin(
     /** The key on which the side's own store could be joined, without pairing many rows only to reject them. */
     private Optional<Key> ownKey(Blueprint blueprint, int side, List<Equality> equalities) {
         Operand operand = side == Port.LEFT ? left : right;
-        if (operand.rows().instances().size() != 1
-                || (kind == JoinKind.FULL && operand.rows().isFiltered())) {
+        if (operand.rows().instances().size() != 1) {
             return Optional.empty();
         }
         Instance instance = operand.rows().instances().getFirst();
@@ -157,9 +172,7 @@ record BinaryJoin(
             return new Side(tap.input().stores().getFirst(), on(side, tap.filter()), term -> on(side, tap.read(term)));
         }
         List<Term> terms = key.parts.stream().map(part -> part.of(side)).toList();
-        List<Term> onRead = kind == JoinKind.FULL
-                ? List.of()
-                : blueprint.conditionsLeftOutOfIndex(operand.rows(), terms, key.partitionWidth);
+        List<Term> onRead = blueprint.conditionsLeftOutOfIndex(operand.rows(), terms, key.partitionWidth);
         RowDesign index = blueprint.index(operand.rows().without(onRead), terms, key.partitionWidth);
         java.util.function.Function<Term, Expression> read =
                 term -> on(side, index.read(term, blueprint.currentView()));

@@ -90,7 +90,7 @@ public final class Blueprint {
         List<Tap> found = taps.get(rows.id());
         if (found == null) {
             found = rows.instances().size() > 1 || rows.instances().stream().anyMatch(Instance::isAttachment)
-                    ? List.of(JoinOrder.lastJoin(rows).tap(this))
+                    ? JoinOrder.lastJoin(rows).taps(this)
                     : unfiltered(rows).stream()
                             .map(tap -> tap.where(rows.conjuncts()))
                             .toList();
@@ -151,7 +151,7 @@ public final class Blueprint {
                 List.of(passing(index(
                         sealed.input(), sealed.storedBy(), sealed.storedBy().size())));
             case Atom.Full full ->
-                List.of(new BinaryJoin(
+                new BinaryJoin(
                                 JoinKind.FULL,
                                 Operand.within(
                                         full.left(),
@@ -164,7 +164,7 @@ public final class Blueprint {
                                 List.of(),
                                 full.condition(),
                                 List.of())
-                        .tap(this));
+                        .taps(this);
             case Atom.Attachment _, Atom.Self _ -> throw new IllegalArgumentException("it has no rows of its own");
         };
     }

@@ -42,9 +42,8 @@ final class Aggregation {
     private Aggregation() {}
 
     static Block of(Rows rows, List<Term> keys, List<Call> calls) {
-        var columns = new ArrayList<Term>();
         if (!keys.isEmpty() && Dependencies.of(rows, keys).fixesRow()) {
-            columns.addAll(keys);
+            var columns = new ArrayList<>(keys);
             calls.forEach(call -> columns.add(formula(call, call.argument(), Aggregation::ofOneRow)));
             return new Block(rows, columns);
         }
@@ -54,6 +53,11 @@ final class Aggregation {
         if (!lifted.isEmpty()) {
             return filteredAfter(rows, keys, calls, lifted);
         }
+        return EarlyRollUp.of(rows, keys, calls).orElseGet(() -> grouped(rows, keys, calls));
+    }
+
+    private static Block grouped(Rows rows, List<Term> keys, List<Call> calls) {
+        var columns = new ArrayList<Term>();
         Grouping grouping = Grouping.of(rows, keys);
         keys.forEach(key -> columns.add(grouping.restate(key)));
         for (Call call : calls) {

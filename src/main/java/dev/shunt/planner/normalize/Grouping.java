@@ -249,7 +249,7 @@ final class Grouping {
     }
 
     /** An integer groups, orders and adds up as its NUMERIC does. A count is the one and a sum of counts the other. */
-    private static Term uncast(Term term) {
+    static Term uncast(Term term) {
         return term instanceof Term.Call call
                         && call.function() == Function.CAST
                         && call.type().equals(Type.NUMERIC)

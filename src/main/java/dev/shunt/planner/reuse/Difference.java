@@ -47,15 +47,19 @@ record Difference(Wire old, Wire moved, List<Wire> corrections, int distance) {
         if (Prover.equivalent(condition(old), condition(wire))) {
             return Optional.of(new Difference(old, moved, rowByRow(moved, wire, changes), distance));
         }
-        return changes.isEmpty() && Prover.equivalent(old.filter(), wire.filter()) && hasOneCandidate(wire, bench)
-                ? Optional.of(new Difference(old, moved, rematched(moved, wire), distance))
-                : Optional.empty();
+        if (!changes.isEmpty() || !hasOneCandidate(wire, bench)) {
+            return Optional.empty();
+        }
+        Wire refiltered = wire.withInput(moved.input());
+        var corrections = new ArrayList<>(rowByRow(moved, refiltered, changes));
+        corrections.addAll(rematched(refiltered, wire));
+        return Optional.of(new Difference(old, moved, corrections, distance));
     }
 
     static boolean readSameStores(Wire old, Wire wire, Workbench bench) {
         return wire.input()
                 .map(bench::original, _ -> Expression.TRUE)
-                .equals(old.input().map(id -> id, _ -> Expression.TRUE));
+                .equals(old.input().map(bench::original, _ -> Expression.TRUE));
     }
 
     private static List<Wire> rowByRow(Wire old, Wire wire, List<Expression> changes) {
@@ -75,13 +79,16 @@ record Difference(Wire old, Wire moved, List<Wire> corrections, int distance) {
     }
 
     /** Which of the rows that pass the first filter do not pass the second, for which it may be NULL. Empty if none. */
-    private static Optional<Expression> failing(Expression passed, Expression filter) {
+    static Optional<Expression> failing(Expression passed, Expression filter) {
         if (Prover.implies(passed, filter)) {
             return Optional.empty();
         }
-        Expression rest = Expressions.and(without(filter, passed));
-        return Optional.of(
-                Expressions.not(new Expression.Call(Function.COALESCE, List.of(rest, Expression.FALSE), Type.BOOLEAN)));
+        return Optional.of(fails(Expressions.and(without(filter, passed))));
+    }
+
+    /** True where the filter is false or NULL. */
+    static Expression fails(Expression filter) {
+        return Expressions.not(new Expression.Call(Function.COALESCE, List.of(filter, Expression.FALSE), Type.BOOLEAN));
     }
 
     /** Equal values that look different, as 1.0 and 1.00 do, are different rows to a store. */
@@ -94,11 +101,9 @@ record Difference(Wire old, Wire moved, List<Wire> corrections, int distance) {
         return Expressions.not(new Expression.Call(Function.NOT_DISTINCT, both, Type.BOOLEAN));
     }
 
-    /** Whether it is a left, semi or anti join on the whole key of a table or of groups. */
+    /** Whether it is a left, semi or anti join on a key of its right side. */
     private static boolean hasOneCandidate(Wire wire, Workbench bench) {
-        return wire.input() instanceof Input.Join join
-                && join.kind() != JoinKind.FULL
-                && bench.hasUniqueKey(join.right(), join.keyWidth());
+        return wire.input() instanceof Input.Join join && join.kind() != JoinKind.FULL && bench.findsOne(join);
     }
 
     /** With one candidate for each left row, the rows that gain or lose their match are found by an inner join. */
@@ -118,32 +123,14 @@ record Difference(Wire old, Wire moved, List<Wire> corrections, int distance) {
     }
 
     /** What the wire gives for the left rows of these pairs, if they match or if they do not. */
-    private static Optional<Wire> outcome(Wire wire, Expression pairs, boolean matched) {
+    static Optional<Wire> outcome(Wire wire, Expression pairs, boolean matched) {
         var join = (Input.Join) wire.input();
         if (join.kind() == (matched ? JoinKind.ANTI : JoinKind.SEMI)) {
             return Optional.empty();
         }
-        Wire settled = wire.map(id -> id, expression -> settle(expression, matched));
-        return Optional.of(settled.withInput(
-                        new Input.Join(JoinKind.INNER, join.keyWidth(), join.left(), join.right(), Expression.TRUE))
+        Wire settled = wire.map(id -> id, expression -> Port.settle(expression, Port.RIGHT, matched));
+        return Optional.of(settled.withInput(join.as(JoinKind.INNER, Expression.TRUE))
                 .withFilter(Expressions.and(List.of(pairs, settled.filter()))));
-    }
-
-    private static Expression settle(Expression expression, boolean matched) {
-        if (expression instanceof Expression.Call call) {
-            List<Expression> arguments = call.arguments().stream()
-                    .map(argument -> settle(argument, matched))
-                    .toList();
-            return new Expression.Call(call.function(), arguments, call.type());
-        }
-        if (!(expression instanceof Expression.Column column)
-                || Port.at(column.index()).side() == Port.LEFT) {
-            return expression;
-        }
-        if (!matched) {
-            return new Expression.Constant(null, column.type());
-        }
-        return Port.at(column.index()).column() == Port.EXTRA ? Expression.TRUE : column;
     }
 
     private static Expression condition(Wire wire) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Places groups, one accumulator at a time.
@@ -57,18 +58,26 @@ final class GroupPlacer {
         if (holder.isPresent()) {
             return wouldFeedItself(holder.get()) ? create(true) : keep(holder.get());
         }
-        Optional<Match> nearest = bench.counterparts(design, wires.getFirst()).stream()
-                .map(Store.Groups.class::cast)
-                .flatMap(store -> match(store, store.accumulators().getFirst(), 0).stream())
-                .min(Comparator.comparingInt(match -> match.patch.distance()));
+        Optional<Match> nearest =
+                nearestOf(bench.counterparts(design, wires.getFirst())).or(() -> nearestOf(bench.predecessors(design)));
         if (nearest.isEmpty()) {
-            return create(true);
+            return Recomputation.of(design, bench)
+                    .filter(_ -> rolledUp(0).isEmpty())
+                    .map(this::recompute)
+                    .orElseGet(() -> create(true));
         }
         Store.Groups store = nearest.get().store;
         boolean inPlace = nearest.get().patch.isEmpty()
                 && wires.stream().noneMatch(column -> bench.comesAfter(column, store.id()))
                 && bench.claim(store.id());
         return inPlace ? extend(store) : fork(store);
+    }
+
+    private Optional<Match> nearestOf(List<Store.Derived> stores) {
+        return stores.stream()
+                .map(Store.Groups.class::cast)
+                .flatMap(store -> match(store, store.accumulators().getFirst(), 0).stream())
+                .min(Comparator.comparingInt(match -> match.patch.distance()));
     }
 
     Placement build() {
@@ -136,6 +145,29 @@ final class GroupPlacer {
                 add(id, i, Method.EXTEND, true);
             }
         }
+        return finishFork(id, original);
+    }
+
+    private Placement recompute(Recomputation recomputation) {
+        var id = new StoreId(bench.nextNumber());
+        for (int i = 0; i < columns.size(); i++) {
+            Cell cell = columns.get(i).cell();
+            Optional<Accumulator> same = unplaced(recomputation.old(), i)
+                    .filter(each -> recomputation.holds(each, cell))
+                    .findFirst();
+            if (same.isPresent()) {
+                place(i, same.get());
+                List<Wire> during = recomputation.wires(placed[i], cell, wires.get(i), bench);
+                bench.add(
+                        new Step(new Part(id, placed[i].id()), Method.RECOMPUTE, design.view(), during), wires.get(i));
+            } else {
+                add(id, i, Method.EXTEND, true);
+            }
+        }
+        return finishFork(id, recomputation.old());
+    }
+
+    private Placement finishFork(StoreId id, Store.Groups original) {
         return finish(new Store.Groups(
                 id, keyWidth, original.partitionWidth(), List.of(placed), List.of(), Optional.of(original.id())));
     }
@@ -152,14 +184,23 @@ final class GroupPlacer {
     }
 
     /**
-     * The live accumulator that is least work to turn into this column. The first has its own meaning, and stays first.
+     * The live accumulator that is least work to turn into this column.
      */
     private Optional<Match> nearest(Store.Groups store, int column) {
-        return store.accumulators().stream()
-                .limit(column == 0 ? 1 : Long.MAX_VALUE)
-                .filter(accumulator -> Arrays.stream(placed).noneMatch(accumulator::equals))
+        return unplaced(store, column)
                 .flatMap(accumulator -> match(store, accumulator, column).stream())
                 .min(Comparator.comparingInt(match -> match.patch.distance()));
+    }
+
+    /** The accumulators that the column could still take. The first has its own meaning, and stays first. */
+    private Stream<Accumulator> unplaced(Store.Groups store, int column) {
+        return store.accumulators().stream()
+                .limit(column == 0 ? 1 : Long.MAX_VALUE)
+                .filter(accumulator -> Arrays.stream(placed).noneMatch(accumulator::equals));
+    }
+
+    private Optional<List<Wire>> rolledUp(int column) {
+        return RollUp.of(design, columns.get(column).cell(), wires.get(column), bench.live());
     }
 
     private Optional<Match> match(Store.Groups store, Accumulator accumulator, int column) {
@@ -167,17 +208,15 @@ final class GroupPlacer {
             return Optional.empty();
         }
         List<Wire> before = bench.circuit().wiresInto(new Part(store.id(), accumulator.id()));
-        return Patch.between(before, wires.get(column), keyWidth, bench)
+        return Patch.between(before, wires.get(column), keyWidth, bench, design.view())
                 .map(patch -> new Match(store, accumulator, patch));
     }
 
     private void add(StoreId store, int i, Method method, boolean mayRollUp) {
         GroupDesign.Column column = columns.get(i);
         place(i, new Accumulator(bench.nextNumber(), column.cell().kind()));
-        Optional<List<Wire>> rolledUp = mayRollUp
-                ? RollUp.of(design, column.cell(), wires.get(i), bench.live())
-                        .filter(finer -> !bench.comesAfter(finer, store))
-                : Optional.empty();
+        Optional<List<Wire>> rolledUp =
+                mayRollUp ? rolledUp(i).filter(finer -> !bench.comesAfter(finer, store)) : Optional.empty();
         List<Wire> during = rolledUp.orElse(wires.get(i)).stream()
                 .map(wire ->
                         bench.startsWithRows(store) && startsAtNothing(wire, column.cell()) ? wire : bench.filled(wire))

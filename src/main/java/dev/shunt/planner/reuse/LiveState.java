@@ -127,6 +127,22 @@ public final class LiveState implements Blueprint.Precedent {
         return behindViews.computeIfAbsent(view, this::storesBehind).contains(store);
     }
 
+    /** The derived stores that the live view of that name depends on, the newest first. */
+    List<Label> behind(String view) {
+        return behindViews.computeIfAbsent(view, this::storesBehind).stream()
+                .filter(labels::containsKey)
+                .sorted(Comparator.comparingInt(store -> -store.number()))
+                .map(labels::get)
+                .toList();
+    }
+
+    /** Whether another store that is in use is fed from this one. */
+    boolean feedsAnother(StoreId store) {
+        return inUse.stream()
+                .flatMap(part -> circuit.wiresInto(part).stream())
+                .anyMatch(wire -> wire.input().stores().contains(store));
+    }
+
     private Set<StoreId> storesBehind(String view) {
         return partsBehind(Stream.ofNullable(catalog.relations().get(view)).toList()).stream()
                 .map(Part::store)

@@ -13,8 +13,8 @@ import java.util.Optional;
  * <p>Safety: a fork starts as the sum of the old wires, and the old wires keep it so. The others are filled, so they
  * end as new minus old, and the total is the sum of the new wires. This holds for any two parts of one shape, whatever
  * they mean; pairing wires only decides how little is written. An old wire may be moved onto forks of its inputs, since
- * they start equal, and then it brings along the patches made above. Only rows that an old wire gives are taken back,
- * each by one wire, so no count is ever negative.
+ * they start equal, and then it brings along the patches made above. A row may be taken back before it is given; stores keep
+ * signed counts, and nobody reads a fork until all fills have finished.
  *
  * @param distance a rough measure of how much differs
  * @param isEmpty whether the old part is the new one already
@@ -23,12 +23,42 @@ record Patch(List<Wire> wires, int distance, boolean isEmpty) {
     /** A whole wire differs by more than any likely pair does. */
     private static final int WIRE_DISTANCE = 100;
 
+    /** Rows that a join must find cost more than those that a changed conjunct passes. */
+    private static final int JOIN_DISTANCE = 10;
+
     /**
      * Empty if no wire is kept, as then building anew is cheaper.
      *
      * @param changeable how many leading columns may take other values
      */
-    static Optional<Patch> between(List<Wire> before, List<Wire> after, int changeable, Workbench bench) {
+    static Optional<Patch> between(List<Wire> before, List<Wire> after, int changeable, Workbench bench, String view) {
+        Alignment.Sides aligned = Alignment.of(before, after, bench, view);
+        return paired(aligned.before().main(), aligned.after().main(), changeable, bench)
+                .map(patch -> patch.unaligned(before, aligned, bench));
+    }
+
+    /**
+     * From a patch between the restated wires, that between the wires themselves. Only the real old wires give what the
+     * fork starts with, so they stay; the restated ones add just what moving them onto forks changes.
+     */
+    private Patch unaligned(List<Wire> before, Alignment.Sides aligned, Workbench bench) {
+        var all = new ArrayList<>(wires);
+        if (!aligned.before().main().equals(before)) {
+            for (Wire restated : aligned.before().main()) {
+                if (!all.remove(restated)) {
+                    all.add(restated.negated());
+                }
+            }
+            all.addAll(0, before);
+        }
+        var corrections = new ArrayList<>(aligned.before().reversal());
+        corrections.addAll(aligned.after().corrections());
+        corrections.forEach(correction -> all.add(bench.filled(correction)));
+        return new Patch(
+                List.copyOf(all), distance + JOIN_DISTANCE * corrections.size(), isEmpty && corrections.isEmpty());
+    }
+
+    private static Optional<Patch> paired(List<Wire> before, List<Wire> after, int changeable, Workbench bench) {
         var gone = new ArrayList<>(before);
         var wires = new ArrayList<Wire>();
         int distance = 0;

@@ -67,9 +67,8 @@ final class RowPlacer {
     }
 
     private Optional<Placement> patch() {
-        return bench.counterparts(design, wires).stream()
-                .flatMap(store -> match(store).stream())
-                .min(Comparator.comparingInt(match -> match.patch.distance()))
+        return nearestOf(bench.counterparts(design, wires))
+                .or(() -> nearestOf(bench.predecessors(design)))
                 .map(match -> {
                     Store.Derived store = match.store;
                     if (match.patch.isEmpty() && bench.claim(store.id())) {
@@ -85,10 +84,17 @@ final class RowPlacer {
                 });
     }
 
+    private Optional<Match> nearestOf(List<Store.Derived> stores) {
+        return stores.stream()
+                .flatMap(store -> match(store).stream())
+                .min(Comparator.comparingInt(match -> match.patch.distance()));
+    }
+
     private Optional<Match> match(Store.Derived store) {
-        List<Wire> before = bench.circuit().wiresInto(Part.whole(store.id()));
-        return wires.stream()
-                .flatMap(wire -> before.stream()
+        Alignment.Sides aligned =
+                Alignment.of(bench.circuit().wiresInto(Part.whole(store.id())), wires, bench, design.view());
+        return aligned.after().main().stream()
+                .flatMap(wire -> aligned.before().main().stream()
                         .filter(old -> Difference.readSameStores(old, wire, bench))
                         .flatMap(old -> positions(old, wire).stream()))
                 .distinct()
@@ -99,7 +105,7 @@ final class RowPlacer {
     private Optional<Match> match(Store.Derived store, List<Integer> positions) {
         List<Wire> before = bench.circuit().wiresInto(Part.whole(store.id()));
         return arranged(store, positions, (old, wire) -> Difference.readSameStores(old, wire, bench))
-                .flatMap(after -> Patch.between(before, after, Integer.MAX_VALUE, bench)
+                .flatMap(after -> Patch.between(before, after, Integer.MAX_VALUE, bench, design.view())
                         .map(patch -> new Match(store, positions, after, patch)));
     }
 

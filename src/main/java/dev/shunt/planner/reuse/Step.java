@@ -14,6 +14,10 @@ public record Step(Part part, Method method, String view, List<Wire> during) {
     public enum Method {
         /** It starts as a fork of live state, and takes the rows that differ. */
         PATCH,
+        /** It holds, until the swap, the rows by which a side of a join differs. */
+        SET_ASIDE,
+        /** It is computed from its inputs, but into a fork of live groups, so that only those that differ change. */
+        RECOMPUTE,
         /** It is an accumulator for groups that are there without it. */
         EXTEND,
         /** It is added up from finer live groups. */
@@ -25,6 +29,11 @@ public record Step(Part part, Method method, String view, List<Wire> during) {
         /** It holds the rows that fail. */
         CHECK,
         /** It is computed from nothing but its inputs. */
-        BUILD
+        BUILD;
+
+        /** Whether the part starts with the rows of a live one. */
+        boolean forks() {
+            return this == PATCH || this == RECOMPUTE;
+        }
     }
 }

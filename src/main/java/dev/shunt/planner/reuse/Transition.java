@@ -113,17 +113,14 @@ public final class Transition {
         if (steps.stream().flatMap(step -> step.during().stream()).anyMatch(Wire::fill)) {
             return;
         }
-        steps.stream()
-                .filter(step -> step.method() == Step.Method.PATCH)
-                .findFirst()
-                .ifPresent(fork -> {
-                    List<Expression> nulls = fork.during().getFirst().columns().stream()
-                            .<Expression>map(column -> new Expression.Constant(null, column.type()))
-                            .toList();
-                    var wires = new ArrayList<>(fork.during());
-                    wires.add(new Wire(new Input.Unit(), Expression.FALSE, nulls, Expression.ONE, true));
-                    meanwhile.connect(fork.part(), wires);
-                });
+        steps.stream().filter(step -> step.method().forks()).findFirst().ifPresent(fork -> {
+            List<Expression> nulls = fork.during().getFirst().columns().stream()
+                    .<Expression>map(column -> new Expression.Constant(null, column.type()))
+                    .toList();
+            var wires = new ArrayList<>(fork.during());
+            wires.add(new Wire(new Input.Unit(), Expression.FALSE, nulls, Expression.ONE, true));
+            meanwhile.connect(fork.part(), wires);
+        });
     }
 
     /** Whether the store is live, or a fork of a live one. */
@@ -158,13 +155,18 @@ public final class Transition {
                 && Lifting.lift(before, bench.live().circuit()).equals(Lifting.lift(now, lifted));
     }
 
-    /** Whether the readers still read each of these live stores, or a fork of it. */
+    /** Whether the readers still read each of these live stores, or a fork of it, if only through new indexes. */
     public boolean stillReads(List<Flow> readers, List<StoreId> stores) {
-        return readers.stream()
-                .flatMap(flow -> Lifting.storesOf(flow).stream())
-                .map(bench::original)
-                .toList()
-                .containsAll(stores);
+        var read = new HashSet<StoreId>();
+        readers.forEach(flow -> Lifting.storesOf(flow).forEach(store -> addSources(store, read)));
+        return read.containsAll(stores);
+    }
+
+    private void addSources(StoreId store, Set<StoreId> found) {
+        if (found.add(bench.original(store)) && !startsWithRows(store) && lifted.store(store) instanceof Store.Index) {
+            lifted.wiresInto(Part.whole(store))
+                    .forEach(wire -> wire.input().stores().forEach(input -> addSources(input, found)));
+        }
     }
 
     /** The view that a derived store, of either version, is kept for. */

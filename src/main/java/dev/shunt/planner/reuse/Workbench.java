@@ -9,6 +9,7 @@ import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Port;
 import dev.shunt.planner.wiring.Stores;
+import dev.shunt.planner.wiring.Uniqueness;
 import dev.shunt.planner.wiring.Wire;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -23,6 +24,8 @@ import java.util.stream.Stream;
 
 /** The live state, with all that has been decided so far. */
 final class Workbench {
+    private record Aside(StoreId model, List<Wire> wires, String view) {}
+
     private final LiveState live;
     private final Set<String> unpatched;
     private final IntSupplier numbers;
@@ -34,6 +37,7 @@ final class Workbench {
     private final Map<StoreId, Label> labels;
     private final Set<StoreId> claimed = new HashSet<>();
     private final Set<StoreId> filling = new HashSet<>();
+    private final Map<Aside, StoreId> setAside = new HashMap<>();
 
     Workbench(LiveState live, Set<String> unpatched, IntSupplier numbers) {
         this.unpatched = unpatched;
@@ -140,6 +144,18 @@ final class Workbench {
                 .toList();
     }
 
+    /** Live stores that the design may take the place of, whatever they read: those of its view that it alone has, or that go. */
+    List<Store.Derived> predecessors(Design design) {
+        if (unpatched.contains(design.view())) {
+            return List.of();
+        }
+        return live.behind(design.view()).stream()
+                .filter(label -> !isClaimed(label.store()) || label.view().equals(design.view()))
+                .map(live::store)
+                .filter(store -> Stores.sameShape(store, design.shape()))
+                .toList();
+    }
+
     /**
      * With a fill, unless the input has no rows yet to give. An input that is itself being filled could pass its rows
      * on as changes, but then nothing would pace them, and each piece would rewrite all the stores below.
@@ -169,14 +185,28 @@ final class Workbench {
                 : Optional.empty();
     }
 
-    boolean hasUniqueKey(StoreId id, int width) {
-        Store store = circuit.store(id);
-        return (store instanceof Store.Table || store instanceof Store.Groups)
-                && store.keyColumns().size() == width;
+    boolean findsOne(Input.Join join) {
+        return new Uniqueness(circuit).findsOne(join);
+    }
+
+    /** An index like the model, of just these wires' rows. It comes to be only if a step reads it. */
+    StoreId setAside(Store.Index model, List<Wire> wires, String view) {
+        return setAside.computeIfAbsent(new Aside(model.id(), wires, view), _ -> {
+            var id = new StoreId(nextNumber());
+            circuit.put(Stores.like(model, id, List.of(), Optional.empty()));
+            add(
+                    new Step(
+                            Part.whole(id),
+                            Step.Method.SET_ASIDE,
+                            view,
+                            wires.stream().map(this::filled).toList()),
+                    wires);
+            return id;
+        });
     }
 
     boolean startsEmpty(Part part) {
-        return steps.containsKey(part) && steps.get(part).method() != Step.Method.PATCH;
+        return steps.containsKey(part) && !steps.get(part).method().forks();
     }
 
     boolean startsWithRows(StoreId store) {

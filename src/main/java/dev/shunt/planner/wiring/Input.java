@@ -39,6 +39,20 @@ public sealed interface Input {
         public List<StoreId> stores() {
             return List.of(left, right);
         }
+
+        public Join as(JoinKind other, Expression otherCondition) {
+            return new Join(other, keyWidth, left, right, otherCondition);
+        }
+
+        public Join reading(int side, StoreId store) {
+            return new Join(
+                    kind, keyWidth, side == Port.LEFT ? store : left, side == Port.LEFT ? right : store, condition);
+        }
+
+        /** With its sides exchanged. */
+        public Join mirrored() {
+            return new Join(kind, keyWidth, right, left, Port.mirror(condition));
+        }
     }
 
     default Input map(UnaryOperator<StoreId> stores, UnaryOperator<Expression> expressions) {

@@ -5,6 +5,7 @@ import dev.shunt.expression.Expressions;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 
 /**
@@ -36,7 +37,35 @@ public record Port(int side, int column) {
         return Expressions.remap(expression, index -> move.apply(at(index)).index());
     }
 
-    static List<Port> within(Expression expression) {
+    /** The expression over a join whose sides are exchanged. */
+    public static Expression mirror(Expression expression) {
+        return move(expression, port -> new Port(LEFT + RIGHT - port.side, port.column));
+    }
+
+    public static boolean reads(Expression expression, int side) {
+        return within(expression).stream().anyMatch(port -> port.side == side);
+    }
+
+    /** The expression with others in place of one side's columns. */
+    public static Expression substitute(Expression expression, int side, BiFunction<Port, Type, Expression> columns) {
+        return Expressions.replaceLeaves(
+                expression,
+                leaf -> leaf instanceof Expression.Column(int index, Type type) && at(index).side == side
+                        ? columns.apply(at(index), type)
+                        : leaf);
+    }
+
+    /** The expression where one side of an outer join is known to have a row, or to have none. */
+    public static Expression settle(Expression expression, int side, boolean present) {
+        return substitute(
+                expression,
+                side,
+                (port, type) -> !present
+                        ? new Expression.Constant(null, type)
+                        : port.column == EXTRA ? Expression.TRUE : port.read(type));
+    }
+
+    public static List<Port> within(Expression expression) {
         var reads = new ArrayList<Expression.Column>();
         collect(expression, reads);
         return reads.stream().map(read -> at(read.index())).toList();

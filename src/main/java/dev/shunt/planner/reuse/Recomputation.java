@@ -1,0 +1,71 @@
+package dev.shunt.planner.reuse;
+
+import dev.shunt.dataflow.Accumulator;
+import dev.shunt.dataflow.Store;
+import dev.shunt.expression.Expression;
+import dev.shunt.planner.form.Identity;
+import dev.shunt.planner.layout.Cell;
+import dev.shunt.planner.layout.GroupDesign;
+import dev.shunt.planner.wiring.Input;
+import dev.shunt.planner.wiring.Port;
+import dev.shunt.planner.wiring.Wire;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Computes groups anew, but into a fork of those that they replace, and takes back what those hold. New and old cancel
+ * in the fork's spool, so only the groups that differ are written, and the readers can be patched by just those.
+ *
+ * <p>Safety: the fork starts as the live groups and follows their changes. One fill takes back all that they hold and
+ * another gives all that the new wires do, so it ends as the sum of the new wires, whatever the two mean.
+ *
+ * <p>It costs a scan of the live groups more than building does. So it is used only if another store reads them, and if
+ * many groups are likely to stay as they are: the keys and aggregates are the same formulas, over other rows.
+ */
+record Recomputation(Store.Groups old, Label label) {
+    static Optional<Recomputation> of(GroupDesign design, Workbench bench) {
+        return bench.predecessors(design).stream()
+                .map(store -> new Recomputation(
+                        (Store.Groups) store, bench.live().labels().get(store.id())))
+                .filter(each -> each.hasKeyOf(design)
+                        && each.holds(
+                                each.old.accumulators().getFirst(),
+                                design.columns().getFirst().cell())
+                        && bench.live().feedsAnother(each.old.id()))
+                .findFirst();
+    }
+
+    /** One group is no cheaper to patch than to replace. */
+    private boolean hasKeyOf(GroupDesign design) {
+        return old.keyWidth() > 0
+                && IntStream.range(0, old.keyWidth())
+                        .allMatch(i -> resembles(i, design.key().terms().get(i).id()));
+    }
+
+    /** Whether the live accumulator has the cell's formula. */
+    boolean holds(Accumulator accumulator, Cell cell) {
+        return accumulator.kind() == cell.kind() && resembles(old.keyWidth() + accumulator.id(), cell.stateId());
+    }
+
+    private boolean resembles(int column, Identity content) {
+        return label.columns().stream()
+                .anyMatch(each -> each.number() == column && each.id().shape() == content.shape());
+    }
+
+    /** The wires that turn a fork of the accumulator into the sum of {@code after}. */
+    List<Wire> wires(Accumulator accumulator, Cell cell, List<Wire> after, Workbench bench) {
+        var columns = new ArrayList<Expression>();
+        for (int i = 0; i < old.keyWidth(); i++) {
+            columns.add(new Port(Port.LEFT, i)
+                    .read(after.getFirst().columns().get(i).type()));
+        }
+        columns.add(new Port(Port.LEFT, old.keyWidth() + accumulator.id()).read(GroupDesign.typeOf(cell)));
+        Input input = cell.isTotal() ? new Input.Scan(old.id()) : new Input.FedValues(old.id(), accumulator.id());
+        var held = new Wire(input, Expression.TRUE, List.copyOf(columns), Expression.ONE);
+        var wires = new ArrayList<>(List.of(held, bench.filled(held.negated())));
+        after.forEach(wire -> wires.add(bench.filled(wire)));
+        return wires;
+    }
+}

@@ -1,0 +1,77 @@
+package dev.shunt.planner.wiring;
+
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.expression.Expression;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Follows the keys of tables and groups down through indexes, to tell where no two rows agree on some columns. */
+public record Uniqueness(Circuit circuit) {
+    /** Whether no left row has two rows to choose from. */
+    public boolean findsOne(Input.Join join) {
+        return holds(join.right(), keyOf(join.right(), join.keyWidth()));
+    }
+
+    private boolean holds(StoreId id, Set<Integer> columns) {
+        return switch (circuit.store(id)) {
+            case Store.Table table -> columns.containsAll(table.keyColumns());
+            case Store.Groups groups -> columns.containsAll(groups.keyColumns());
+            case Store.Index _ -> {
+                List<Wire> wires = circuit.wiresInto(Part.whole(id));
+                yield wires.size() == 1 && holds(wires.getFirst(), columns);
+            }
+            case Store.Ranking _, Store.Check _ -> false;
+        };
+    }
+
+    private boolean holds(Wire wire, Set<Integer> columns) {
+        if (!wire.copies().equals(Expression.ONE)) {
+            return false;
+        }
+        Set<Integer> left = passed(wire, columns, Port.LEFT);
+        return switch (wire.input()) {
+            case Input.Unit _ -> true;
+            case Input.Scan scan -> holds(scan.store(), left);
+            case Input.FedValues _ -> false;
+            case Input.Join join ->
+                switch (join.kind()) {
+                    case SEMI, ANTI -> holds(join.left(), left);
+                    case LEFT -> findsOne(join) && holds(join.left(), left);
+                    case INNER -> {
+                        Set<Integer> right = passed(wire, columns, Port.RIGHT);
+                        yield holdsFromLeft(join, left, right) || holdsFromLeft(join.mirrored(), right, left);
+                    }
+                    case FULL -> false;
+                };
+        };
+    }
+
+    /** In an inner join, a key column of one side stands for that of the other. */
+    private boolean holdsFromLeft(Input.Join join, Set<Integer> left, Set<Integer> right) {
+        var known = new HashSet<>(left);
+        IntStream.range(0, join.keyWidth())
+                .filter(i ->
+                        right.contains(circuit.store(join.right()).keyColumns().get(i)))
+                .forEach(i -> known.add(circuit.store(join.left()).keyColumns().get(i)));
+        return findsOne(join) && holds(join.left(), known);
+    }
+
+    /** The columns of one side that the wire gives unchanged in the given positions. */
+    private static Set<Integer> passed(Wire wire, Set<Integer> positions, int side) {
+        return positions.stream()
+                .map(wire.columns()::get)
+                .filter(Expression.Column.class::isInstance)
+                .map(column -> Port.at(((Expression.Column) column).index()))
+                .filter(port -> port.side() == side)
+                .map(Port::column)
+                .collect(Collectors.toSet());
+    }
+
+    private Set<Integer> keyOf(StoreId store, int width) {
+        return Set.copyOf(circuit.store(store).keyColumns().subList(0, width));
+    }
+}
