@@ -17,6 +17,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Where groups are joined and then added up, rolls them up before the join, to the keys that are used. Such a reader is
@@ -47,7 +49,7 @@ final class EarlyRollUp {
             return Optional.empty();
         }
         Rows joined = rows.supplying(keys);
-        return joined.instances().size() > 1
+        return joined.instances().size() > 1 && first.instance().occurrence() == 0
                 ? new EarlyRollUp(joined, keys, calls, first.instance()).rolledUp()
                 : Optional.empty();
     }
@@ -66,36 +68,54 @@ final class EarlyRollUp {
     }
 
     private Optional<Block> rolledUp() {
-        var uses = new ArrayList<>(Draft.concatenate(keys, rows.conjuncts()));
-        rows.instances().forEach(instance -> uses.addAll(instance.anchors()));
-        List<Term> used = Terms.sorted(Terms.leaves(uses).stream()
-                .filter(leaf -> leaf.instance().equals(finer))
-                .toList());
-        Rows alone = Rows.of(finer.atom());
-        if (finer.occurrence() != 0
+        var own = new ArrayList<Term>();
+        var joining = new ArrayList<Term>();
+        rows.conjuncts().forEach(conjunct -> (isOwn(conjunct) ? own : joining).add(conjunct));
+        List<Term> used = used(joining);
+        Rows alone = Rows.of(finer.atom()).where(own);
+        if (!isOfKeys(Draft.concatenate(used, own))
                 || used.isEmpty()
-                || !used.stream().allMatch(EarlyRollUp::isExactKey)
                 || Dependencies.of(alone, used).fixesRow()) {
             return Optional.empty();
         }
         Block coarser = Aggregation.of(alone, used, calls);
-        Instance groups = coarser.rows().instances().getFirst();
-        boolean stands = groups.atom() instanceof Atom.Group group
+        boolean stands = coarser.rows().soleAtom().orElse(null) instanceof Atom.Group group
                 && group.finer().isPresent()
                 && rows.instances().stream()
                         .noneMatch(other -> other.atom().id().equals(group.id()))
-                && coarser.columns().subList(0, used.size()).stream().allMatch(Term.Leaf.class::isInstance);
-        return stands ? Optional.of(over(coarser, used)) : Optional.empty();
+                && IntStream.range(0, used.size())
+                        .allMatch(i -> !(used.get(i) instanceof Term.Leaf)
+                                || coarser.columns().get(i) instanceof Term.Leaf);
+        return stands ? Optional.of(over(coarser, used, joining)) : Optional.empty();
     }
 
-    private static boolean isExactKey(Term term) {
-        return ((Term.Leaf) term).attribute() instanceof Attribute.Passed && Logic.equalMeansSame(term);
+    /** The keys that the finer groups give whole, and the columns of theirs that anything else reads. */
+    private List<Term> used(List<Term> joining) {
+        var used = new ArrayList<Term>();
+        var mixed = new ArrayList<>(joining);
+        keys.forEach(key -> (isOwn(key) ? used : mixed).add(key));
+        rows.instances().forEach(instance -> mixed.addAll(instance.anchors()));
+        Terms.leaves(mixed).stream().filter(this::isOwn).forEach(used::add);
+        return Terms.sorted(used);
     }
 
-    private Block over(Block coarser, List<Term> used) {
+    private boolean isOwn(Term term) {
+        Set<Term.Leaf> leaves = Terms.leaves(term);
+        return !leaves.isEmpty()
+                && leaves.stream().allMatch(leaf -> leaf.instance().equals(finer));
+    }
+
+    private static boolean isOfKeys(List<Term> terms) {
+        return terms.stream().allMatch(Logic::equalMeansSame)
+                && Terms.leaves(terms).stream().allMatch(leaf -> leaf.attribute() instanceof Attribute.Passed);
+    }
+
+    private Block over(Block coarser, List<Term> used, List<Term> joining) {
         Map<Term.Leaf, Term.Leaf> leaves = new HashMap<>();
         for (int i = 0; i < used.size(); i++) {
-            leaves.put((Term.Leaf) used.get(i), (Term.Leaf) coarser.columns().get(i));
+            if (used.get(i) instanceof Term.Leaf leaf) {
+                leaves.put(leaf, (Term.Leaf) coarser.columns().get(i));
+            }
         }
         Substitution exchange = Substitution.exchanging(leaves);
         var instances = new ArrayList<>(coarser.rows().instances());
@@ -103,12 +123,16 @@ final class EarlyRollUp {
                 .filter(other -> !other.equals(finer))
                 .map(exchange::apply)
                 .forEach(instances::add);
-        var canonical = new Canonical(instances, exchange.apply(rows.conjuncts()));
+        var canonical =
+                new Canonical(instances, Draft.concatenate(coarser.rows().conjuncts(), exchange.apply(joining)));
+        List<Term> outerKeys = keys.stream()
+                .map(key -> isOwn(key) ? coarser.columns().get(used.indexOf(key)) : exchange.apply(key))
+                .toList();
         var outer = new ArrayList<Aggregation.Call>();
         for (Aggregation.Call call : calls) {
             Term partial = canonical.restate(coarser.columns().get(used.size() + outer.size()));
             outer.add(new Aggregation.Call(call.kind(), partial, false, call.type()));
         }
-        return Aggregation.of(canonical.rows(), canonical.restate(exchange.apply(keys)), outer);
+        return Aggregation.of(canonical.rows(), canonical.restate(outerKeys), outer);
     }
 }

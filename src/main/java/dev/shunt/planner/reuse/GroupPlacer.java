@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -58,11 +59,19 @@ final class GroupPlacer {
         if (holder.isPresent()) {
             return wouldFeedItself(holder.get()) ? create(true) : keep(holder.get());
         }
-        Optional<Match> nearest =
-                nearestOf(bench.counterparts(design, wires.getFirst())).or(() -> nearestOf(bench.predecessors(design)));
+        Optional<Match> nearest = nearestOf(bench.counterparts(design, wires.getFirst()))
+                .or(() -> nearestOf(bench.predecessors(design))
+                        .filter(match -> !redefines(
+                                match.store,
+                                (accumulator, i) ->
+                                        match(match.store, accumulator, i).isPresent())));
         if (nearest.isEmpty()) {
             return Recomputation.of(design, bench)
-                    .filter(_ -> rolledUp(0).isEmpty())
+                    .filter(each -> rolledUp(0).isEmpty()
+                            && !redefines(
+                                    each.old(),
+                                    (accumulator, i) -> each.holds(
+                                            accumulator, columns.get(i).cell())))
                     .map(this::recompute)
                     .orElseGet(() -> create(true));
         }
@@ -78,6 +87,19 @@ final class GroupPlacer {
                 .map(Store.Groups.class::cast)
                 .flatMap(store -> match(store, store.accumulators().getFirst(), 0).stream())
                 .min(Comparator.comparingInt(match -> match.patch.distance()));
+    }
+
+    /**
+     * Whether an aggregate goes and another comes. Every group is then written anyway, and so is every group of the
+     * readers, so finding the rows that a join changes would only add to the work.
+     */
+    private boolean redefines(Store.Groups store, BiPredicate<Accumulator, Integer> becomes) {
+        List<Accumulator> old = store.accumulators().stream()
+                .filter(each -> bench.live().inUse().contains(new Part(store.id(), each.id())))
+                .toList();
+        return IntStream.range(0, columns.size()).anyMatch(i -> old.stream().noneMatch(each -> becomes.test(each, i)))
+                && old.stream()
+                        .anyMatch(each -> IntStream.range(0, columns.size()).noneMatch(i -> becomes.test(each, i)));
     }
 
     Placement build() {
