@@ -14,6 +14,10 @@ import java.util.Set;
 
 /** Brings a filtered product to its one form, and restates terms over the product as terms over that form. */
 public final class Canonical {
+    /** The first of a class stands for the others. So a new join to some table's key leaves all terms as they were. */
+    private static final Comparator<Leaf> REFERENCES_FIRST =
+            Comparator.comparingInt(Leaf::keyRank).thenComparing(Term.ORDER);
+
     private final List<Substitution> steps = new ArrayList<>();
     private List<Instance> instances;
     private List<List<Leaf>> classes;
@@ -68,7 +72,7 @@ public final class Canonical {
             }
         }
         classes = sets.stream()
-                .map(members -> members.stream().sorted(Term.ORDER).toList())
+                .map(members -> members.stream().sorted(REFERENCES_FIRST).toList())
                 .sorted(Comparator.comparing(members -> members.getFirst().id()))
                 .toList();
     }

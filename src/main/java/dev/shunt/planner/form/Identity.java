@@ -9,10 +9,13 @@ import java.util.List;
  *
  * @param shape a hash that leaves out filters. Ties are broken by it first, so that changing a filter changes neither
  *     the join order nor the keys of the state below, which can then be patched
+ * @param outline a hash that also leaves out what is attached or looked up by key. It comes before the shape, so that
+ *     such a join can be added or removed as a filter can
  */
-public record Identity(long high, long low, long shape) implements Comparable<Identity> {
-    private static final Identity ZERO = new Identity(0, 0, 0);
-    private static final Comparator<Identity> ORDER = Comparator.comparingLong(Identity::shape)
+public record Identity(long high, long low, long shape, long outline) implements Comparable<Identity> {
+    private static final Identity ZERO = new Identity(0, 0, 0, 0);
+    private static final Comparator<Identity> ORDER = Comparator.comparingLong(Identity::outline)
+            .thenComparingLong(Identity::shape)
             .thenComparingLong(Identity::high)
             .thenComparingLong(Identity::low);
 
@@ -28,7 +31,7 @@ public record Identity(long high, long low, long shape) implements Comparable<Id
     }
 
     public Identity and(long value) {
-        return mixIn(value, value, value);
+        return mixIn(value, value, value, value);
     }
 
     public Identity and(String text) {
@@ -44,7 +47,7 @@ public record Identity(long high, long low, long shape) implements Comparable<Id
     }
 
     public Identity and(Identity part) {
-        return mixIn(part.high, part.low, part.shape);
+        return mixIn(part.high, part.low, part.shape, part.outline);
     }
 
     public Identity andInOrder(List<? extends Bearer> parts) {
@@ -65,12 +68,16 @@ public record Identity(long high, long low, long shape) implements Comparable<Id
 
     /** This identity with the shape of another. */
     Identity shapedAs(Identity other) {
-        return new Identity(high, low, other.shape);
+        return new Identity(high, low, other.shape, other.outline);
+    }
+
+    Identity outlinedAs(Identity other) {
+        return new Identity(high, low, shape, other.outline);
     }
 
     /** Combines regardless of order. */
     Identity plus(Identity other) {
-        return new Identity(high + other.high, low + other.low, shape + other.shape);
+        return new Identity(high + other.high, low + other.low, shape + other.shape, outline + other.outline);
     }
 
     @Override
@@ -78,13 +85,14 @@ public record Identity(long high, long low, long shape) implements Comparable<Id
         return ORDER.compare(this, other);
     }
 
-    private Identity mixIn(long intoHigh, long intoLow, long intoShape) {
+    private Identity mixIn(long intoHigh, long intoLow, long intoShape, long intoOutline) {
         long newHigh = scramble(scramble(high + 0x9E3779B97F4A7C15L) ^ intoHigh);
         long newLow = scramble(scramble(low + 0xD1B54A32D192ED03L) + intoLow);
         return new Identity(
                 newHigh + newLow,
                 newLow ^ Long.rotateLeft(newHigh, 29),
-                scramble(shape * 31 + 1) ^ scramble(intoShape));
+                scramble(shape * 31 + 1) ^ scramble(intoShape),
+                scramble(outline * 31 + 1) ^ scramble(intoOutline));
     }
 
     /** The SplitMix64 finaliser. */

@@ -30,7 +30,32 @@ public record Rows(List<Instance> instances, List<List<Term.Leaf>> classes, List
             joined = joined.andInOrder(members);
         }
         return new Rows(
-                sorted, classes, conditions, joined.andInAnyOrder(conditions).shapedAs(joined));
+                sorted,
+                classes,
+                conditions,
+                joined.andInAnyOrder(conditions).shapedAs(joined.outlinedAs(outline(sorted, classes))));
+    }
+
+    private static Identity outline(List<Instance> instances, List<List<Term.Leaf>> classes) {
+        return Identity.of("rows")
+                .andInOrder(instances.stream()
+                        .filter(instance -> !isLookedUp(instance, classes))
+                        .toList());
+    }
+
+    /** Whether it only hangs on the others, or is found by its key from columns that refer to it. */
+    private static boolean isLookedUp(Instance instance, List<List<Term.Leaf>> classes) {
+        return instance.isAttachment()
+                || (!classes.isEmpty()
+                        && instance.key()
+                                .filter(key -> key.stream().allMatch(leaf -> isReferredTo(leaf, classes)))
+                                .isPresent());
+    }
+
+    private static boolean isReferredTo(Term.Leaf key, List<List<Term.Leaf>> classes) {
+        return classes.stream()
+                .anyMatch(members ->
+                        members.indexOf(key) > 0 && members.getFirst().keyRank() < Math.max(1, key.keyRank()));
     }
 
     public List<Term> conjuncts() {

@@ -26,6 +26,15 @@ public sealed interface Term extends Identity.Bearer {
             return attribute.type();
         }
 
+        /** 2 for a table's whole key, 1 for that of other rows, and 0 for any other column. The lower refers to the higher. */
+        int keyRank() {
+            boolean whole = instance.atom()
+                    .key()
+                    .filter(key -> key.size() == 1 && key.getFirst().id().equals(attribute.id()))
+                    .isPresent();
+            return !whole ? 0 : instance.atom() instanceof Atom.Table ? 2 : 1;
+        }
+
         Leaf movedTo(Instance other) {
             return new Leaf(other, attribute, neverNull, scale, other.id().and(attribute.id()));
         }

@@ -10,6 +10,7 @@ import dev.shunt.planner.form.Attribute.Passed;
 import dev.shunt.planner.form.Attribute.Passed.Side;
 import dev.shunt.planner.form.Canonical;
 import dev.shunt.planner.form.Dependencies;
+import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.form.Instance;
 import dev.shunt.planner.form.Logic;
 import dev.shunt.planner.form.Rows;
@@ -17,6 +18,7 @@ import dev.shunt.planner.form.Substitution;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** The normal form of joins. */
@@ -69,7 +71,10 @@ final class Joins {
         Rows first = left.block().rows();
         Rows second = right.block().rows();
         // By shape alone, so that no change of filter exchanges the sides.
-        boolean inOrder = first.id().shape() <= second.id().shape();
+        boolean inOrder = Comparator.comparingLong(Identity::outline)
+                        .thenComparingLong(Identity::shape)
+                        .compare(first.id(), second.id())
+                <= 0;
         Side ofLeft = inOrder ? Side.LEFT : Side.RIGHT;
         Side ofRight = inOrder ? Side.RIGHT : Side.LEFT;
         List<Term> seen = concatenate(throughSelf(ofLeft, left.columns()), throughSelf(ofRight, right.columns()));

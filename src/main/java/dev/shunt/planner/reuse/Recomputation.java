@@ -51,7 +51,7 @@ record Recomputation(Store.Groups old, Label label) {
 
     private boolean resembles(int column, Identity content) {
         return label.columns().stream()
-                .anyMatch(each -> each.number() == column && each.id().shape() == content.shape());
+                .anyMatch(each -> each.number() == column && each.id().outline() == content.outline());
     }
 
     /** The wires that turn a fork of the accumulator into the sum of {@code after}. */
