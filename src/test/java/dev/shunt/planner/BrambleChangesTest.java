@@ -19,7 +19,7 @@ class BrambleChangesTest {
     private static final Path FOLDER = Path.of("examples/bramble");
 
     @Test
-    void onlyTheChangesThatItsReadmeListsAreDearerThanTheirArguments() throws IOException {
+    void noChangeIsDearerThanItsArgumentAllows() throws IOException {
         Workload workload = Workload.read(FOLDER, 0, 1);
         var planner = new Planner();
         Plan plan = planner.plan(GraphVersion.EMPTY, workload.graph(), PlannerRig.USUAL, 1);
@@ -30,8 +30,7 @@ class BrambleChangesTest {
                 dearer.add(change.name());
             }
         }
-        assertThat(dearer)
-                .containsExactly("14-traffic-without-device", "22-exclude-test-orders", "24-finer-category-sales");
+        assertThat(dearer).isEmpty();
     }
 
     private static boolean exceeds(Plan plan, Path file) throws IOException {

@@ -59,7 +59,13 @@ class LarkspurChangesTest {
             assertThat(plan.work())
                     .containsOnlyKeys(worked.stream().map(TableChange::name).toList());
         }
-        Plan fresh = planner.plan(GraphVersion.EMPTY, plan.next().sources(), PlannerRig.USUAL, 1);
+        // Ties in join order go by the numbers of tables and columns, so the fresh start must have the same.
+        List<SourceFile> sources = plan.next().sources();
+        List<SourceFile> tables = sources.stream()
+                .filter(file -> file.text().contains("CREATE TABLE"))
+                .toList();
+        Plan bare = planner.plan(plan.next(), tables, PlannerRig.USUAL, plan.nextFreeNumber());
+        Plan fresh = planner.plan(bare.next(), sources, PlannerRig.USUAL, bare.nextFreeNumber());
         assertThat(parts(plan)).as("state after a month of changes").isLessThanOrEqualTo(parts(fresh));
     }
 

@@ -37,8 +37,15 @@ final class Alignment {
     /** Stores that the restatements need are put down to the view. */
     static Sides of(List<Wire> before, List<Wire> after, Workbench bench, String view) {
         var alignment = new Alignment(bench, view);
-        Restatement newer = alignment.towards(before, after);
-        return new Sides(alignment.towards(newer.main(), before), newer);
+        Sides sides = alignment.towards(before, before, after);
+        boolean meet = sides.after.main().stream().anyMatch(wire -> alignment.matchesAny(sides.before.main(), wire));
+        // One join may have taken the place of another, and then both have to go.
+        return meet ? sides : alignment.towards(alignment.beneathJoins(before, after), before, after);
+    }
+
+    private Sides towards(List<Wire> models, List<Wire> before, List<Wire> after) {
+        Restatement newer = towards(models, after);
+        return new Sides(towards(newer.main(), before), newer);
     }
 
     /** Restates each wire that reads what no model does, towards the models that no wire matches. */
@@ -54,6 +61,25 @@ final class Alignment {
             sum = sum.plus(found.orElseGet(() -> Restatement.of(List.of(wire))));
         }
         return sum;
+    }
+
+    /** What the old wires read but for their last join, unless a new wire keeps just the rows that this one drops. */
+    private List<Wire> beneathJoins(List<Wire> before, List<Wire> after) {
+        var beneath = new ArrayList<Wire>();
+        for (Wire old : before) {
+            if (old.input() instanceof Input.Join join) {
+                JoinLaws.withoutJoin(old, join, bench)
+                        .filter(restated -> keepsColumns(old, restated.main().getFirst()))
+                        .filter(restated ->
+                                restated.removed().stream().noneMatch(dropped -> matchesAny(after, dropped)))
+                        .ifPresent(restated -> {
+                            beneath.addAll(restated.main());
+                            withoutIndex(restated.main().getFirst())
+                                    .ifPresent(inlined -> beneath.addAll(inlined.main()));
+                        });
+            }
+        }
+        return beneath;
     }
 
     /** A restatement whose main wires are all acceptable, and of which some read what a model does. */

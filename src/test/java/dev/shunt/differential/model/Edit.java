@@ -6,10 +6,17 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** One kind of change to a graph. It may break a reader of the view, which PostgreSQL is asked to tell. */
-public sealed interface Edit permits HarmlessEdit, RuleEdit, TableEdit, TrapEdit {
+public sealed interface Edit permits HarmlessEdit, JoinEdit, RuleEdit, TableEdit, TrapEdit {
+    /** The system property {@code fuzz.edits}, a pattern for their names, spends a run on some of them. */
     static List<Edit> all() {
-        return Stream.of(HarmlessEdit.values(), RuleEdit.values(), TableEdit.values(), TrapEdit.values())
+        return Stream.of(
+                        HarmlessEdit.values(),
+                        JoinEdit.values(),
+                        RuleEdit.values(),
+                        TableEdit.values(),
+                        TrapEdit.values())
                 .<Edit>flatMap(Arrays::stream)
+                .filter(edit -> edit.name().matches(System.getProperty("fuzz.edits", ".*")))
                 .toList();
     }
 
