@@ -37,6 +37,9 @@ public interface Protocol {
     /** Takes {@code {}} and gives a {@link Status}. */
     @Needs(Role.READ)
     String STATUS = "status";
+
+    /** Takes {@code {}} and gives the live graph's {@link Sizes}. It samples every store, so do not poll it often. */
+    String SIZES = "sizes";
     /** Takes {@code {}} and gives a {@link History}. */
     @Needs(Role.READ)
     String HISTORY = "history";
@@ -230,6 +233,7 @@ public interface Protocol {
 
     record TableWork(String name, long rowsRead, long rowsWritten) {}
 
+    /** {@code lagSeconds} is how long the oldest write that cannot be read yet has waited, under this coordinator. */
     record Status(
             int coordinator,
             long term,
@@ -239,6 +243,7 @@ public interface Protocol {
             int views,
             long committedPoint,
             long publishedPoint,
+            double lagSeconds,
             long generation,
             long checkpoint,
             List<NodeStatus> nodes,
@@ -297,6 +302,11 @@ public interface Protocol {
 
     /** A sentence for each change. */
     record SourceChanges(List<String> changes) {}
+
+    record Sizes(List<Size> relations) {}
+
+    /** Both are estimates. The bytes are those of one copy before compression; shared state counts for its first view. */
+    record Size(String name, long rows, long bytes) {}
 
     record History(List<MigrationReport> migrations) {}
 

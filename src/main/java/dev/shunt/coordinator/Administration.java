@@ -40,6 +40,7 @@ final class Administration {
         return switch (name) {
             case Protocol.PLAN -> migrations.plan(Json.read(json, Protocol.PlanRequest.class));
             case Protocol.EXPLAIN -> explanations.explain(Json.read(json, Protocol.PlanRequest.class));
+            case Protocol.SIZES -> explanations.sizes();
             case Protocol.LINEAGE -> explanations.lineage();
             case Protocol.EXPORT ->
                 CompletableFuture.completedFuture(new Protocol.Sources(

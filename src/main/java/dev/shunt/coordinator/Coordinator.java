@@ -43,6 +43,7 @@ final class Coordinator {
     private final Layouts layouts;
     private final Migrations migrations;
     private final Retention retention;
+    private final LagMeter lag;
     private final Administration administration;
 
     Coordinator(long number, Surroundings surroundings) {
@@ -55,18 +56,19 @@ final class Coordinator {
         generations = new Generations(term, roster, pace);
         writes = new WriteIntake(term, roster, pace, generations);
         reads = new ReadPoints(term, generations);
-        var admissions = new Admissions(
-                term, new Surveyor(term, roster, pace.meter()), surroundings.planner(), surroundings.background());
+        var surveyor = new Surveyor(term, roster, pace.meter());
+        var admissions = new Admissions(term, surveyor, surroundings.planner(), surroundings.background());
         migrations = new Migrations(term, admissions);
         retention = new Retention(term);
+        lag = new LagMeter(term);
         seats = new SeatKeeper(term, roster);
         membership = new Membership(term, roster, replicas, generations);
         administration = new Administration(
                 term,
                 migrations,
-                new Explanations(term, admissions, surroundings.background()),
+                new Explanations(term, admissions, surveyor, surroundings.background()),
                 membership,
-                new StatusReporter(term, roster, generations));
+                new StatusReporter(term, roster, generations, lag));
     }
 
     void start() {
@@ -123,6 +125,7 @@ final class Coordinator {
         membership.review();
         migrations.review();
         retention.review();
+        lag.review();
         generations.review(reads.isWaitingForWrites());
         writes.review();
         reads.review();

@@ -3,9 +3,11 @@ package dev.shunt.coordinator;
 import dev.shunt.admin.Expectation;
 import dev.shunt.admin.Impact;
 import dev.shunt.admin.Lineage;
+import dev.shunt.admin.Protocol;
 import dev.shunt.admin.Protocol.Explanation;
 import dev.shunt.admin.Protocol.PlanReply;
 import dev.shunt.admin.Protocol.PlanRequest;
+import dev.shunt.estimate.Census;
 import dev.shunt.impact.Comparison;
 import dev.shunt.impact.Outline;
 import dev.shunt.ledger.Journal;
@@ -19,9 +21,11 @@ import java.util.concurrent.Executor;
 final class Explanations {
     private final Term term;
     private final Admissions admissions;
+    private final Surveyor surveyor;
     private final Executor background;
 
-    Explanations(Term term, Admissions admissions, Executor background) {
+    Explanations(Term term, Admissions admissions, Surveyor surveyor, Executor background) {
+        this.surveyor = surveyor;
         this.term = term;
         this.admissions = admissions;
         this.background = background;
@@ -39,6 +43,12 @@ final class Explanations {
                                     reply, Optional.of(impact), Optional.of(expectation(journal, reply))));
             };
         });
+    }
+
+    CompletableFuture<Protocol.Sizes> sizes() {
+        var census = new Census(term.state().journal().live());
+        return surveyor.survey(census.stores(), census.depth(term.shape().shardCount()))
+                .thenApplyAsync(survey -> census.sizes(survey.observations()), background);
     }
 
     CompletableFuture<Lineage> lineage() {

@@ -17,8 +17,10 @@ final class StatusReporter {
     private final Term term;
     private final Roster roster;
     private final Generations generations;
+    private final LagMeter lag;
 
-    StatusReporter(Term term, Roster roster, Generations generations) {
+    StatusReporter(Term term, Roster roster, Generations generations, LagMeter lag) {
+        this.lag = lag;
         this.term = term;
         this.roster = roster;
         this.generations = generations;
@@ -46,6 +48,7 @@ final class StatusReporter {
                 catalog.relations().size() - catalog.tables().size(),
                 term.ledger().committed().position(),
                 state.published().point().position(),
+                lag.seconds(),
                 state.generation().number(),
                 state.checkpoint().id().number(),
                 nodes,

@@ -2,6 +2,7 @@ package dev.shunt.session;
 
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Relation;
+import dev.shunt.database.Database;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.query.QueryRunner;
@@ -14,6 +15,7 @@ import dev.shunt.session.write.Affected;
 import dev.shunt.session.write.BlindWrites;
 import dev.shunt.session.write.ReadingWrites;
 import dev.shunt.sql.BoundStatement;
+import dev.shunt.system.SystemSnapshot;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -26,6 +28,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -39,11 +42,13 @@ final class DataStatements {
     /** A literal of a few characters becomes two or three objects when it is bound. */
     private static final int BOUND_BYTES_PER_CHARACTER = 8;
 
+    private final Database database;
     private final QueryRunner runner;
     private final Transaction transaction;
     private final Client client;
 
-    DataStatements(QueryRunner runner, Transaction transaction, Client client) {
+    DataStatements(Database database, QueryRunner runner, Transaction transaction, Client client) {
+        this.database = database;
         this.runner = runner;
         this.transaction = transaction;
         this.client = client;
@@ -61,7 +66,8 @@ final class DataStatements {
                 throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "only a SELECT can be used here");
             }
             admitViews(query.rows(), snapshot);
-            RowCursor rows = transaction.keepOpen(runner.run(query.rows(), parameters, snapshot), snapshot);
+            Snapshot read = statement.readsSystemTables() ? new SystemSnapshot(snapshot, database, runner) : snapshot;
+            RowCursor rows = transaction.keepOpen(runner.run(query.rows(), parameters, read), snapshot);
             kept = true;
             return new Result.Rows(query.fields(), rows, count -> "SELECT " + count);
         } finally {
@@ -159,11 +165,12 @@ final class DataStatements {
     }
 
     private void admitViews(Relation rows, Snapshot snapshot) {
-        snapshot.freeze()
-                .ifPresent(freeze -> FrozenViews.admit(namesIn(rows).distinct().toList(), freeze, client));
+        Supplier<Stream<String>> ofTheGraph =
+                () -> namesIn(rows).distinct().filter(snapshot.catalog().relations()::containsKey);
+        snapshot.freeze().ifPresent(freeze -> FrozenViews.admit(ofTheGraph.get().toList(), freeze, client));
         if (transaction.hasWrites()) {
-            namesIn(rows)
-                    .distinct()
+            ofTheGraph
+                    .get()
                     .filter(name -> !snapshot.catalog().tables().containsKey(name))
                     .forEach(view -> client.warn(
                             SqlState.WARNING,

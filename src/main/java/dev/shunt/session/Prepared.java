@@ -7,16 +7,23 @@ import dev.shunt.session.syntax.Command;
 import dev.shunt.session.syntax.CommandParser;
 import dev.shunt.session.syntax.Span;
 import dev.shunt.sql.BoundStatement;
+import dev.shunt.sql.LocatedException;
+import dev.shunt.system.SystemCatalog;
+import dev.shunt.system.dialect.CatalogDialect;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 
 /** One statement, which may be run many times and outlive many versions of the graph. */
 public final class Prepared {
     private final Command command;
     private final int length;
+    /** Present for a query that needs the system tables: what is bound in its place. */
+    private final Optional<String> systemQuery;
+
     private List<Type> parameterTypes;
     private Catalog boundAgainst;
     private BoundStatement bound;
@@ -27,6 +34,9 @@ public final class Prepared {
     private Prepared(Command command, int length, List<Type> parameterTypes) {
         this.length = length;
         this.command = command;
+        this.systemQuery = command instanceof Command.Query || command instanceof Command.CopyTo
+                ? CatalogDialect.rewrite(sql().text())
+                : Optional.empty();
         this.parameterTypes = parameterTypes;
     }
 
@@ -64,7 +74,7 @@ public final class Prepared {
 
     BoundStatement bind(Catalog catalog) {
         if (!catalog.equals(boundAgainst)) {
-            bound = Binder.bind(sql(), catalog, parameterTypes);
+            bound = bindBy((sql, schema) -> Binder.bind(sql, schema, parameterTypes), catalog);
             parameterTypes = bound.parameterTypes();
             boundAgainst = catalog;
         }
@@ -78,7 +88,9 @@ public final class Prepared {
             throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + parameterTypes.size());
         }
         promise(general);
-        return general.needsValues() ? Binder.bindValues(sql(), catalog, parameterTypes, values) : general;
+        return general.needsValues()
+                ? bindBy((sql, schema) -> Binder.bindValues(sql, schema, parameterTypes, values), catalog)
+                : general;
     }
 
     /** The statement's columns, if it gives rows. They must be the same each time that they are asked for. */
@@ -98,5 +110,22 @@ public final class Prepared {
 
     Span sql() {
         return ((Command.Data) command).sql();
+    }
+
+    boolean readsSystemTables() {
+        return systemQuery.isPresent();
+    }
+
+    private BoundStatement bindBy(BiFunction<Span, Catalog, BoundStatement> binder, Catalog catalog) {
+        Catalog names = readsSystemTables() ? SystemCatalog.beside(catalog) : catalog;
+        if (systemQuery.filter(rewritten -> !rewritten.equals(sql().text())).isEmpty()) {
+            return binder.apply(sql(), names);
+        }
+        try {
+            return binder.apply(Span.of(systemQuery.get()), names);
+        } catch (LocatedException error) {
+            // Its place is in a text that the client has never seen.
+            throw new SqlException(error.state(), error.getMessage());
+        }
     }
 }

@@ -32,7 +32,7 @@ public final class Sessions {
                 guarded,
                 client,
                 new TransactionBlock(transaction, settings, client),
-                new DataStatements(runner, transaction, client),
+                new DataStatements(database, runner, transaction, client),
                 settings,
                 cancellation);
     }

@@ -49,7 +49,7 @@ public final class CommandParser {
         if (atModification()) {
             return new Command.Modify(sql);
         } else if (lexer.accept("select")) {
-            return settings.inquiry().orElseGet(() -> new Command.Query(TypeLookups.translate(sql)));
+            return settings.inquiry().orElseGet(() -> new Command.Query(sql));
         } else if (lexer.at('(') || lexer.at("values") || lexer.at("table")) {
             return new Command.Query(sql);
         } else if (lexer.at("with")) {

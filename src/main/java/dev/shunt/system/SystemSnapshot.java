@@ -1,0 +1,95 @@
+package dev.shunt.system;
+
+import dev.shunt.algebra.Relation;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Database;
+import dev.shunt.database.Freeze;
+import dev.shunt.database.Snapshot;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.RowFailure;
+import dev.shunt.dataflow.Source;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.query.QueryRunner;
+import dev.shunt.query.operator.Cursors;
+import dev.shunt.value.RowCursor;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** A snapshot with the system relations added, for one statement. Each is worked out when it is first read. */
+public final class SystemSnapshot implements Snapshot {
+    private final Snapshot data;
+    private final QueryRunner runner;
+    private final Catalog catalog;
+    private final Facts facts;
+    private final Map<String, List<Object[]>> known = new HashMap<>();
+
+    public SystemSnapshot(Snapshot data, Database database, QueryRunner runner) {
+        this.data = data;
+        this.runner = runner;
+        catalog = SystemCatalog.beside(data.catalog());
+        facts = new Facts(new Listing(data.catalog()), database);
+    }
+
+    @Override
+    public CommitPoint point() {
+        return data.point();
+    }
+
+    @Override
+    public Catalog catalog() {
+        return catalog;
+    }
+
+    @Override
+    public Store store(StoreId id) {
+        return SystemCatalog.nameOf(id).isPresent() ? new Store.Table(id, List.of(), List.of()) : data.store(id);
+    }
+
+    @Override
+    public List<RowFailure> failures() {
+        return data.failures();
+    }
+
+    @Override
+    public Optional<Freeze> freeze() {
+        return data.freeze();
+    }
+
+    @Override
+    public RowCursor scan(Flow flow, List<Object> keyPrefix) {
+        Optional<String> name =
+                flow.source() instanceof Source.Stored(StoreId id) ? SystemCatalog.nameOf(id) : Optional.empty();
+        if (name.isEmpty()) {
+            return data.scan(flow, keyPrefix);
+        }
+        Iterator<Object[]> rows = rowsOf(name.get()).iterator();
+        return Cursors.project(
+                Cursors.filter(Cursors.of(() -> rows.hasNext() ? rows.next() : null, List.of()), flow.filter()),
+                flow.columns());
+    }
+
+    @Override
+    public void close() {
+        data.close();
+    }
+
+    private List<Object[]> rowsOf(String name) {
+        if (!known.containsKey(name)) {
+            known.put(name, SystemCatalog.definitionOf(name).map(this::run).orElseGet(() -> facts.rowsOf(name)));
+        }
+        return known.get(name);
+    }
+
+    private List<Object[]> run(Relation query) {
+        try (RowCursor rows = runner.run(query, List.of(), this)) {
+            return Stream.generate(rows::next).takeWhile(Objects::nonNull).toList();
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package dev.shunt.system.dialect;
+
+import dev.shunt.sql.scan.TokenKind;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Properties;
+
+/** The functions that stand for SQL, from {@code functions.properties}. */
+final class Functions {
+    private static final Properties BODIES = load();
+
+    private Functions() {}
+
+    /** The arguments must have been rewritten. Empty if there is no such function. */
+    static Optional<Piece> call(String name, List<String> arguments) {
+        return Optional.ofNullable(BODIES.getProperty(name + "/" + arguments.size()))
+                .map(body -> new Piece.Done(
+                        "(" + Piece.join(Operands.rewrite(substitute(Piece.parse(body), arguments))) + ")"));
+    }
+
+    static boolean exists(String name) {
+        return BODIES.stringPropertyNames().stream().anyMatch(signature -> signature.startsWith(name + "/"));
+    }
+
+    static Piece require(String name, String... arguments) {
+        return call(name, List.of(arguments)).orElseThrow();
+    }
+
+    private static List<Piece> substitute(List<Piece> body, List<String> arguments) {
+        return body.stream()
+                .map(piece -> switch (piece) {
+                    case Piece.Token token
+                    when token.kind() == TokenKind.PLACEHOLDER ->
+                        new Piece.Done("(" + arguments.get(Integer.parseInt(token.value()) - 1) + ")");
+                    case Piece.Group group -> new Piece.Group(group.round(), substitute(group.pieces(), arguments));
+                    default -> piece;
+                })
+                .toList();
+    }
+
+    private static Properties load() {
+        try (InputStream file = Functions.class.getResourceAsStream("functions.properties")) {
+            var bodies = new Properties();
+            bodies.load(file);
+            return bodies;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,32 @@
+-- What Shunt says of itself. The tables' rows come from Facts, and every other system relation is a view over them.
+-- A name in quotes holds its schema too.
+
+CREATE TABLE "shunt.relations" (
+  oid BIGINT PRIMARY KEY, schema TEXT, name TEXT, kind TEXT, key_oid BIGINT, key_positions TEXT, key_columns TEXT);
+
+CREATE TABLE "shunt.columns" (
+  relation BIGINT, ordinal INT, name TEXT, base_type TEXT, type_precision INT, type_scale INT, not_null BOOLEAN,
+  default_value TEXT, PRIMARY KEY (relation, ordinal));
+
+CREATE TABLE "shunt.definitions" (name TEXT PRIMARY KEY, path TEXT, sql TEXT);
+
+CREATE TABLE "shunt.freshness" (
+  name TEXT PRIMARY KEY, state TEXT, commit_point BIGINT, lag_seconds DOUBLE PRECISION, seconds_left DOUBLE PRECISION);
+
+CREATE TABLE "shunt.sizes" (name TEXT PRIMARY KEY, estimated_rows BIGINT, estimated_bytes BIGINT);
+
+CREATE TABLE "shunt.nodes" (
+  node INT PRIMARY KEY, host TEXT, address TEXT, standing TEXT, up BOOLEAN, coordinator BOOLEAN, seat BOOLEAN,
+  shards_led INT, replicas INT, replicas_behind INT);
+
+CREATE TABLE "shunt.migrations" (
+  id BIGINT PRIMARY KEY, author TEXT, phase TEXT, started_at TIMESTAMP, seconds DOUBLE PRECISION,
+  estimated_seconds DOUBLE PRECISION, rows_read BIGINT, rows_written BIGINT, detail TEXT);
+
+CREATE TABLE "shunt.changes" (
+  migration BIGINT, name TEXT, action TEXT, class TEXT, reason TEXT, PRIMARY KEY (migration, name));
+
+CREATE MATERIALIZED VIEW "shunt.views" AS
+  SELECT name, state, commit_point, lag_seconds, estimated_rows, estimated_bytes
+  FROM shunt.relations JOIN shunt.freshness USING (name) LEFT JOIN shunt.sizes USING (name)
+  WHERE schema = 'public' AND kind = 'view';
