@@ -37,6 +37,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Fills: a cursor in the shard's state, upstream first](fill-cursors.md)
 - [A fill's tallies wait in a spool, and a large MIN or MAX is packed](spooled-fills.md)
 - [Revert without recomputing](retaining-the-prior-version.md)
+- [A held version is the transition, read through a second set of names](holding-a-version.md)
 - [Estimates come from samples taken on demand](estimates.md)
 - [A rebuild stops stores at a logged point, and is undone by filling them again](rebuilds.md)
 - [The command line's start-up counts toward time to live](command-start-up.md)
@@ -52,6 +53,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Giving PostgreSQL's answers, digit for digit](expressions-match-postgres.md)
 - [Turning subqueries into joins](subqueries.md)
 - [Ad-hoc queries run on one node, and never spill](ad-hoc-queries.md)
+- [Verify: the ad hoc operators, digests, and a disk to spill to](verify-and-diff.md)
+- [pg_catalog is SQL over a few tables, and its dialect is rewritten](system-tables.md)
 - [A lookup in a join view traces its key upstream](lookups-in-join-views.md)
 - [One scanner for the parser and the session](one-scanner.md)
 - [How ingest statements are bound](ingest-statements.md)

@@ -6,7 +6,8 @@ together, so something has to do the rest. All choices here were reasoned; none 
 **One node, bounded memory.** A distributed executor would be a second exchange beside the engine's, with its own
 failures, for a job that views already do better. So the node that was asked pulls rows through ordinary operators.
 All its queries share a fifth of the heap. One that needs more fails with `53200` and is told to become a view.
-Spilling was left out because it would compete with checkpoints for the disk. The price: `COUNT(*)` over a large table
+Spilling was left out because it would compete with checkpoints for the disk. (Only [verify and diff](verify-and-diff.md) spill.)
+The price: `COUNT(*)` over a large table
 sends one empty row for each row to that node.
 
 **Joins without statistics.** Always hashing the right input fails `small JOIN large` for memory. The join reads both

@@ -31,4 +31,5 @@ now interrupted only while it waits for a snapshot or pulls a row.
 not known at Execute, so the server looks at the next message's type: if it is Sync, it commits before it answers.
 
 **Surprise.** We took it that drivers need no `pg_catalog` for plain statements. The JDBC driver queries `pg_type` on
-meeting an INTERVAL, even just for `getColumnType`. `TypeLookups` answers those three queries.
+meeting an INTERVAL, even just for `getColumnType`. We first matched those three texts; now the
+[system tables](system-tables.md) answer them.

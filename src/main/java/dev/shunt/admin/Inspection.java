@@ -9,16 +9,7 @@ import java.util.Set;
  * They change nothing, and may take as long as it takes to read the rows.
  */
 public interface Inspection {
-    /** Takes {@code {}} and gives the {@link Subjects}. */
-    String SUBJECTS = "subjects";
-
-    /** Takes a {@link Request}, and gives a {@link Finding} of a view's rows against those that its inputs give. */
-    String VERIFY = "verify";
-
-    /** Takes a {@link Request}, and gives a {@link Finding} of the held version's rows against the live one's. */
-    String DIFF = "diff";
-
-    Set<String> COMMANDS = Set.of(SUBJECTS, VERIFY, DIFF);
+    Set<String> COMMANDS = Set.of(Protocol.SUBJECTS, Protocol.VERIFY, Protocol.DIFF);
 
     /**
      * @param views the live ones

@@ -39,7 +39,20 @@ public interface Protocol {
     String STATUS = "status";
 
     /** Takes {@code {}} and gives the live graph's {@link Sizes}. It samples every store, so do not poll it often. */
+    @Needs(Role.READ)
     String SIZES = "sizes";
+
+    /** Takes {@code {}} and gives the {@link Inspection.Subjects}. */
+    @Needs(Role.READ)
+    String SUBJECTS = "subjects";
+
+    /** Takes an {@link Inspection.Request}, and gives a finding of a view's rows against those that its inputs give. */
+    @Needs(Role.READ)
+    String VERIFY = "verify";
+
+    /** Takes an {@link Inspection.Request}, and gives a finding of the held version's rows against the live one's. */
+    @Needs(Role.READ)
+    String DIFF = "diff";
     /** Takes {@code {}} and gives a {@link History}. */
     @Needs(Role.READ)
     String HISTORY = "history";

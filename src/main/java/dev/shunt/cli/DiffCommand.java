@@ -26,7 +26,7 @@ final class DiffCommand implements Callable<Integer> {
             if (subjects.held().isEmpty()) {
                 return refuse("No version is held yet. Build one with shunt apply --hold.");
             }
-            List<Finding> findings = options.run(client, Inspection.DIFF, subjects.changed(), this::show);
+            List<Finding> findings = options.run(client, Protocol.DIFF, subjects.changed(), this::show);
             if (!client.subjects().held().equals(subjects.held())) {
                 return refuse("Migration " + subjects.held().get() + " was promoted or cancelled meanwhile.");
             }

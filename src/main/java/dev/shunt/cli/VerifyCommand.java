@@ -1,8 +1,8 @@
 package dev.shunt.cli;
 
-import dev.shunt.admin.Inspection;
 import dev.shunt.admin.Inspection.Finding;
 import dev.shunt.admin.Inspection.Verdict;
+import dev.shunt.admin.Protocol;
 import dev.shunt.client.AdminClient;
 import java.util.List;
 import java.util.Locale;
@@ -26,7 +26,7 @@ final class VerifyCommand implements Callable<Integer> {
     public Integer call() {
         try (AdminClient client = cluster.connect()) {
             List<Finding> findings =
-                    options.run(client, Inspection.VERIFY, client.subjects().views(), this::show);
+                    options.run(client, Protocol.VERIFY, client.subjects().views(), this::show);
             long wrong = InspectionOptions.count(findings, Verdict.DIFFERENT);
             long undecided = InspectionOptions.count(findings, Verdict.UNDECIDED);
             cluster.result(

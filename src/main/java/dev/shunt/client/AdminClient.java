@@ -133,7 +133,7 @@ public final class AdminClient implements AutoCloseable {
     }
 
     public Inspection.Subjects subjects() {
-        return call(Inspection.SUBJECTS, Map.of(), Inspection.Subjects.class, PLANNING);
+        return call(Protocol.SUBJECTS, Map.of(), Inspection.Subjects.class, PLANNING);
     }
 
     /** It waits for as long as the node answers logins. */

@@ -6,6 +6,7 @@ import dev.shunt.admin.Inspection.Request;
 import dev.shunt.admin.Inspection.Tally;
 import dev.shunt.admin.Inspection.Verdict;
 import dev.shunt.admin.Json;
+import dev.shunt.admin.Protocol;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.dataflow.Catalog;
@@ -40,7 +41,7 @@ final class Inspector {
     }
 
     String run(String command, String json) {
-        if (command.equals(Inspection.SUBJECTS)) {
+        if (command.equals(Protocol.SUBJECTS)) {
             return Json.write(subjects());
         }
         Request request = Json.read(json, Request.class);
@@ -51,7 +52,7 @@ final class Inspector {
                     SqlState.INVALID_PARAMETER_VALUE,
                     "it takes a name, a share above 0 and up to 1, and at most " + MAX_EXAMPLES + " examples");
         }
-        return Json.write(persist(request, command.equals(Inspection.VERIFY) ? this::verify : this::diff));
+        return Json.write(persist(request, command.equals(Protocol.VERIFY) ? this::verify : this::diff));
     }
 
     private Inspection.Subjects subjects() {

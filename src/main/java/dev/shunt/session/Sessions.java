@@ -32,7 +32,7 @@ public final class Sessions {
                 guarded,
                 client,
                 new TransactionBlock(transaction, settings, client),
-                new DataStatements(database, runner, transaction, client),
+                new DataStatements(guarded, runner, transaction, client),
                 settings,
                 cancellation);
     }
