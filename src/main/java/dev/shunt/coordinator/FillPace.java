@@ -15,8 +15,6 @@ import java.util.TreeMap;
  * that fills cannot starve. It may be wrong, so the times of epochs overrule all three.
  */
 final class FillPace {
-    private static final Duration LEAST_TARGET = Duration.ofMillis(800);
-    private static final Duration MOST_TARGET = Duration.ofMillis(1600);
 
     /** Beyond this the floor gives way, as it must have come from a wrong estimate. */
     private static final Duration TOO_LONG = Duration.ofSeconds(3);
@@ -29,7 +27,7 @@ final class FillPace {
     private static final long MOST_FIRST_ROWS = 100_000;
     private static final long MOST_FLOOR_ROWS = 20_000;
     private static final double FIRST_SECONDS = 0.5;
-    private static final double FLOOR_SECONDS = 0.15;
+
     private static final double CEILING_SECONDS = 4;
 
     private final Optional<Double> allowedRowsPerSecond;
@@ -45,13 +43,12 @@ final class FillPace {
     /** {@code plainEpoch} is how long the writes alone have been taking. */
     FillPace(Pacing pacing, long mostRows, Duration plainEpoch, Duration now) {
         allowedRowsPerSecond = pacing.allowedRowsPerSecond();
-        target = Duration.ofMillis(
-                Math.clamp(3 * plainEpoch.toMillis(), LEAST_TARGET.toMillis(), MOST_TARGET.toMillis()));
+        target = Duration.ofMillis(Math.round(1000 * Pacing.targetSeconds(plainEpoch.toMillis() / 1000.0)));
         this.mostRows = mostRows;
         surcharges = new TreeMap<>(pacing.surcharges());
         double rate = pacing.rowsPerSecond();
         ceiling = Math.clamp(CEILING_SECONDS * rate, 1, mostRows);
-        floor = Math.clamp(Math.min(FLOOR_SECONDS * rate, MOST_FLOOR_ROWS), 1, ceiling);
+        floor = Math.clamp(Math.min(Pacing.FLOOR_SECONDS * rate, MOST_FLOOR_ROWS), 1, ceiling);
         lowestFloor = Math.max(1, floor / 32);
         rows = Math.clamp(Math.min(FIRST_SECONDS * rate, MOST_FIRST_ROWS), floor, ceiling);
         lastPieceAt = now.minus(GAP_WITHIN_SHARE);

@@ -38,6 +38,11 @@ final class TrafficMeter {
         }
     }
 
+    /** Writers that are held back have not ended, though nothing is committed. */
+    void writersWait(Duration now) {
+        lastWriteAt = now;
+    }
+
     void skipEpoch(Duration now) {
         lastEpochAt = now;
     }

@@ -69,6 +69,9 @@ final class WriteIntake {
 
     void review() {
         send();
+        if (!queue.isEmpty()) {
+            pace.meter().writersWait(term.loop().now());
+        }
         queue.removeIf(waiting -> !waiting.admitted
                 && term.loop().since(waiting.since).compareTo(LONGEST_WAIT) > 0
                 && waiting.result.complete(new WriteResult.NotTaken(isDiskFull() ? Reason.DISK_FULL : Reason.BEHIND)));

@@ -51,10 +51,7 @@ final class Contents {
 
     /** A store that starts with rows is taken to stay as it is. Any other must have been {@link #define defined}. */
     Sample of(StoreId store) {
-        return stores.computeIfAbsent(
-                store,
-                _ -> Sample.of(
-                        scope.store(store), scope.holderOf(store).map(runs::get).orElse(List.of())));
+        return stores.computeIfAbsent(store, _ -> Sample.of(scope.store(store), heldRuns(store)));
     }
 
     Supply of(Source source) {
@@ -85,6 +82,20 @@ final class Contents {
     /** The bytes of an entry that a feed writes, given the rows that it feeds. */
     static double entryBytes(Store store, Sample fed) {
         return ENTRY_BYTES + fed.rowBytes() * (store instanceof Store.Groups ? 1 : 1.5);
+    }
+
+    /** The entries that a store starts with. */
+    double heldEntries(StoreId store) {
+        return heldRuns(store).stream().mapToDouble(EntryRun::entries).sum();
+    }
+
+    /** The mean size of those, as they are stored. */
+    double heldEntryBytes(StoreId store) {
+        return heldRuns(store).stream().mapToDouble(EntryRun::bytes).sum() / Math.max(1, heldEntries(store));
+    }
+
+    private List<EntryRun> heldRuns(StoreId store) {
+        return scope.holderOf(store).map(runs::get).orElse(List.of());
     }
 
     private static Sample ranked(Store.Ranking ranking, Sample rows) {

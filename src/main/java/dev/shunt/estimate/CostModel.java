@@ -98,12 +98,16 @@ public final class CostModel {
         double workSeconds = stepsPerShard / speed.stepsPerSecond();
         double waitSeconds = EPOCHS_OF_WAITING * observed.traffic().epochSeconds();
         double seconds = speed.overheadSeconds() + waitSeconds + workSeconds / share;
+        // Fills give way to writes, so on a cluster that is nearly saturated a few more writes slow them many times
+        // over.
+        double leastShare =
+                Math.min(share, Pacing.shareInABurst(observed.traffic().epochSeconds()));
         double rowsWritten = count.total(work -> work.rowsWrittenIn(seconds));
 
         var fanOut = new FanOut(count);
         var estimate = new Estimate(
                 seconds,
-                upperSeconds(seconds, speed),
+                upperSeconds(speed.overheadSeconds() + waitSeconds + workSeconds / leastShare, speed),
                 (long) count.fills().values().stream()
                         .mapToDouble(Contents.Supply::entriesRead)
                         .sum(),

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The part of a transition that is work: the feeds that it adds to the live dataflow. */
 public final class Scope {
@@ -38,11 +39,12 @@ public final class Scope {
         }
     }
 
-    /** The live stores whose rows the added feeds will meet. */
+    /** The live stores whose rows the added feeds will read or write. */
     public List<StoreId> sampled() {
-        return added.values().stream()
+        Stream<StoreId> read = added.values().stream()
                 .flatMap(List::stream)
-                .flatMap(feed -> storesOf(feed.flow().source()).stream())
+                .flatMap(feed -> storesOf(feed.flow().source()).stream());
+        return Stream.concat(read, added.keySet().stream())
                 .flatMap(store -> holderOf(store).stream())
                 .distinct()
                 .toList();

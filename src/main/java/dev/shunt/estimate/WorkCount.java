@@ -19,6 +19,8 @@ import java.util.function.ToDoubleFunction;
 final class WorkCount {
     /** A change takes one row back and gives another. */
     static final int ROWS_OF_A_CHANGE = 2;
+    /** A smaller store may owe its entries to the writes that are yet to come. */
+    private static final double LEAST_ENTRIES = 10_000;
 
     /** One added feed, and what it does for each row of its source. */
     record Edge(Feed feed, StoreId target, Contents.Supply supply, double feedSteps, Writes writes) {
@@ -39,7 +41,11 @@ final class WorkCount {
     static final class StoreWork {
         double steps;
         double rowsWritten;
+        double entries;
         double entryBytes;
+        /** What an entry holds already. It is written whole, whatever part of it changes. */
+        double heldEntryBytes;
+
         double bulkBytes;
         double upkeepSteps;
         double changesPerSecond;
@@ -52,8 +58,12 @@ final class WorkCount {
             return rowsWritten + changesPerSecond * seconds;
         }
 
+        /** A checkpoint holds an entry once, however often it was written, and there is about one a second. */
         double bytesWrittenIn(double seconds) {
-            return rowsWrittenIn(seconds) * entryBytes + bulkBytes;
+            double rewritten = Math.min(changesPerSecond * seconds, Math.max(entries, LEAST_ENTRIES) * (1 + seconds));
+            return (rowsWritten + rewritten) * entryBytes
+                    + (Math.min(rowsWritten, entries) + rewritten) * heldEntryBytes
+                    + bulkBytes;
         }
     }
 
@@ -130,6 +140,10 @@ final class WorkCount {
         if (scope.holderOf(store.id()).isEmpty()) {
             contents.define(store, feeds, given);
             work.skew = skew(store);
+            work.entries = rowsOf(store.id());
+        } else {
+            work.heldEntryBytes = contents.heldEntryBytes(store.id());
+            work.entries = contents.heldEntries(store.id());
         }
         scope.holderOf(store.id())
                 .ifPresent(holder -> work.changesPerSecond = observed.traffic().of(holder));

@@ -6,16 +6,18 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.estimate.sample.KeyCounts;
 import dev.shunt.estimate.sample.Sample;
 import java.util.ArrayList;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * What one feed puts into a shard's state.
  *
  * @param spooled the rows that wait in a spool, where the tallies of a fill of groups stay until its scan ends
  * @param groups the groups that draining the spool writes
- * @param packed the values of a MINIMUM or MAXIMUM that share an entry
+ * @param valueBytes the size of the values that each MINIMUM and MAXIMUM keeps
  * @param ofAChange the entries that the same rows write if they come as changes, which are neither spooled nor packed
  */
-record Writes(double entries, double spooled, double groups, double packed, double ofAChange) {
+record Writes(double entries, double spooled, double groups, double valueBytes, double ofAChange) {
     /** About how many rows a shard feeds in an epoch. */
     private static final double ROWS_OF_AN_EPOCH = 100_000;
 
@@ -29,8 +31,6 @@ record Writes(double entries, double spooled, double groups, double packed, doub
 
     /** What the engine takes from a fill's budget for each group that it drains. */
     private static final int CHARGE_OF_A_GROUP = 3;
-
-    private static final double BYTES_OF_A_VALUE = 8;
 
     /** {@code given} is what the feed gives for {@code sourceRows} rows. */
     static Writes of(Store store, Feed feed, Sample given, double sourceRows, int shards) {
@@ -46,7 +46,10 @@ record Writes(double entries, double spooled, double groups, double packed, doub
         var keys = new KeyCounts(fed, groups.keyColumns());
         double count = keys.distinct();
         double epochs = Math.ceil(sourceRows / (ROWS_OF_AN_EPOCH * shards));
-        double overflowing = overflowingValues(groups, feed, fed, count);
+        Map<Integer, Double> values = valuesOfExtremes(groups, feed, fed);
+        double overflowing = values.values().stream()
+                .mapToDouble(kept -> Math.max(0, kept - count * VALUES_IN_A_GROUP))
+                .sum();
         // Changes write a group once in each epoch that meets it.
         double met = epochs * count * -Math.expm1(-fed.size() / epochs / count);
         double changed = Math.max(count, Math.min(met, keys.keysOfRuns())) + overflowing;
@@ -56,7 +59,11 @@ record Writes(double entries, double spooled, double groups, double packed, doub
         double sent = Math.min(keys.keysOfRuns(), count < GROUPS_ADDED_UP ? count * shards * epochs : fed.size());
         double packed = Math.min(overflowing, count * VALUES_IN_A_PACK);
         double packs = Math.min(count, packed);
-        return new Writes(count + packs + overflowing - packed, Math.max(sent, overflowing), count, packed, changed);
+        double valueBytes = values.entrySet().stream()
+                .mapToDouble(column -> column.getValue() * fed.valueBytes(column.getKey()))
+                .sum();
+        return new Writes(
+                count + packs + overflowing - packed, Math.max(sent, overflowing), count, valueBytes, changed);
     }
 
     private static Writes asChanges(double entries) {
@@ -64,16 +71,16 @@ record Writes(double entries, double spooled, double groups, double packed, doub
     }
 
     Writes dividedBy(double rows) {
-        return new Writes(entries / rows, spooled / rows, groups / rows, packed / rows, ofAChange / rows);
+        return new Writes(entries / rows, spooled / rows, groups / rows, valueBytes / rows, ofAChange / rows);
     }
 
     double steps() {
         return entries * Steps.WRITE + spooled * Steps.SPOOL;
     }
 
-    /** Those of spools and packs. A spooled row is only a key and amounts, so half an entry is allowed for it. */
+    /** Those of spools and extremes. A spooled row is only a key and amounts, so half an entry is allowed for it. */
     double bulkBytes(double entryBytes) {
-        return spooled / 2 * entryBytes + packed * BYTES_OF_A_VALUE;
+        return spooled / 2 * entryBytes + valueBytes;
     }
 
     /** What the engine takes from its budget for draining the spool. */
@@ -81,8 +88,9 @@ record Writes(double entries, double spooled, double groups, double packed, doub
         return spooled + CHARGE_OF_A_GROUP * groups;
     }
 
-    private static double overflowingValues(Store.Groups groups, Feed feed, Sample fed, double count) {
-        double values = 0;
+    /** For each column that is fed to a MINIMUM or MAXIMUM, how many values all groups together keep. */
+    private static Map<Integer, Double> valuesOfExtremes(Store.Groups groups, Feed feed, Sample fed) {
+        var values = new TreeMap<Integer, Double>();
         for (Accumulator accumulator : groups.accumulators()) {
             int column = feed.accumulators().indexOf(accumulator.id());
             if (column >= 0
@@ -90,7 +98,7 @@ record Writes(double entries, double spooled, double groups, double packed, doub
                             || accumulator.kind() == Accumulator.Kind.MAXIMUM)) {
                 var columns = new ArrayList<>(groups.keyColumns());
                 columns.add(groups.keyWidth() + column);
-                values += Math.max(0, new KeyCounts(fed, columns).distinct() - count * VALUES_IN_A_GROUP);
+                values.put(columns.getLast(), new KeyCounts(fed, columns).distinct());
             }
         }
         return values;

@@ -1,6 +1,7 @@
 package dev.shunt.estimate;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.shunt.admin.Budget;
 import dev.shunt.admin.Estimate;
@@ -12,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,6 +78,39 @@ class CostModelTest {
     void anEditOfLiveGroupsIsEstimatedFromThem() {
         rig.migrate(rig.plan(with("SELECT region, amount, count(*) FROM orders GROUP BY region, amount")));
         assertFits(rig.plan(with("SELECT region, count(*) FROM orders GROUP BY region")));
+    }
+
+    @Test
+    void anAggregateThatIsAddedToWideGroupsIsChargedForRewritingThem() {
+        String wide = IntStream.range(2, 40)
+                .mapToObj(i -> "sum(amount %% %d) AS s%d, ".formatted(100 * i, i))
+                .collect(Collectors.joining());
+
+        assertThat(diskOfOneMoreSum(wide)).isGreaterThan(2 * diskOfOneMoreSum(""));
+    }
+
+    private long diskOfOneMoreSum(String others) {
+        String query = "SELECT customer, " + others + "count(*) AS n MORE FROM orders GROUP BY customer";
+        rig.migrate(rig.plan(TABLES));
+        rig.migrate(rig.plan(with(query.replace("MORE", ""))));
+        return rig.forecast(rig.plan(with(query.replace("MORE", ", sum(region) AS r"))))
+                .estimate()
+                .basis()
+                .diskBytes();
+    }
+
+    @Test
+    void theBoundWidensWhereWritesLeaveOnlyTheFloor() {
+        Plan plan = rig.plan(with("SELECT region, amount, count(*) FROM orders GROUP BY region, amount"));
+
+        assertThat(allowanceBeyondTheDoubt(plan, 0.1)).isCloseTo(0, within(1e-6));
+        assertThat(allowanceBeyondTheDoubt(plan, 1.0)).isGreaterThan(1);
+    }
+
+    private double allowanceBeyondTheDoubt(Plan plan, double epochSeconds) {
+        Estimate estimate = rig.forecast(plan, new Observations.Traffic(1, epochSeconds, Map.of()), Budget.UNLIMITED)
+                .estimate();
+        return estimate.upperSeconds() - CostModel.upperSeconds(estimate.seconds(), Speed.FIRST_GUESS);
     }
 
     @Test

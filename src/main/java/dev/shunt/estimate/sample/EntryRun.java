@@ -4,6 +4,7 @@ import dev.shunt.storage.StateReader;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Entries that are neighbours in one shard's space.
@@ -13,6 +14,17 @@ import java.util.List;
 public record EntryRun(List<byte[]> keys, List<byte[]> values, double weight) {
     public EntryRun scaled(double factor) {
         return new EntryRun(keys, values, weight * factor);
+    }
+
+    public double entries() {
+        return weight * keys.size();
+    }
+
+    public double bytes() {
+        return weight
+                * Stream.concat(keys.stream(), values.stream())
+                        .mapToLong(part -> part.length)
+                        .sum();
     }
 
     /** A state in which every space holds just these entries. */
