@@ -3,6 +3,7 @@ package dev.shunt.demo;
 import dev.shunt.admin.Inspection;
 import dev.shunt.admin.Inspection.Finding;
 import dev.shunt.admin.Inspection.Verdict;
+import dev.shunt.admin.Protocol;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.Inspections;
 import dev.shunt.workload.Marks;
@@ -36,7 +37,7 @@ final class Answers {
     String verified(List<String> views) {
         List<Finding> findings = Inspections.run(
                 admin,
-                Inspection.VERIFY,
+                Protocol.VERIFY,
                 views.stream()
                         .map(view -> new Inspection.Request(view, 1, 0, 0))
                         .toList(),
