@@ -39,6 +39,9 @@ final class Runner {
     private final Register register;
     private final Thread thread;
     private volatile Activity activity = STARTING;
+    /** The revision that {@link #activity} is true of. */
+    private volatile long revision;
+
     private volatile boolean stopped;
 
     private Runner(String name, Database database, Register register) {
@@ -65,7 +68,7 @@ final class Runner {
 
     Optional<SourceStatus> status() {
         return register.read(name).record().map(record -> {
-            Activity now = record.removed() ? REMOVED : activity;
+            Activity now = record.removed() ? REMOVED : record.revision() == revision ? activity : STARTING;
             return new SourceStatus(
                     name,
                     record.spec().kind(),
@@ -91,17 +94,23 @@ final class Runner {
     }
 
     private void runOnce(Register.Entry entry) {
+        SourceRecord record = entry.record().orElseThrow();
+        if (record.revision() != revision) {
+            show(STARTING);
+            revision = record.revision();
+        }
+        Catalog catalog = database.recentCatalog();
         try (var sink = new Sink(database, register, entry, this::show)) {
             sink.claim();
-            read(entry.record().orElseThrow(), sink);
+            read(record, sink);
         } catch (Halt halt) {
-            pauseAfter(halt);
+            pauseAfter(halt, catalog);
         } catch (SqlException clusterTrouble) {
-            pauseAfter(Halt.retrying(clusterTrouble.getMessage()));
+            pauseAfter(Halt.retrying(clusterTrouble.getMessage()), catalog);
         } catch (RuntimeException bug) {
             // Left uncaught it would end this node, and then each coordinator that took over.
             LOG.error("source {} failed", name, bug);
-            pauseAfter(Halt.stopped("internal error: " + bug));
+            pauseAfter(Halt.stopped("internal error: " + bug), catalog);
         }
     }
 
@@ -110,16 +119,17 @@ final class Runner {
         record.spec().kafka().ifPresent(brokers -> KafkaReader.run(brokers, sink));
     }
 
-    private void pauseAfter(Halt halt) {
-        long version = register.version(name);
-        Catalog catalog = database.recentCatalog();
+    private void pauseAfter(Halt halt, Catalog catalog) {
         show(new Activity(halt.state(), halt.getMessage(), Optional.empty()));
         Duration pause = halt.state() == State.STOPPED
                 ? RETRY_STOPPED_AFTER
                 : halt.state() == State.RETRYING ? RETRY_AFTER : POLL;
         await(
                 pause,
-                () -> register.version(name) != version
+                () -> register.read(name)
+                                .record()
+                                .filter(record -> record.revision() == revision)
+                                .isEmpty()
                         || !database.recentCatalog().tables().equals(catalog.tables()));
     }
 

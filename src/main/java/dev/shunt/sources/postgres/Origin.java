@@ -20,7 +20,7 @@ record Origin(Target target, long oid, List<String> columns, String select) {
                    coalesce(to_jsonb(t) ->> 'rowfilter', 'true'), coalesce(to_jsonb(t) -> 'attnames', 'null'),
                    p.pubinsert AND p.pubupdate AND p.pubdelete AND p.pubtruncate
             FROM pg_publication p JOIN pg_publication_tables t USING (pubname)
-            JOIN pg_class c ON c.oid = format('%I.%I', schemaname, tablename)::regclass
+            JOIN pg_namespace n ON nspname = schemaname JOIN pg_class c ON relnamespace = n.oid AND relname = tablename
             WHERE pubname = ? AND c.oid = to_regclass(?)""";
 
     private static final String COLUMNS = """

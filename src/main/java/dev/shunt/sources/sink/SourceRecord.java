@@ -8,13 +8,20 @@ import java.util.Optional;
  * All that the log knows of a source. The declaration shares a bookmark with the position, so changing it fences a
  * reader that still works from the old one.
  *
+ * @param revision counts the commands that have changed it
  * @param position the reader's own JSON
  * @param wasReset until there is a position again: the rows in its tables are its own, and may be replaced
  */
 public record SourceRecord(
-        SourceSpec spec, boolean removed, Optional<String> position, boolean wasReset, long changes, long rejected) {
+        long revision,
+        SourceSpec spec,
+        boolean removed,
+        Optional<String> position,
+        boolean wasReset,
+        long changes,
+        long rejected) {
     public static SourceRecord of(SourceSpec spec) {
-        return new SourceRecord(spec, false, Optional.empty(), false, 0, 0);
+        return new SourceRecord(0, spec, false, Optional.empty(), false, 0, 0);
     }
 
     public <P> Optional<P> positionAs(Class<P> type) {
@@ -22,19 +29,25 @@ public record SourceRecord(
     }
 
     public SourceRecord declare(SourceSpec next) {
-        return new SourceRecord(next, false, position, wasReset, changes, rejected);
+        return new SourceRecord(revision + 1, next, false, position, wasReset, changes, rejected);
     }
 
     public SourceRecord remove() {
-        return new SourceRecord(spec, true, position, wasReset, changes, rejected);
+        return new SourceRecord(revision + 1, spec, true, position, wasReset, changes, rejected);
     }
 
     public SourceRecord reset() {
-        return new SourceRecord(spec, removed, Optional.empty(), true, 0, 0);
+        return new SourceRecord(revision + 1, spec, removed, Optional.empty(), true, 0, 0);
     }
 
     SourceRecord advance(Object next, long moreChanges, long moreRejected) {
         return new SourceRecord(
-                spec, removed, Optional.of(Json.write(next)), false, changes + moreChanges, rejected + moreRejected);
+                revision,
+                spec,
+                removed,
+                Optional.of(Json.write(next)),
+                false,
+                changes + moreChanges,
+                rejected + moreRejected);
     }
 }

@@ -1,0 +1,111 @@
+package dev.shunt.sources;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.shunt.testing.Ports;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** A real Kafka broker in a process of its own, run from the tests' class path. */
+final class KafkaBroker implements AutoCloseable {
+    private static final String SETTINGS = """
+            process.roles=broker,controller
+            node.id=1
+            controller.quorum.voters=1@127.0.0.1:%2$d
+            listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d
+            controller.listener.names=CONTROLLER
+            log.dirs=%3$s
+            offsets.topic.replication.factor=1
+            transaction.state.log.replication.factor=1
+            transaction.state.log.min.isr=1
+            transaction.state.log.num.partitions=1
+            log.cleaner.dedupe.buffer.size=2097152
+            """;
+
+    private final int port = Ports.reserve(2);
+    private final Path folder;
+    private final Process process;
+
+    /** Does not wait for it to serve; its clients do. */
+    KafkaBroker(Path folder) throws IOException {
+        this.folder = Files.createDirectories(folder);
+        String settings = Files.writeString(
+                        folder.resolve("server.properties"), SETTINGS.formatted(port, port + 1, folder.resolve("data")))
+                .toString();
+        Process format = java("kafka.tools.StorageTool", "format", "-c", settings, "--cluster-id=" + Uuid.randomUuid());
+        if (format.onExit().join().exitValue() != 0) {
+            throw new IOException(
+                    "Kafka's folder was not formatted: " + Files.readString(folder.resolve("log"), UTF_8));
+        }
+        process = java("kafka.Kafka", settings);
+        Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+    }
+
+    String address() {
+        return "127.0.0.1:" + port;
+    }
+
+    void createTopic(String name, int partitions) throws ExecutionException, InterruptedException {
+        try (Admin admin = admin()) {
+            admin.createTopics(List.of(new NewTopic(name, partitions, (short) 1)))
+                    .all()
+                    .get();
+        }
+    }
+
+    /** As retention would. */
+    void deleteRecordsBefore(String topic, long offset) throws ExecutionException, InterruptedException {
+        try (Admin admin = admin()) {
+            admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(offset)))
+                    .all()
+                    .get();
+        }
+    }
+
+    Producer<String, String> producer(Map<String, Object> settings) {
+        var all = new HashMap<String, Object>(settings);
+        all.put("bootstrap.servers", address());
+        // A new topic refuses the first batch until it has a leader, and later ones must not pass that.
+        all.put("max.in.flight.requests.per.connection", 1);
+        return new KafkaProducer<>(all, new StringSerializer(), new StringSerializer());
+    }
+
+    @Override
+    public void close() {
+        process.destroyForcibly().onExit().join();
+    }
+
+    private Admin admin() {
+        return Admin.create(Map.of("bootstrap.servers", address()));
+    }
+
+    private Process java(String... arguments) throws IOException {
+        var command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx512m",
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
+                "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
+                "-cp",
+                System.getProperty("java.class.path")));
+        command.addAll(List.of(arguments));
+        return new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(folder.resolve("log").toFile())
+                .start();
+    }
+}

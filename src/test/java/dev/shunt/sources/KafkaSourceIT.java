@@ -1,0 +1,155 @@
+package dev.shunt.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.admin.SourceSpec;
+import dev.shunt.admin.SourceSpec.Format;
+import dev.shunt.admin.SourceStatus.State;
+import dev.shunt.testing.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a Kafka source makes of a real broker's records, on one node. */
+class KafkaSourceIT {
+    private static final String GRAPH = SourceRig.REJECTS + """
+            CREATE TABLE plain (id INT PRIMARY KEY, name TEXT);
+            CREATE TABLE captured (id INT PRIMARY KEY, name TEXT, price NUMERIC(8, 2));
+            CREATE TABLE expiring (id INT PRIMARY KEY);
+            CREATE TABLE narrow (id INT PRIMARY KEY, amount SMALLINT);
+            """;
+
+    @TempDir
+    private static Path folder;
+
+    private static KafkaBroker broker;
+    private static SourceRig rig;
+    private static Producer<String, String> producer;
+
+    @BeforeAll
+    static void start() throws IOException {
+        broker = new KafkaBroker(folder.resolve("kafka"));
+        rig = new SourceRig(LocalCluster.start(folder, 1));
+        rig.cluster.apply(GRAPH);
+        producer = broker.producer(Map.of());
+    }
+
+    @AfterAll
+    static void stop() {
+        producer.close();
+        rig.close();
+        broker.close();
+    }
+
+    @AfterEach
+    void forgetSources() {
+        rig.forgetAll();
+    }
+
+    @Test
+    void upsertsAndTombstonesLandAndAbortedRecordsDoNot() throws Exception {
+        follow("plain", Format.JSON, Optional.empty());
+        rig.await("source", State.RETRYING, "no topic plain");
+        broker.createTopic("plain", 3);
+        for (int id = 1; id <= 4; id++) {
+            send("plain", "" + id, "{\"id\": %d, \"name\": \"old\"}".formatted(id));
+        }
+        try (Producer<String, String> undecided = broker.producer(Map.of("transactional.id", "undecided"))) {
+            undecided.initTransactions();
+            undecided.beginTransaction();
+            undecided
+                    .send(new ProducerRecord<>("plain", "1", "{\"id\": 1, \"name\": \"aborted\"}"))
+                    .get();
+            undecided.abortTransaction();
+        }
+        send("plain", "2", "{\"id\": 2, \"name\": \"new\"}");
+        send("plain", "3", null);
+        send("plain", "1", "{\"id\": 5, \"name\": \"last\"}");
+        rig.awaitRows("SELECT * FROM plain ORDER BY id", "1 old", "2 new", "4 old", "5 last");
+        assertThat(rig.status("source").changes()).isEqualTo(7);
+    }
+
+    @Test
+    void debeziumsChangesLandAndWhatCannotBeReadGoesToRejects() throws Exception {
+        broker.createTopic("captured", 1);
+        send("captured", "{\"id\":9}", "{\"op\":\"r\",\"after\":{\"id\":9}}");
+        send("captured", null, "{\"op\":\"t\"}");
+        send("captured", "{\"id\":1}", "{\"op\":\"c\",\"after\":{\"id\":1,\"name\":\"large\",\"price\":\"1.50\"}}");
+        send("captured", "{\"id\":2}", "{\"op\":\"c\",\"after\":{\"id\":2}}");
+        send("captured", "{\"id\":3}", "garbage\0");
+        send("captured", "{\"id\":2}", "{\"op\":\"d\",\"before\":{\"id\":2}}");
+        follow("captured", Format.DEBEZIUM, Optional.of("rejects"));
+        rig.awaitRows("SELECT * FROM captured", "1 large 1.50");
+        rig.awaitRows("SELECT place, record FROM rejects", "captured, partition 0, offset 4 garbage\uFFFD");
+
+        send("captured", "{\"id\":1}", """
+                {"op":"u","after":{"id":1,"name":"__debezium_unavailable_value","price":"2"}}""");
+        rig.awaitRows("SELECT * FROM captured", "1 large 2.00");
+    }
+
+    @Test
+    void aRecordThatDoesNotFitStopsTheSourceThereUntilTheTableIsWidened() throws Exception {
+        broker.createTopic("narrow", 1);
+        send("narrow", null, "{\"id\": 1, \"amount\": 1}");
+        send("narrow", null, "{\"id\": 2, \"amount\": 70000}");
+        send("narrow", null, "{\"id\": 3, \"amount\": 3}");
+        follow("narrow", Format.JSON, Optional.empty());
+        rig.await("source", State.STOPPED, "narrow, partition 0, offset 1: column amount");
+        rig.awaitRows("SELECT id FROM narrow", "1");
+
+        rig.cluster.apply(GRAPH.replace("SMALLINT", "INT"));
+        rig.awaitRows("SELECT sum(amount) FROM narrow", "70004");
+        assertThat(rig.status("source").changes()).isEqualTo(3);
+    }
+
+    @Test
+    void recordsThatExpiredUnreadStopTheSource() throws Exception {
+        broker.createTopic("expiring", 1);
+        send("expiring", null, "{\"id\": 1}");
+        follow("expiring", Format.JSON, Optional.empty());
+        rig.awaitRows("SELECT id FROM expiring", "1");
+        rig.declare(Map.of());
+        send("expiring", null, "{\"id\": 2}");
+        send("expiring", null, "{\"id\": 3}");
+        broker.deleteRecordsBefore("expiring", 2);
+
+        follow("expiring", Format.JSON, Optional.empty());
+        rig.await("source", State.STOPPED, "no longer has the offsets");
+        rig.admin.resetSource("source");
+        rig.awaitRows("SELECT id FROM expiring ORDER BY id", "1", "3");
+    }
+
+    @Test
+    void brokenCredentialsAreNotQuoted() throws IOException {
+        Path properties = Files.writeString(folder.resolve("client.properties"), """
+                security.protocol=SASL_PLAINTEXT
+                sasl.mechanism=PLAIN
+                sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required password=open sesame;
+                """);
+        var kafka = new SourceSpec.Kafka(
+                broker.address(), Format.JSON, Optional.of(properties.toString()), Optional.empty(), Optional.empty());
+        rig.declare(Map.of(
+                "source",
+                new SourceSpec(Map.of("plain", "plain"), Optional.empty(), Optional.empty(), Optional.of(kafka))));
+        rig.await("source", State.STOPPED, "refuses its settings");
+        assertThat(rig.status("source").detail()).doesNotContain("sesame");
+        assertThat(rig.cluster.folderOf(0).resolve("node.log")).content().doesNotContain("sesame");
+    }
+
+    private static void follow(String topic, Format format, Optional<String> rejects) {
+        rig.declare(Map.of("source", SourceRig.topic(broker, topic, format, rejects)));
+    }
+
+    private static void send(String topic, String key, String value) throws Exception {
+        producer.send(new ProducerRecord<>(topic, key, value)).get();
+    }
+}
