@@ -107,7 +107,7 @@ final class Runner {
             pauseAfter(halt, catalog);
         } catch (SqlException clusterTrouble) {
             pauseAfter(Halt.retrying(clusterTrouble.getMessage()), catalog);
-        } catch (RuntimeException bug) {
+        } catch (RuntimeException | LinkageError bug) {
             // Left uncaught it would end this node, and then each coordinator that took over.
             LOG.error("source {} failed", name, bug);
             pauseAfter(Halt.stopped("internal error: " + bug), catalog);

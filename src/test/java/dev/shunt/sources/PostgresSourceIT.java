@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,6 +34,7 @@ class PostgresSourceIT {
             CREATE TABLE early (id INT PRIMARY KEY, amount INT);
             CREATE TABLE late (id INT PRIMARY KEY, amount INT);
             CREATE TABLE occupied (id INT PRIMARY KEY, amount INT);
+            CREATE TABLE bulky (id INT PRIMARY KEY, body TEXT);
             CREATE TABLE guarded (id INT PRIMARY KEY);
             """;
     private static final String LARGE_TEXT = "(SELECT string_agg(md5(n::text), '') FROM generate_series(1, 400) n)";
@@ -67,7 +69,7 @@ class PostgresSourceIT {
     }
 
     @Test
-    void everyTypeArrivesTheSameByCopyAndByStream() {
+    void everyTypeArrivesTheSameByCopyAndByAStreamThatWasCut() {
         String rows = """
                 INSERT INTO kinds VALUES (%d, 'ours', true, -12.5, 0.1::float8 + 0.2, E'tab\\t, "é" \\\\ \\n', '0044-03-15 BC',
                     '2024-03-01 01:02:03.000004+05:30', '1 year 2 days -00:00:03.5'), (%d, NULL, NULL, NULL, 'NaN', '', NULL, NULL, NULL)""";
@@ -77,6 +79,7 @@ class PostgresSourceIT {
                 ALTER DATABASE %s SET intervalstyle = sql_standard""".formatted(upstream.value("SELECT current_database()")));
         upstream.execute(rows.formatted(1, 2));
         follow("kinds");
+        upstream.slots("pg_terminate_backend(active_pid)");
         upstream.execute(rows.formatted(3, 4));
         rig.awaitSame(
                 upstream, "SELECT id, flag, price, ratio, note, day, seen::timestamp, span FROM kinds ORDER BY id");
@@ -171,6 +174,21 @@ class PostgresSourceIT {
         upstream.execute("ALTER TABLE occupied RENAME amount TO total; INSERT INTO occupied VALUES (1, 1)");
         rig.await("source", State.STOPPED, "no longer sends column amount");
         rig.awaitRows("SELECT id FROM occupied");
+    }
+
+    @Test
+    @Tag("long")
+    void moreThanANodeCanHoldStopsTheSourceAndNotTheNode() {
+        String insert = "INSERT INTO bulky SELECT n, repeat('0123456789', %d) FROM generate_series(1, %d) n";
+        upstream.execute("CREATE TABLE bulky (id INT PRIMARY KEY, body TEXT COMPRESSION lz4)");
+        follow("bulky");
+        upstream.execute(insert.formatted(100_000, 100));
+        rig.await("source", State.STOPPED, "the most that commits as one");
+        rig.awaitRows("SELECT id FROM bulky");
+
+        upstream.execute("TRUNCATE bulky;" + insert.formatted(300_000, 500));
+        rig.admin.resetSource("source");
+        rig.await("source", State.STOPPED, "a row may take at most");
     }
 
     @Test

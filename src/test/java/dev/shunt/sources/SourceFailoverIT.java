@@ -117,7 +117,7 @@ class SourceFailoverIT {
             rig.await("bank", State.COPYING, "rows of statements");
             rig.cluster.signal("STOP", coordinator);
             assertThat(upstream.value("SELECT count(*) FROM pg_stat_activity WHERE datname = current_database()"
-                            + " AND xact_start IS NOT NULL AND query LIKE 'SELECT \"id\"%statements%'"))
+                            + " AND xact_start IS NOT NULL AND query LIKE 'COPY %statements%'"))
                     .as("copies that are under way")
                     .isEqualTo("1");
             // The dead node has copied these already, and the next snapshot will not mention them.
@@ -168,6 +168,7 @@ class SourceFailoverIT {
             assertThat(rig.query("SELECT * FROM by_moves ORDER BY 1"))
                     .isEqualTo(upstream.query("SELECT moves, count(*) FROM savings GROUP BY 1 ORDER BY 1"));
         }
+        rig.await("meters", State.RETRYING, "Kafka");
     }
 
     /** The frozen node keeps its slot and its fetched records, and on waking tries to commit them. */

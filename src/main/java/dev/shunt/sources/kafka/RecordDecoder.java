@@ -36,7 +36,10 @@ final class RecordDecoder {
             return new Effect.Delete(keyOf(key));
         }
         if (!debezium) {
-            return upsert(document);
+            // Debezium's transform that flattens its envelope can mark a deletion in this way.
+            return document.payload().path("__deleted").asBoolean()
+                    ? new Effect.Delete(keyIn(document))
+                    : upsert(document);
         }
         String operation = document.payload().path("op").asText();
         return switch (operation) {

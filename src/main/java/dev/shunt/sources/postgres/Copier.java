@@ -6,7 +6,6 @@ import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -14,6 +13,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
 import org.postgresql.replication.ReplicationSlotInfo;
 
 /**
@@ -22,8 +22,6 @@ import org.postgresql.replication.ReplicationSlotInfo;
  * for each table just the transactions that its own copy holds.
  */
 final class Copier {
-    private static final int ROWS_PER_FETCH = 1_000;
-
     private final Server server;
     private final Sink sink;
     private Position position;
@@ -80,29 +78,29 @@ final class Copier {
         }
     }
 
+    /** COPY comes a row at a time. A cursor fetches a number of rows at once, and wide ones would exhaust the heap. */
     private void copy(Origin origin, Connection connection, long lsn) throws SQLException {
         Target target = origin.target();
         var layout = new RowLayout(target, origin.columns());
-        try (Statement statement = connection.createStatement()) {
-            statement.setEscapeProcessing(false);
-            statement.setFetchSize(ROWS_PER_FETCH);
-            try (ResultSet rows = statement.executeQuery(origin.select())) {
-                for (long count = 1; rows.next(); count++) {
-                    var tuple = new Tuple(Server.texts(rows, origin.columns().size()));
-                    try {
-                        sink.add(target.upsert(layout.row(tuple)));
-                    } catch (Unreadable why) {
-                        String place =
-                                "row %d of the copy of %s at %s".formatted(count, target.name(), Server.show(lsn));
-                        sink.reject(place, layout.describe("copy", tuple), why);
-                    }
-                    sink.endTransaction();
-                    if (sink.isDue()) {
-                        sink.commit(position);
-                        String detail = String.format(Locale.ROOT, "%,d rows of %s", count, target.name());
-                        sink.report(State.COPYING, detail, Optional.empty());
-                    }
-                }
+        CopyOut lines =
+                connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (" + origin.select() + ") TO STDOUT");
+        long count = 0;
+        for (byte[] line = lines.readFromCopy(); line != null; line = lines.readFromCopy()) {
+            count++;
+            Tuple tuple = Tuple.ofCopyLine(line, origin.columns().size());
+            try {
+                sink.add(target.upsert(layout.row(tuple)));
+            } catch (Unreadable why) {
+                String place = "row %d of the copy of %s at %s".formatted(count, target.name(), Server.show(lsn));
+                sink.reject(place, layout.describe("copy", tuple), why);
+            }
+            sink.endTransaction();
+            if (sink.isDue()) {
+                sink.commit(position);
+                sink.report(
+                        State.COPYING,
+                        String.format(Locale.ROOT, "%,d rows of %s", count, target.name()),
+                        Optional.empty());
             }
         }
     }

@@ -78,7 +78,7 @@ final class Server implements AutoCloseable {
         control.close();
     }
 
-    static String[] texts(ResultSet row, int width) throws SQLException {
+    private static String[] texts(ResultSet row, int width) throws SQLException {
         var texts = new String[width];
         for (int i = 0; i < width; i++) {
             texts[i] = row.getString(i + 1);

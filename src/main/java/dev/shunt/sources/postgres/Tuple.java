@@ -1,5 +1,6 @@
 package dev.shunt.sources.postgres;
 
+import dev.shunt.session.syntax.Text;
 import java.util.BitSet;
 
 /** A row as the server sends it: a text or null for each column, but nothing for large values that an update kept. */
@@ -7,13 +8,25 @@ final class Tuple {
     private final String[] texts;
     private final BitSet unchanged;
 
-    Tuple(String[] texts) {
-        this(texts, new BitSet(0));
-    }
-
     Tuple(String[] texts, BitSet unchanged) {
         this.texts = texts;
         this.unchanged = unchanged;
+    }
+
+    /** The server escapes every tab and line break in a value, and ends the line with a line feed. */
+    static Tuple ofCopyLine(byte[] line, int width) {
+        var texts = new String[width];
+        int start = 0;
+        for (int column = 0; column < width; column++) {
+            int end = start;
+            while (line[end] != '\t' && line[end] != '\n') {
+                end++;
+            }
+            boolean isNull = end - start == 2 && line[start] == '\\' && line[start + 1] == 'N';
+            texts[column] = isNull ? null : Text.unescape(line, start, end);
+            start = end + 1;
+        }
+        return new Tuple(texts, new BitSet(0));
     }
 
     String text(int column) {

@@ -12,9 +12,11 @@ import java.util.Optional;
 
 /** The changes since the last commit: whole transactions of the other system, and then perhaps part of one. */
 final class Batch {
-    private static final int DUE_AT_ROWS = 20_000;
     private static final int DUE_AT_BYTES = 2 << 20;
     private static final Duration DUE_AFTER = Duration.ofMillis(100);
+
+    /** What a change takes in the heap beyond its bytes. For narrow rows it is most of the total. */
+    private static final int OVERHEAD_BYTES = 64;
 
     private record Key(StoreId table, ByteBuffer key) {
         static Key of(RowChange change) {
@@ -40,9 +42,9 @@ final class Batch {
     }
 
     void add(RowChange change) {
-        bytes += change.key().length + change.row().length;
+        bytes += change.key().length + change.row().length + OVERHEAD_BYTES;
         if (bytes - whole.bytes > maxTransactionBytes) {
-            throw Halt.stopped(("the next transaction writes over %d bytes, which is the most that commits as one;"
+            throw Halt.stopped(("the next transaction takes over %d bytes, which is the most that commits as one;"
                             + " give the nodes more memory, or run shunt reset-source")
                     .formatted(maxTransactionBytes));
         }
@@ -66,8 +68,7 @@ final class Batch {
     }
 
     boolean isDue() {
-        return whole.rows >= DUE_AT_ROWS
-                || whole.bytes >= DUE_AT_BYTES
+        return whole.bytes >= DUE_AT_BYTES
                 || (whole.rows > 0 && System.nanoTime() - firstChangeAt > DUE_AFTER.toNanos());
     }
 

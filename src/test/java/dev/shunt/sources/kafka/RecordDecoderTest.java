@@ -128,6 +128,14 @@ class RecordDecoderTest {
                 .isInstanceOf(Unreadable.class);
     }
 
+    @Test
+    void aFlattenedRowMayBeMarkedAsDeleted() {
+        RecordDecoder decoder = decoder(Format.JSON, MONEY, null, null);
+        assertThat(value(decoder, "{\"id\":7,\"v\":1,\"__deleted\":\"false\"}")).isEqualTo("1.00");
+        assertThat(decoder.decode(null, "{\"id\":7,\"__deleted\":\"true\"}".getBytes(UTF_8)))
+                .isInstanceOf(Effect.Delete.class);
+    }
+
     private static String change(String json) {
         return "{\"before\":null,\"after\":{\"id\":1,\"v\":" + json + "},\"op\":\"c\"}";
     }
