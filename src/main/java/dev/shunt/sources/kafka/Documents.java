@@ -1,6 +1,8 @@
 package dev.shunt.sources.kafka;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
@@ -9,9 +11,11 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.shunt.sources.sink.Unreadable;
 import java.io.IOException;
+import java.util.Arrays;
 
 /**
- * Parses a topic's keys or its values. Kafka Connect by default wraps each as {@code {"schema": ..., "payload": ...}}.
+ * Parses a topic's keys or its values. Kafka Connect by default wraps each as {@code {"schema": ..., "payload": ...}},
+ * and the schema is most of the bytes, so one that is the same as the last is not parsed again.
  */
 final class Documents {
     /** {@code schema} is a missing node if there is none. */
@@ -23,16 +27,55 @@ final class Documents {
             .build()
             .readerFor(JsonNode.class);
 
+    /** The last wrapped document, up to where its payload begins. */
+    private byte[] opening = new byte[0];
+
+    private JsonNode schema = MissingNode.getInstance();
+
     Document parse(byte[] bytes) {
         try {
-            JsonNode whole = WHOLE.readValue(bytes);
-            return whole.size() == 2 && whole.has("schema") && whole.has("payload")
-                    ? new Document(whole.get("schema"), whole.get("payload"))
-                    : new Document(MissingNode.getInstance(), whole);
+            return parseAfterOpening(bytes);
         } catch (JsonProcessingException e) {
             throw new Unreadable("it is not JSON: " + e.getOriginalMessage());
         } catch (IOException | NumberFormatException e) {
             throw new Unreadable("it is not JSON: " + e.getMessage());
+        }
+    }
+
+    private Document parseAfterOpening(byte[] bytes) throws IOException {
+        int start = opening.length;
+        if (start > 0
+                && bytes.length > start
+                && bytes[bytes.length - 1] == '}'
+                && Arrays.equals(opening, 0, start, bytes, 0, start)) {
+            try {
+                return new Document(schema, WHOLE.readValue(bytes, start, bytes.length - 1 - start));
+            } catch (JsonProcessingException _) {
+                // More may follow the payload. Parsing the whole will tell.
+            }
+        }
+        JsonNode whole = WHOLE.readValue(bytes);
+        if (whole.size() != 2 || !whole.has("schema") || !whole.has("payload")) {
+            return new Document(MissingNode.getInstance(), whole);
+        }
+        schema = whole.get("schema");
+        opening = opening(bytes);
+        return new Document(schema, whole.get("payload"));
+    }
+
+    /** Empty unless the payload comes second and last, as it does from Kafka Connect. */
+    private static byte[] opening(byte[] wrapped) throws IOException {
+        try (JsonParser parser = WHOLE.createParser(wrapped)) {
+            parser.nextToken();
+            if (!"schema".equals(parser.nextFieldName())) {
+                return new byte[0];
+            }
+            parser.nextToken();
+            parser.skipChildren();
+            boolean second = "payload".equals(parser.nextFieldName()) && parser.nextToken() == JsonToken.START_OBJECT;
+            int start = (int) parser.currentTokenLocation().getByteOffset();
+            boolean last = second && parser.skipChildren().nextToken() == JsonToken.END_OBJECT;
+            return last && start > 0 ? Arrays.copyOf(wrapped, start) : new byte[0];
         }
     }
 }
