@@ -17,3 +17,22 @@ picocli's reflection, which no cache holds.
 
 **Choice.** The last row. The AOT cache would save another 60-90 ms, but making it takes 2.9 s and needs a live cluster to
 train against, so the first `apply` after each build would pay for it.
+
+## A second look
+Stamps showed that the command was still the largest part of a small change. The log of loaded classes gave one reason:
+**no archive held picocli**. Its class files are of Java 5, so its 172 classes were read and verified at every start.
+Medians of 11 alternating runs of an `apply` with nothing to do, on an overloaded machine:
+
+| | Wall | CPU |
+|---|--:|--:|
+| The class-data archive | 430 ms | 824 ms |
+| The AOT cache | 410 ms | 772 ms |
+| The AOT cache, with picocli rewritten to Java 8 class files | 298 ms | 612 ms |
+| The AOT cache, with picocli on the boot path, where it is not verified (chosen: no build step) | 301 ms | 636 ms |
+
+The cache is now made in the background after the first `apply`, which removes the objection above. The launcher starts
+fewer processes, the connection is made while the files are read, the definitions are sent once and as a parameter, and a
+short migration's reply is its end. Through the launcher that took 478 ms to 289, in runs that were not alternated.
+
+An empty JVM takes 36 ms there. What is left is picocli's, Jackson's and the driver's own start-up. A client without them,
+or one that stays resident, might save another 0.15 s; we did not build a second command line for that.

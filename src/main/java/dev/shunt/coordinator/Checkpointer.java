@@ -27,6 +27,7 @@ final class Checkpointer {
 
     private static final Duration LONGEST_GAP = Duration.ofSeconds(5);
     private static final Duration FRESH_FOR = Duration.ofMillis(200);
+    private static final Duration SHORT_WAIT = Duration.ofMillis(200);
     private static final double PRESSURE_THAT_FORCES = 0.35;
 
     private final Term term;
@@ -37,6 +38,7 @@ final class Checkpointer {
     private int unsavedEpochs;
     private Duration cutAt;
     private Duration recordedAt;
+    private Duration workedAt = Duration.ZERO;
     private double pressureAfterEpoch;
     private Optional<FillProgress> progress = Optional.empty();
 
@@ -48,9 +50,10 @@ final class Checkpointer {
         recordedAt = cutAt.minus(FRESH_FOR);
     }
 
-    /** Fills wait until after a replay, so only about half of an epoch that scanned would hold up the frontier. */
-    void worked(Duration took, boolean scanned, double pressure) {
-        unsavedWork = unsavedWork.plus(scanned ? took.dividedBy(2) : took);
+    /** Fills wait until after a replay, so theirs is work that a failover loses but that would not hold up the frontier. */
+    void worked(Duration took, boolean forFills, double pressure) {
+        workedAt = term.loop().now();
+        unsavedWork = unsavedWork.plus(forFills ? took.dividedBy(3) : took);
         unsavedEpochs++;
         pressureAfterEpoch = pressure;
     }
@@ -69,6 +72,13 @@ final class Checkpointer {
 
     boolean isFresh() {
         return !saving && (unsavedEpochs == 0 || term.loop().since(recordedAt).compareTo(FRESH_FOR) < 0);
+    }
+
+    /** A swap needs the next checkpoint, which could not be cut during an epoch that started before this one is recorded. */
+    boolean isWorthWaitingFor() {
+        return saving
+                && progress.filter(FillProgress::finished).isPresent()
+                && term.loop().since(workedAt).compareTo(SHORT_WAIT) < 0;
     }
 
     boolean isDue() {

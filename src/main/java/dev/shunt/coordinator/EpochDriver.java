@@ -2,6 +2,7 @@ package dev.shunt.coordinator;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
+import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.StoreId;
@@ -51,9 +52,13 @@ final class EpochDriver {
     private Optional<Stage> stage = Optional.empty();
     private Optional<FillPace> fills = Optional.empty();
     private Optional<Countdown> countdown = Optional.empty();
-    private Duration startedAt;
+    private Optional<Dataflow> unsent = Optional.empty();
+    private Duration writesTakenAt;
     private boolean busy = true;
+    private boolean scansEnded;
+    /** The scans have ended, and what they found has been judged. */
     private boolean filled;
+
     /** The end of the log when the stage was entered. Rows that were written by then count as old rows. */
     private CommitPoint judgedFrom = CommitPoint.START;
 
@@ -80,7 +85,7 @@ final class EpochDriver {
         checkpoints = new Checkpointer(term, roster, crew);
         epoch = new EpochId(crew.generation().number(), 0);
         point = from.point();
-        startedAt = term.loop().now();
+        writesTakenAt = term.loop().now();
     }
 
     Crew crew() {
@@ -105,20 +110,55 @@ final class EpochDriver {
             checkpoints.cut(epoch, point, this::ready);
             return;
         }
+        if (checkpoints.pressure() >= 1 || checkpoints.isWorthWaitingFor()) {
+            return;
+        }
+        workOfUpTo(0).ifPresent(idle -> {
+            enter(idle.journal());
+            nextPiece().ifPresentOrElse(piece -> run(idle, piece, true), () -> reviewWrites(urgent));
+        });
+    }
+
+    private Optional<FillBudget> nextPiece() {
+        FillPace.Waiting waiting = FillPace.Waiting.NOTHING;
+        if (hasWrites()) {
+            waiting = term.ledger().rowsAfter(point) >= pace.epochRows()
+                    ? FillPace.Waiting.BACKLOG
+                    : FillPace.Waiting.WRITES;
+        }
+        return wantsToFill() && !scansEnded
+                ? fills.orElseThrow().take(term.loop().now(), waiting)
+                : Optional.empty();
+    }
+
+    private void reviewWrites(boolean urgent) {
         Journal journal = term.state().journal();
-        boolean redefined = !stage.equals(Optional.of(Stage.of(journal))) || !served.equals(heldBy(journal));
-        boolean filling = wantsToFill() && fills.orElseThrow().isDue(term.loop().now());
-        boolean written = !point.covers(term.ledger().committed());
+        boolean redefined =
+                unsent.isPresent() || !stage.equals(Optional.of(Stage.of(journal))) || !served.equals(heldBy(journal));
         boolean due = urgent
                 || !caughtUp
-                || term.loop().since(startedAt).compareTo(INTERVAL) >= 0
+                || (wantsToFill() && fills.orElseThrow().isReady(term.loop().now()))
+                || term.loop().since(writesTakenAt).compareTo(INTERVAL) >= 0
                 || term.ledger().unpublishedRows() >= pace.epochRows();
-        if ((redefined || filling || (written && due)) && checkpoints.pressure() < 1) {
-            term.ledger()
-                    .workAfter(
-                            point, caughtUp ? pace.epochRows() : term.limits().epochRows(), MAX_EPOCH_BYTES)
-                    .ifPresentOrElse(this::run, () -> crew.fail("the log has been trimmed past it"));
+        if (redefined || (hasWrites() && due)) {
+            writesTakenAt = term.loop().now();
+            workOfUpTo(caughtUp ? pace.epochRows() : term.limits().epochRows()).ifPresent(work -> {
+                enter(work.journal());
+                run(work, wantsToFill() ? fills.orElseThrow().besideWrites() : FillBudget.of(0), false);
+            });
         }
+    }
+
+    private boolean hasWrites() {
+        return !point.covers(term.ledger().committed());
+    }
+
+    private Optional<Ledger.Work> workOfUpTo(long rows) {
+        Optional<Ledger.Work> work = term.ledger().workAfter(point, rows, MAX_EPOCH_BYTES);
+        if (work.isEmpty()) {
+            crew.fail("the log has been trimmed past it");
+        }
+        return work;
     }
 
     /** Migration work waits during recovery, and while memory is short. */
@@ -126,32 +166,50 @@ final class EpochDriver {
         return fills.isPresent() && !filled && caughtUp && checkpoints.pressure() < PRESSURE_THAT_STOPS_FILLS;
     }
 
-    private void run(Ledger.Work work) {
+    private void run(Ledger.Work work, FillBudget piece, boolean forFills) {
         busy = true;
-        startedAt = term.loop().now();
+        Duration startedAt = term.loop().now();
         epoch = epoch.next();
-        Optional<byte[]> dataflow = enter(work.journal());
+        Optional<byte[]> dataflow = unsent.map(Codec::encodeCompressed);
+        unsent = Optional.empty();
         served = heldBy(work.journal());
-        FillBudget piece = wantsToFill() ? fills.orElseThrow().take(startedAt) : FillBudget.of(0);
         Map<NodeId, ChangeBlock> changes = route(work.writes());
         crew.order(
                 ToWorker.RUN,
                 (node, fence) -> new ToWorker.RunEpoch(fence, epoch, dataflow, changes.get(node), piece),
-                reports -> finish(work, piece.rows(), reports));
+                reports -> {
+                    Duration took = term.loop().since(startedAt);
+                    LOG.debug(
+                            "{}: {} writes, {} rows changed, fill {}, {} ms",
+                            epoch,
+                            work.writes().rows(),
+                            reports.stream()
+                                    .mapToLong(report -> report.outcome().rowsChanged())
+                                    .sum(),
+                            piece.rows(),
+                            took.toMillis());
+                    measure(took, work.writes().rows(), forFills, reports);
+                    finish(work, reports);
+                });
     }
 
-    /** The journal's dataflow, if the workers do not have it yet. */
-    private Optional<byte[]> enter(Journal journal) {
+    /** Turns to the journal's dataflow, which the next epoch brings to the workers. */
+    private void enter(Journal journal) {
         Optional<Stage> next = Optional.of(Stage.of(journal));
         if (next.equals(stage)) {
-            return Optional.empty();
+            return;
         }
         stage = next;
+        unsent = Optional.of(journal.dataflow());
         filled = false;
-        judgedFrom = term.ledger().committed();
-        fills = journal.filling().map(running -> pace.begin(running.migration(), startedAt));
+        scansEnded = false;
+        boolean judged = journal.filling()
+                .filter(running -> running.migration().addsChecks())
+                .isPresent();
+        judgedFrom = judged ? term.ledger().committed() : CommitPoint.START;
+        fills = journal.filling()
+                .map(running -> pace.begin(running.migration(), term.loop().now()));
         countdown = journal.filling().flatMap(Journal.Running::countdown);
-        return Optional.of(Codec.encodeCompressed(journal.dataflow()));
     }
 
     private Map<NodeId, ChangeBlock> route(Stretch writes) {
@@ -168,26 +226,10 @@ final class EpochDriver {
                         Map.Entry::getKey, entry -> entry.getValue().build()));
     }
 
-    private void finish(Ledger.Work work, long fillRows, List<EpochReport> reports) {
-        Duration took = term.loop().since(startedAt);
+    private void finish(Ledger.Work work, List<EpochReport> reports) {
         Stretch writes = work.writes();
-        LOG.debug(
-                "{}: {} writes, {} rows changed, fill {}, {} ms",
-                epoch,
-                writes.rows(),
-                reports.stream()
-                        .mapToLong(report -> report.outcome().rowsChanged())
-                        .sum(),
-                fillRows,
-                took.toMillis());
-        measure(took, writes.rows(), fillRows > 0, reports);
         point = writes.end();
         busy = false;
-        checkpoints.worked(
-                took,
-                fillRows > 0,
-                reports.stream().mapToDouble(EpochReport::unsavedPressure).max().orElse(0));
-
         List<EpochOutcome> outcomes = reports.stream().map(EpochReport::outcome).toList();
         List<RowFailure> failures = oneForEachCheck(outcomes);
         boolean publishable = writes.endsTransaction() && reachesFrontier(work.journal());
@@ -222,13 +264,19 @@ final class EpochDriver {
         return freeze.dueAt(countdown.orElseThrow().dueAtMillis(term.loop().wallMillis()));
     }
 
-    private void measure(Duration took, long rowsWritten, boolean scanned, List<EpochReport> reports) {
-        pace.observe(took, rowsWritten, scanned);
-        if (scanned) {
+    private void measure(Duration took, long rowsWritten, boolean forFills, List<EpochReport> reports) {
+        checkpoints.worked(
+                took,
+                forFills,
+                reports.stream().mapToDouble(EpochReport::unsavedPressure).max().orElse(0));
+        if (forFills) {
             Set<Integer> scans = reports.stream()
                     .flatMap(report -> report.outcome().rowsScannedByFill().keySet().stream())
                     .collect(Collectors.toSet());
-            fills.orElseThrow().observe(took, scans, term.ledger().unpublishedRows() - rowsWritten > pace.epochRows());
+            fills.orElseThrow().scanned(took, scans);
+        } else {
+            pace.observe(took, rowsWritten);
+            fills.ifPresent(turns -> turns.wrote(took, term.loop().now()));
         }
         if (caughtUp && fills.isEmpty()) {
             pace.meter()
@@ -245,10 +293,8 @@ final class EpochDriver {
     private void trackFills(
             Journal.Running running, List<EpochOutcome> outcomes, boolean publishable, List<RowFailure> failures) {
         Migration migration = running.migration();
-        boolean justFilled = !filled
-                && publishable
-                && point.covers(judgedFrom)
-                && outcomes.stream().allMatch(EpochOutcome::filled);
+        scansEnded = outcomes.stream().allMatch(EpochOutcome::filled);
+        boolean justFilled = !filled && scansEnded && publishable && point.covers(judgedFrom);
         filled |= justFilled;
         // What was judged once is not judged again after a failover, or that alone could end a hold.
         Optional<String> obstacle =

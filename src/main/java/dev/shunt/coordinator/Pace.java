@@ -8,9 +8,6 @@ final class Pace {
     /** Two such epochs may be waiting when a node fails, and add to the failover both as they wait and as they replay. */
     private static final Duration EPOCH_TARGET = Duration.ofSeconds(1);
 
-    /** A fill lengthens its epochs on purpose, and is the one to give way. */
-    private static final Duration EPOCH_TARGET_WITH_FILL = Duration.ofMillis(1500);
-
     private static final long LEAST_EPOCH_ROWS = 5_000;
     private static final long FIRST_EPOCH_ROWS = 100_000;
 
@@ -47,17 +44,14 @@ final class Pace {
         return Math.min(2 * epochRows, recovering ? UNPUBLISHED_ROWS_DURING_RECOVERY : Long.MAX_VALUE);
     }
 
-    void observe(Duration took, long rowsWritten, boolean scanned) {
-        Duration target = scanned ? EPOCH_TARGET_WITH_FILL : EPOCH_TARGET;
-        double headroom = (double) target.toNanos() / Math.max(1, took.toNanos());
-        if (headroom < 1 && !scanned) {
+    void observe(Duration took, long rowsWritten) {
+        double headroom = (double) EPOCH_TARGET.toNanos() / Math.max(1, took.toNanos());
+        if (headroom < 1) {
             resize(Math.min(epochRows, rowsWritten * headroom));
         } else if (2 * rowsWritten >= epochRows) {
             resize(epochRows * Math.clamp(headroom, 0.5, 2));
         }
-        if (!scanned) {
-            plainEpoch = plainEpoch.plus(took).dividedBy(2);
-        }
+        plainEpoch = plainEpoch.plus(took).dividedBy(2);
     }
 
     private void resize(double rows) {

@@ -28,8 +28,8 @@ public final class CostModel {
     /** Epochs that are longer for a fill merge more writes, so only this part of the present load stays. */
     private static final double LOAD_THAT_STAYS = 0.5;
 
-    /** The epoch that is running, that which starts the fills, and that which shows the new version. */
-    private static final int EPOCHS_OF_WAITING = 3;
+    /** The epoch that is running when the migration begins. Its fills then go first, and its swap needs none. */
+    private static final int EPOCHS_OF_WAITING = 1;
 
     /** A fill that is over within this time cannot make an epoch too long, however costly its rows are. */
     private static final double HARMLESS_SECONDS = 1;

@@ -11,11 +11,12 @@ import java.util.Optional;
  * @param allowedRowsPerSecond present if the migration may have only a share of the cluster
  */
 public record Pacing(double rowsPerSecond, Map<Integer, Integer> surcharges, Optional<Double> allowedRowsPerSecond) {
-    /** The least work that a fill is given in an epoch. */
-    public static final double FLOOR_SECONDS = 0.15;
+    /** A write may wait through the epoch that it just missed, the fills' turn, and its own epoch. */
+    private static final double LAG_SECONDS = 1.7;
 
-    private static final double LEAST_TARGET_SECONDS = 0.8;
-    private static final double MOST_TARGET_SECONDS = 1.6;
+    public static final double LONGEST_TURN_SECONDS = 1;
+    private static final double LEAST_TURN_PER_WRITE_EPOCH = 0.7;
+    private static final double TURN_PER_WRITE_EPOCH_WHILE_LAGGING = 0.2;
 
     /** For a migration of which nothing is known, or whose fills are all small. */
     public static final Pacing FREE = new Pacing(1_000_000, Map.of(), Optional.empty());
@@ -26,15 +27,18 @@ public record Pacing(double rowsPerSecond, Map<Integer, Integer> surcharges, Opt
         }
     }
 
-    /** How long fills make an epoch, if the writes alone take so long. */
-    public static double targetSeconds(double plainSeconds) {
-        return Math.clamp(3 * plainSeconds, LEAST_TARGET_SECONDS, MOST_TARGET_SECONDS);
+    /** How long the fills may go on between two epochs of writes, each of which takes {@code writing} seconds. */
+    public static double turnSeconds(double writing, boolean lagging) {
+        double turn = lagging
+                ? TURN_PER_WRITE_EPOCH_WHILE_LAGGING * writing
+                : Math.max(LAG_SECONDS - 2 * writing, LEAST_TURN_PER_WRITE_EPOCH * writing);
+        return Math.min(turn, LONGEST_TURN_SECONDS);
     }
 
     /** The part of the time that fills keep if the writes come to take twice as long as they do. */
     static double shareInABurst(double plainSeconds) {
         double writing = 2 * plainSeconds;
-        double filling = Math.max(FLOOR_SECONDS, targetSeconds(plainSeconds) - writing);
+        double filling = turnSeconds(writing, writing > LONGEST_TURN_SECONDS);
         return filling / (filling + writing);
     }
 }

@@ -14,7 +14,7 @@ import java.util.List;
  * @param diskDoubt the same for the disk that it takes
  */
 public record Speed(double stepsPerSecond, double overheadSeconds, double doubt, double diskDoubt) {
-    static final Speed FIRST_GUESS = new Speed(600_000, 0.6, 6, Footprint.LEAST_DISK_DOUBT);
+    static final Speed FIRST_GUESS = new Speed(600_000, 0.4, 6, Footprint.LEAST_DISK_DOUBT);
 
     private static final double LEAST_DOUBT = 3;
 

@@ -58,7 +58,11 @@ public final class Ledger implements LogApplier {
     }
 
     public synchronized long unpublishedRows() {
-        return transactions.backlog().rowsAfter(state.published().point());
+        return rowsAfter(state.published().point());
+    }
+
+    public synchronized long rowsAfter(CommitPoint point) {
+        return transactions.backlog().rowsAfter(point);
     }
 
     /** The memory that writes take on every seat, or will once all their pieces have come. */

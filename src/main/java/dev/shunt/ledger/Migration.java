@@ -38,6 +38,10 @@ public record Migration(
                                         .anyMatch(feed -> feed.fill().isPresent())));
     }
 
+    public boolean addsChecks() {
+        return plan.work().values().stream().anyMatch(work -> !work.checks().isEmpty());
+    }
+
     /** Why the new version must not go live: a row that fails one of the checks that it adds. */
     public Optional<String> obstacle(List<RowFailure> failures) {
         return plan.work().entrySet().stream()

@@ -132,7 +132,7 @@ class AdmissionIT {
 
         Result planned = cluster.shunt("plan", graph.toString(), "--window", "1h");
         assertThat(planned.exit()).isZero();
-        assertThat(planned.out()).contains("rows to read", "a failover included");
+        assertThat(planned.out()).contains("rows read", "a failover included");
 
         Files.writeString(graph.resolve("shunt.toml"), "windwo = \"1s\"\n");
         Result misspelt = cluster.shunt("plan", graph.toString());

@@ -123,8 +123,17 @@ class CatchUpTest {
             boolean filled = false;
             while (!filled) {
                 assertThat(now.minus(start)).isLessThan(PATIENCE);
-                EpochOutcome outcome = epoch(plan.transition(), ingest, pace.take(now));
-                pace.observe(timeOf(outcome), outcome.rowsScannedByFill().keySet(), false);
+                Optional<FillBudget> piece = pace.take(now, FillPace.Waiting.WRITES);
+                EpochOutcome outcome;
+                if (piece.isPresent()) {
+                    outcome = rig.engine().epoch(plan.transition(), List.of(), piece.get());
+                    now = now.plus(timeOf(outcome));
+                    span = span.plus(timeOf(outcome));
+                    pace.scanned(timeOf(outcome), outcome.rowsScannedByFill().keySet());
+                } else {
+                    outcome = epoch(plan.transition(), ingest, pace.besideWrites());
+                    pace.wrote(timeOf(outcome), now);
+                }
                 filled = outcome.filled();
             }
             long counted = rig

@@ -4,8 +4,11 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.coordinator.FillPace.Waiting;
+import dev.shunt.dataflow.FillBudget;
 import dev.shunt.estimate.Pacing;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -15,23 +18,29 @@ class FillPaceTest {
     private static final int FILL = 1;
     private static final long MOST_ROWS = 1_000_000;
 
+    /** What the last rounds of taking turns came to. */
+    private record Settled(double rowsPerRound, Duration longestLag) {}
+
     @Test
     void fillsTakeWhatTheWritesLeave() {
-        assertThat(settled(rate(100_000), ofMillis(100), 100_000)).isBetween(65_000L, 75_000L);
-        assertThat(settled(rate(100_000), ofMillis(600), 100_000)).isBetween(18_000L, 22_000L);
+        Settled quiet = settled(rate(100_000), ofMillis(100), 100_000, Waiting.WRITES);
+        Settled busy = settled(rate(100_000), ofMillis(600), 100_000, Waiting.WRITES);
+        assertThat(quiet.rowsPerRound).isBetween(90_000.0, 101_000.0);
+        assertThat(busy.rowsPerRound).isBetween(45_000.0, 51_000.0);
+        assertThat(List.of(quiet.longestLag, busy.longestLag)).allMatch(lag -> lag.compareTo(ofSeconds(2)) < 0);
     }
 
     @Test
-    void fillsDoNotStarveWhenTheWritesTakeAllTheTime() {
-        assertThat(settled(rate(100_000), ofSeconds(2), 100_000)).isEqualTo(15_000);
+    void theFirstPieceWaitsForNoWrite() {
+        assertThat(rate(100_000).take(Duration.ZERO, Waiting.WRITES)).isPresent();
     }
 
     @Test
-    void fillsBackOffWhileWritesAreWaiting() {
-        FillPace pace = rate(100_000);
-        long before = pace.take(Duration.ZERO).rows();
-        pace.observe(ofMillis(100), Set.of(FILL), true);
-        assertThat(pace.take(Duration.ZERO).rows()).isEqualTo(before / 2);
+    void fillsBackOffButDoNotStarveBehindABacklog() {
+        assertThat(settled(rate(100_000), ofSeconds(1), 100_000, Waiting.BACKLOG).rowsPerRound)
+                .isBetween(15_000.0, 21_000.0);
+        assertThat(settled(rate(100_000), ofMillis(100), 100_000, Waiting.BACKLOG).rowsPerRound)
+                .isEqualTo(15_000);
     }
 
     @Test
@@ -41,16 +50,19 @@ class FillPaceTest {
                 MOST_ROWS,
                 Duration.ZERO,
                 Duration.ZERO);
-        assertThat(pace.take(Duration.ZERO).rows()).isEqualTo(25);
-        assertThat(settled(pace, ofMillis(10), 100_000)).isGreaterThan(20_000);
-        assertThat(pace.take(Duration.ZERO).surcharges())
+        assertThat(pace.take(Duration.ZERO, Waiting.NOTHING).orElseThrow().rows())
+                .isEqualTo(25);
+        assertThat(settled(pace, ofMillis(10), 100_000, Waiting.WRITES).rowsPerRound)
+                .isGreaterThan(20_000);
+        assertThat(pace.besideWrites().surcharges())
                 .as("that of a fill which has not run stays")
                 .isEqualTo(Map.of(2, 1_000));
     }
 
     @Test
     void theFloorGivesWayWhenRowsCostFarMoreThanWasEstimated() {
-        assertThat(settled(rate(100_000), ofMillis(100), 1_000)).isLessThan(3_000);
+        assertThat(settled(rate(100_000), ofMillis(100), 1_000, Waiting.WRITES).rowsPerRound)
+                .isLessThan(3_000);
     }
 
     @Test
@@ -59,7 +71,7 @@ class FillPaceTest {
                 new Pacing(100_000, Map.of(), Optional.of(400.0)), MOST_ROWS, Duration.ZERO, Duration.ZERO);
         long rows = 0;
         for (Duration now = Duration.ZERO; now.compareTo(ofSeconds(20)) < 0; now = now.plusMillis(50)) {
-            rows += pace.isDue(now) ? pace.take(now).rows() : 0;
+            rows += pace.take(now, Waiting.NOTHING).map(FillBudget::rows).orElse(0L);
         }
         assertThat(rows).isEqualTo(20 * 400);
     }
@@ -72,13 +84,22 @@ class FillPaceTest {
                 Duration.ZERO);
     }
 
-    private static long settled(FillPace pace, Duration writes, double trueRowsPerSecond) {
-        for (int epoch = 0; epoch < 50; epoch++) {
-            pace.observe(
-                    writes.plusMillis((long) (1000 * pace.take(Duration.ZERO).rows() / trueRowsPerSecond)),
-                    Set.of(FILL),
-                    false);
+    private static Settled settled(FillPace pace, Duration writes, double trueRowsPerSecond, Waiting waiting) {
+        Duration now = Duration.ZERO;
+        Settled last = null;
+        for (int round = 0; round < 50; round++) {
+            Duration start = now;
+            long rows = 0;
+            for (var piece = pace.take(now, waiting); piece.isPresent(); piece = pace.take(now, waiting)) {
+                Duration took = ofMillis(1 + (long) (1000 * piece.get().rows() / trueRowsPerSecond));
+                rows += piece.get().rows();
+                now = now.plus(took);
+                pace.scanned(took, Set.of(FILL));
+            }
+            now = now.plus(writes);
+            pace.wrote(writes, now);
+            last = new Settled(rows, now.minus(start).plus(writes));
         }
-        return pace.take(Duration.ZERO).rows();
+        return last;
     }
 }
