@@ -211,6 +211,18 @@
 
   <profiles>
     <profile>
+      <!-- For scripts/fuzz. The tests replay its findings without Jazzer, whose agent would slow all the others. -->
+      <id>fuzz</id>
+      <dependencies>
+        <dependency>
+          <groupId>com.code-intelligence</groupId>
+          <artifactId>jazzer</artifactId>
+          <version>0.30.0</version>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+    <profile>
       <!-- Error Prone triples the time to compile, so the launcher's build leaves it to ./check. -->
       <id>lint</id>
       <build>

@@ -9,6 +9,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 
 /** Speaks the protocol byte by byte, for what no driver would send. */
 final class RawClient implements AutoCloseable {
@@ -30,20 +31,30 @@ final class RawClient implements AutoCloseable {
     }
 
     RawClient greet(Object... parts) throws IOException {
-        var body = new ByteArrayOutputStream();
-        var data = new DataOutputStream(body);
-        for (Object part : parts) {
-            switch (part) {
-                case String text -> data.write((text + '\0').getBytes(UTF_8));
-                case Integer number -> data.writeInt(number);
-                case Short number -> data.writeShort(number);
-                case Character letter -> data.writeByte(letter);
-                default -> data.write((byte[]) part);
-            }
-        }
-        output.writeInt(body.size() + Integer.BYTES);
-        body.writeTo(output);
+        output.write(framed(parts));
         return this;
+    }
+
+    /** The parts as the protocol writes them, after their length. */
+    static byte[] framed(Object... parts) {
+        var body = new ByteArrayOutputStream();
+        for (Object part : parts) {
+            body.writeBytes(
+                    switch (part) {
+                        case String text -> (text + '\0').getBytes(UTF_8);
+                        case Integer number ->
+                            ByteBuffer.allocate(Integer.BYTES).putInt(number).array();
+                        case Short number ->
+                            ByteBuffer.allocate(Short.BYTES).putShort(number).array();
+                        case Character letter -> new byte[] {(byte) letter.charValue()};
+                        default -> (byte[]) part;
+                    });
+        }
+        int length = Integer.BYTES + body.size();
+        return ByteBuffer.allocate(length)
+                .putInt(length)
+                .put(body.toByteArray())
+                .array();
     }
 
     RawClient send(char type, Object... parts) throws IOException {
