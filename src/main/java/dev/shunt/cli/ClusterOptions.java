@@ -28,6 +28,9 @@ final class ClusterOptions {
     private boolean json;
 
     AdminClient connect() {
+        if (url.flatMap(ClusterUrl::password).isPresent()) {
+            System.err.println("Others on this machine can see a password in --url. Use PGPASSWORD or PGPASSFILE.");
+        }
         return new AdminClient(
                 url.orElseGet(() -> ClusterUrl.ofEnvironment(System.getenv(), DEFAULT_PORT)), System.err::println);
     }

@@ -32,8 +32,7 @@ public record ClusterUrl(String user, Optional<String> password, List<String> ad
         return new ClusterUrl(
                 Optional.ofNullable(parts.group(1)).orElse("shunt"),
                 Optional.ofNullable(parts.group(2))
-                        .map(escaped -> URLDecoder.decode(escaped.replace("+", "%2B"), StandardCharsets.UTF_8))
-                        .or(() -> Optional.ofNullable(System.getenv("PGPASSWORD"))),
+                        .map(escaped -> URLDecoder.decode(escaped.replace("+", "%2B"), StandardCharsets.UTF_8)),
                 List.of(parts.group(3).split(",")),
                 Optional.ofNullable(parts.group(4)).map(TlsOptions::parse).orElse(TlsOptions.UNSTATED));
     }
@@ -76,7 +75,8 @@ public record ClusterUrl(String user, Optional<String> password, List<String> ad
     public Connection connect(int node, Duration timeout) throws SQLException {
         var properties = new Properties();
         properties.setProperty("user", user);
-        password.ifPresent(secret -> properties.setProperty("password", secret));
+        password.or(() -> Optional.ofNullable(System.getenv("PGPASSWORD")))
+                .ifPresent(secret -> properties.setProperty("password", secret));
         properties.setProperty("loginTimeout", Long.toString(timeout.toSeconds()));
         tls.addTo(properties);
         // No node asks for the password itself, so whoever does is not one.

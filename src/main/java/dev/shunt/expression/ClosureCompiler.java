@@ -22,6 +22,7 @@ enum ClosureCompiler {
     LENIENT;
 
     private static final Object[] NO_ROW = {};
+    private static final int LONGEST_FOLDED_TEXT = 64 << 10;
 
     Evaluator compile(Expression expression) {
         return switch (expression) {
@@ -71,10 +72,11 @@ enum ClosureCompiler {
         };
     }
 
-    /** A constant that fails is left to fail when, and if, it is reached. */
+    /** A constant that fails is left to fail when, and if, it is reached. A huge one is not kept, as there may be many. */
     private static Evaluator fold(Evaluator constant) {
         try {
-            return new Fixed(constant.evaluate(NO_ROW));
+            Object value = constant.evaluate(NO_ROW);
+            return value instanceof String text && text.length() > LONGEST_FOLDED_TEXT ? constant : new Fixed(value);
         } catch (SqlException failure) {
             return constant;
         }

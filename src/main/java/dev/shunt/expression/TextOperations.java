@@ -14,7 +14,7 @@ final class TextOperations {
 
     static Evaluator compile(Operands operands) {
         return switch (operands.call().function()) {
-            case CONCATENATE -> operands.binary(String::concat);
+            case CONCATENATE -> operands.binary(Texts::concatenate);
             case LIKE -> operands.<String>prepared(1, pattern -> new LikePattern(pattern)::matches);
             case ILIKE ->
                 operands.<String>prepared(1, pattern -> {
@@ -60,10 +60,13 @@ final class TextOperations {
         return row -> {
             var between = (String) separator.evaluate(row);
             var texts = new ArrayList<String>(parts.size());
+            long length = 0;
             for (Evaluator part : parts) {
                 Object value = part.evaluate(row);
                 if (value != null) {
                     texts.add(ValueText.format(value));
+                    length += between == null ? 0 : texts.getLast().length() + between.length();
+                    Texts.requireLength(length);
                 }
             }
             return between == null ? null : String.join(between, texts);

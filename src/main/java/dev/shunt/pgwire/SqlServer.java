@@ -94,6 +94,9 @@ public final class SqlServer implements AutoCloseable {
             reception.serve(socket);
         } catch (IOException | UncheckedIOException e) {
             LOG.debug("A SQL connection was lost", e);
+        } catch (RuntimeException | StackOverflowError e) {
+            // Left to the thread, it would stop the node, and a stranger may have caused it.
+            LOG.error("A SQL connection failed unexpectedly", e);
         } finally {
             roster.leave(socket);
         }

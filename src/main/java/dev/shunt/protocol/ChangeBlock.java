@@ -4,6 +4,7 @@ import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Row changes packed into one array, as they travel through the log and on to the shards. */
@@ -16,7 +17,7 @@ public record ChangeBlock(byte[] bytes, int rows) {
     }
 
     private static byte[] readArray(ByteBuffer input) {
-        var array = new byte[input.getInt()];
+        var array = new byte[Objects.checkIndex(input.getInt(), input.remaining() + 1)];
         input.get(array);
         return array;
     }

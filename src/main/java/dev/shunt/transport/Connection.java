@@ -8,6 +8,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.net.SocketAddress;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,15 +42,28 @@ final class Connection extends LengthFieldBasedFrameDecoder {
         void closed(Connection connection);
     }
 
+    /** A body grows as its pieces come, so that a header alone claims little. Few steps keep the copying small. */
     private static final class Partial {
-        final byte[] body;
+        private static final int GROWTH = 16;
+
+        final int size;
+        byte[] body = Message.NO_BODY;
         int filled;
 
         Partial(int size) {
-            if (size > Message.MAX_BODY_BYTES) {
+            if (size < 0 || size > Message.MAX_BODY_BYTES) {
                 throw new TransportException("A message of %d bytes is too large".formatted(size));
             }
-            body = new byte[size];
+            this.size = size;
+        }
+
+        void add(ByteBuf piece) {
+            int needed = filled + piece.readableBytes();
+            if (needed > body.length) {
+                body = Arrays.copyOf(body, Math.min(size, GROWTH * needed));
+            }
+            piece.readBytes(body, filled, needed - filled);
+            filled = needed;
         }
     }
 
@@ -153,10 +167,8 @@ final class Connection extends LengthFieldBasedFrameDecoder {
         long call = frame.readLong();
         int size = frame.readInt();
         Partial partial = partials.computeIfAbsent(lane, _ -> new Partial(size));
-        int piece = frame.readableBytes();
-        frame.readBytes(partial.body, partial.filled, piece);
-        partial.filled += piece;
-        if (partial.filled == size) {
+        partial.add(frame);
+        if (partial.filled == partial.size) {
             partials.remove(lane);
             listener.received(this, new Message(kind, lane, call, partial.body));
         }

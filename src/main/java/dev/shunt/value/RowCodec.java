@@ -3,6 +3,7 @@ package dev.shunt.value;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 
 /**
  * The compact and exact form of values and rows, for storage and the network. A value is a tag and a payload; small
@@ -46,7 +47,8 @@ public final class RowCodec {
     }
 
     public static Object[] readRow(ByteReader in) {
-        var row = new Object[in.readVarInt()];
+        // Each value takes a byte at least, so a damaged count cannot claim more memory than the input has.
+        var row = new Object[Objects.checkIndex(in.readVarInt(), in.remaining() + 1)];
         for (int i = 0; i < row.length; i++) {
             row[i] = read(in);
         }

@@ -17,6 +17,7 @@ public final class RegularExpression {
     private final Pattern pattern;
 
     public RegularExpression(String source, boolean ignoreCase) {
+        RegularExpressionSize.check(source);
         // RE2 knows the case of every letter, and the C locale only that of ASCII.
         boolean foldsTooMuch = ignoreCase && source.chars().anyMatch(character -> character > Byte.MAX_VALUE);
         if (foldsTooMuch || FOREIGN.matcher(source.replace("\\\\", "_")).find()) {

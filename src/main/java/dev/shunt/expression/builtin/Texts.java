@@ -5,18 +5,22 @@ import dev.shunt.value.SqlState;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.ArrayList;
 import java.util.HexFormat;
 
 /** Functions of text. Positions count code points from one, and as in the C locale only ASCII letters have case. */
 public final class Texts {
     /** Well below PostgreSQL's gigabyte, so that one row cannot exhaust a node's heap. */
-    private static final int LONGEST_RESULT = 64 << 20;
+    private static final int LONGEST_RESULT = 16 << 20;
 
     private Texts() {}
 
     public static long length(String text) {
         return text.codePointCount(0, text.length());
+    }
+
+    public static String concatenate(String first, String second) {
+        requireLength((long) first.length() + second.length());
+        return first.concat(second);
     }
 
     public static String upper(String text) {
@@ -106,15 +110,31 @@ public final class Texts {
         if (number == 0) {
             throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "field position must not be zero");
         }
-        var parts = new ArrayList<String>();
+        long index = number > 0 ? number - 1 : partCount(text, delimiter) + number;
         int start = 0;
-        for (int at = text.indexOf(delimiter); at >= 0 && !delimiter.isEmpty(); at = text.indexOf(delimiter, start)) {
-            parts.add(text.substring(start, at));
-            start = at + delimiter.length();
+        for (long skipped = 0; skipped < index && start >= 0; skipped++) {
+            int at = nextDelimiter(text, delimiter, start);
+            start = at < 0 ? -1 : at + delimiter.length();
         }
-        parts.add(text.substring(start));
-        long index = number > 0 ? number - 1 : parts.size() + number;
-        return index >= 0 && index < parts.size() ? parts.get((int) index) : "";
+        if (index < 0 || start < 0) {
+            return "";
+        }
+        int end = nextDelimiter(text, delimiter, start);
+        return text.substring(start, end < 0 ? text.length() : end);
+    }
+
+    private static long partCount(String text, String delimiter) {
+        long count = 1;
+        for (int at = nextDelimiter(text, delimiter, 0);
+                at >= 0;
+                at = text.indexOf(delimiter, at + delimiter.length())) {
+            count++;
+        }
+        return count;
+    }
+
+    private static int nextDelimiter(String text, String delimiter, int from) {
+        return delimiter.isEmpty() ? -1 : text.indexOf(delimiter, from);
     }
 
     public static String repeat(String text, long times) {
@@ -177,7 +197,7 @@ public final class Texts {
         return new String(characters);
     }
 
-    private static void requireLength(long length) {
+    public static void requireLength(long length) {
         if (length > LONGEST_RESULT) {
             throw new SqlException(SqlState.LIMIT_EXCEEDED, "requested length too large");
         }

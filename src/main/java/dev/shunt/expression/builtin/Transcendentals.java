@@ -104,7 +104,7 @@ public final class Transcendentals {
 
     private static BigDecimal positivePower(BigDecimal base, BigDecimal exponent) {
         int leastScale = Math.max(base.scale(), exponent.scale());
-        double magnitude = Math.clamp(log10(base) * exponent.doubleValue(), 0, LARGEST_EXPONENT);
+        double magnitude = Math.clamp(log10(base) * exponent.doubleValue(), 0, LARGEST_EXPONENT * LOG10_E + 1);
         BigDecimal logarithm = ln(base, digits((int) magnitude, scale(0, leastScale)));
         // At an exact power of ten, the error of the rough logarithm decides the scale.
         int roughScale = Math.max(ESTIMATE_DIGITS - logarithmMagnitude(base), 0);

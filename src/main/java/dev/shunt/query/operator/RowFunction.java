@@ -3,11 +3,16 @@ package dev.shunt.query.operator;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
 import dev.shunt.value.KeyCodec;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import java.util.Arrays;
 import java.util.List;
 
 /** Computes one row from another. */
 final class RowFunction {
+    /** As much as one message from a client can hold. */
+    private static final long MAX_ROW_CHARACTERS = 64 << 20;
+
     private final Evaluator[] columns;
 
     RowFunction(List<Expression> columns) {
@@ -16,8 +21,13 @@ final class RowFunction {
 
     Object[] apply(Object[] row) {
         var result = new Object[columns.length];
+        long characters = 0;
         for (int i = 0; i < columns.length; i++) {
             result[i] = columns[i].evaluate(row);
+            characters += result[i] instanceof String text ? text.length() : 0;
+            if (characters > MAX_ROW_CHARACTERS) {
+                throw new SqlException(SqlState.LIMIT_EXCEEDED, "a row may have " + MAX_ROW_CHARACTERS + " characters");
+            }
         }
         return result;
     }

@@ -20,6 +20,7 @@ public final class Binding {
     private final Schema schema;
     private final Parameters parameters;
     private final Optional<Execution> execution;
+    private final Expansion expansion = new Expansion();
     private int outerReferences;
     private boolean usedExecution;
 
@@ -48,6 +49,10 @@ public final class Binding {
     /** Whether the result holds for one execution only. */
     public boolean usedExecution() {
         return usedExecution;
+    }
+
+    Expansion expansion() {
+        return expansion;
     }
 
     boolean isDefinition() {

@@ -27,11 +27,13 @@ public final class QueryBinder {
     public static BoundQuery bindUnsettled(Query query, Environment outer) {
         Environment environment = declare(query.with(), outer);
         Page page = Page.of(query, environment);
-        return switch (query.body()) {
+        BoundQuery bound = switch (query.body()) {
             case Query.Select select -> new SelectBinder(select, environment).bind(query.order(), page);
             case Query.Combination combination -> ordered(combine(combination, environment), query.order(), page);
             case Query.Values values -> ordered(new ValuesBinder(values, environment).bind(), query.order(), page);
         };
+        outer.binding().expansion().check(bound.offset(), bound.relation());
+        return bound;
     }
 
     /** Each WITH query is bound once, and stands in every place that names it. */

@@ -71,6 +71,7 @@ public final class TermBinder {
     }
 
     Expression bind(Term term) {
+        binding.expansion().countTerm(term.offset());
         return switch (term) {
             case Term.Numeral numeral -> SourceError.at(term.offset(), () -> number(numeral.digits()));
             case Term.Text text -> new Constant(text.value(), Type.UNKNOWN);
