@@ -247,5 +247,40 @@
         </plugins>
       </build>
     </profile>
+    <profile>
+      <!-- mvn -Ppremises test-compile pitest:mutationCoverage: takes each test out of the planner's rules in turn. -->
+      <id>premises</id>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.pitest</groupId>
+            <artifactId>pitest-maven</artifactId>
+            <version>1.30.2</version>
+            <dependencies>
+              <dependency>
+                <groupId>org.pitest</groupId>
+                <artifactId>pitest-junit5-plugin</artifactId>
+                <version>1.2.3</version>
+              </dependency>
+            </dependencies>
+            <configuration>
+              <targetClasses>
+                <param>dev.shunt.planner.form.*</param>
+                <param>dev.shunt.planner.normalize.*</param>
+                <param>dev.shunt.planner.layout.*</param>
+                <param>dev.shunt.planner.reuse.*</param>
+              </targetClasses>
+              <targetTests>dev.shunt.planner.GoldenPlansTest</targetTests>
+              <mutators>
+                <mutator>REMOVE_CONDITIONALS_EQUAL_IF</mutator>
+                <mutator>REMOVE_CONDITIONALS_EQUAL_ELSE</mutator>
+                <mutator>TRUE_RETURNS</mutator>
+              </mutators>
+              <outputFormats>HTML,XML</outputFormats>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
   </profiles>
 </project>

@@ -96,10 +96,13 @@ public final class Canonical {
     /** Two instances of one atom that agree on its key are the same row, so one will do. */
     private Optional<Map<Instance, Integer>> selfJoinOnKey() {
         for (Instance kept : instances) {
-            for (Instance other : instances) {
-                if (kept.occurrence() < other.occurrence()
-                        && kept.family().equals(other.family())
-                        && kept.key().filter(key -> agree(key, other)).isPresent()) {
+            List<Instance> later = instances.stream()
+                    .filter(other -> kept.occurrence() < other.occurrence()
+                            && kept.family().equals(other.family()))
+                    .toList();
+            Optional<List<Leaf>> key = later.isEmpty() ? Optional.empty() : kept.key();
+            for (Instance other : later) {
+                if (key.isPresent() && agree(key.get(), other)) {
                     return Optional.of(Map.of(other, kept.occurrence()));
                 }
             }
@@ -108,9 +111,13 @@ public final class Canonical {
     }
 
     private boolean agree(List<Leaf> key, Instance other) {
-        return key.stream()
-                .allMatch(leaf -> classes.stream()
-                        .anyMatch(members -> members.contains(leaf) && members.contains(leaf.movedTo(other))));
+        for (Leaf leaf : key) {
+            Leaf twin = leaf.movedTo(other);
+            if (classes.stream().noneMatch(members -> members.contains(leaf) && members.contains(twin))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /**
@@ -125,8 +132,9 @@ public final class Canonical {
                             .add(instance));
         }
         var numbers = new HashMap<Instance, Integer>();
+        var joins = new HashMap<Instance, Identity>();
         for (List<Instance> family : families.values()) {
-            family.sort(Comparator.comparing(this::joinsOf)
+            family.sort(Comparator.comparing((Instance instance) -> joins.computeIfAbsent(instance, this::joinsOf))
                     .thenComparing(instance -> testsOf(instance, true))
                     .thenComparing(instance -> testsOf(instance, false))
                     .thenComparing(Instance::occurrence));

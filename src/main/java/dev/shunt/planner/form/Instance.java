@@ -19,7 +19,8 @@ public record Instance(Atom atom, int occurrence, Identity id) implements Identi
     }
 
     public Term.Leaf leaf(Attribute attribute) {
-        return new Term.Leaf(this, attribute, neverNull(attribute), scale(attribute), id.and(attribute.id()));
+        return new Term.Leaf(
+                this, attribute, attribute.type(), neverNull(attribute), scale(attribute), id.and(attribute.id()));
     }
 
     public Optional<List<Term.Leaf>> key() {

@@ -19,12 +19,8 @@ public sealed interface Term extends Identity.Bearer {
     }
 
     /** An attribute of an instance. {@code scale} is its number of decimals, if every value has the same. */
-    record Leaf(Instance instance, Attribute attribute, boolean neverNull, OptionalInt scale, Identity id)
+    record Leaf(Instance instance, Attribute attribute, Type type, boolean neverNull, OptionalInt scale, Identity id)
             implements Term {
-        @Override
-        public Type type() {
-            return attribute.type();
-        }
 
         /** 2 for a table's whole key, 1 for that of other rows, and 0 for any other column. The lower refers to the higher. */
         int keyRank() {
@@ -36,7 +32,7 @@ public sealed interface Term extends Identity.Bearer {
         }
 
         Leaf movedTo(Instance other) {
-            return new Leaf(other, attribute, neverNull, scale, other.id().and(attribute.id()));
+            return new Leaf(other, attribute, type, neverNull, scale, other.id().and(attribute.id()));
         }
 
         @Override

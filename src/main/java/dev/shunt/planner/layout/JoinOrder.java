@@ -13,12 +13,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Orders joins from the normal form alone, so that the same meaning gets the same stores.
@@ -37,10 +37,14 @@ final class JoinOrder {
 
     private record Step(Cost cost, int size, Set<Instance> left, Set<Instance> right, Optional<Instance> attached) {
         /** An aggregate changes whenever any of its rows does, so it should pass through few stores. */
-        long derived() {
-            return Stream.concat(left.stream(), right.stream())
-                    .filter(instance -> !(instance.atom() instanceof Atom.Table))
-                    .count();
+        int derived() {
+            int derived = 0;
+            for (Set<Instance> side : List.of(left, right)) {
+                for (Instance instance : side) {
+                    derived += instance.atom() instanceof Atom.Table ? 0 : 1;
+                }
+            }
+            return derived;
         }
     }
 
@@ -50,14 +54,19 @@ final class JoinOrder {
     /** For each instance, those of which one of its rows meets at most one row. */
     private final Map<Instance, Set<Instance>> reaches = new HashMap<>();
 
+    /** By the left side and then the right, as most candidates outlive a step. */
+    private final Map<Set<Instance>, Map<Set<Instance>, Step>> joins = new IdentityHashMap<>();
+
     private JoinOrder(Rows rows) {
         this.rows = rows;
+        Set<Term.Leaf> tested = Terms.leaves(rows.conditions());
+        rows.classes().forEach(tested::addAll);
         for (Instance instance : rows.instances()) {
             if (instance.isAttachment()) {
                 unattached.add(instance);
             } else {
                 joined.add(Set.of(instance));
-                reaches.put(instance, reachOf(instance));
+                reaches.put(instance, reachOf(instance, tested));
             }
         }
         if (joined.isEmpty()) {
@@ -100,11 +109,9 @@ final class JoinOrder {
         return (Atom.Attachment) instance.atom();
     }
 
-    private Set<Instance> reachOf(Instance instance) {
+    private Set<Instance> reachOf(Instance instance, Set<Term.Leaf> tested) {
         var own = new ArrayList<Term.Leaf>(instance.key().orElse(List.of()));
-        Terms.leaves(rows.conjuncts()).stream()
-                .filter(leaf -> leaf.instance().equals(instance))
-                .forEach(own::add);
+        tested.stream().filter(leaf -> leaf.instance().equals(instance)).forEach(own::add);
         Dependencies fixed = Dependencies.of(rows, own);
         return rows.instances().stream()
                 .filter(other -> other.equals(instance) || (!other.isAttachment() && fixed.fixes(other)))
@@ -115,7 +122,10 @@ final class JoinOrder {
     private Step takeCheapestStep() {
         var steps = new ArrayList<Step>();
         for (Set<Instance> left : joined) {
-            joined.stream().filter(right -> !right.equals(left)).forEach(right -> steps.add(join(left, right)));
+            Map<Set<Instance>, Step> known = joins.computeIfAbsent(left, _ -> new IdentityHashMap<>());
+            joined.stream()
+                    .filter(right -> !right.equals(left))
+                    .forEach(right -> steps.add(known.computeIfAbsent(right, _ -> join(left, right))));
         }
         for (Set<Instance> host : joined) {
             unattached.stream()
@@ -123,11 +133,10 @@ final class JoinOrder {
                     .forEach(instance -> steps.add(attach(host, instance)));
         }
         Step step = steps.stream()
-                .sorted(Comparator.comparing(Step::cost)
+                .min(Comparator.comparing(Step::cost)
                         .thenComparingInt(Step::size)
-                        .thenComparingLong(Step::derived)
+                        .thenComparingInt(Step::derived)
                         .thenComparingInt(each -> -reach(each.right).size()))
-                .findFirst()
                 .orElseThrow();
         var result = new HashSet<>(step.left);
         result.addAll(step.right);

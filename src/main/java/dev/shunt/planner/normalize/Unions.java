@@ -21,6 +21,9 @@ import java.util.Optional;
  * together. While a branch is worked on, its last column is the number of copies of each row.
  */
 final class Unions {
+    /** A filter that has gathered many branches takes long to compare with each further one. */
+    private static final int LARGEST_FILTER_TO_MERGE = 200;
+
     private Unions() {}
 
     static Block of(List<Block> blocks, List<Type> types) {
@@ -117,7 +120,7 @@ final class Unions {
         }
         Term one = Terms.and(first.rows().conditions());
         Term other = Terms.and(second.rows().conditions());
-        if (!Logic.disjoint(one, other)) {
+        if (one.size() + other.size() > LARGEST_FILTER_TO_MERGE || !Logic.disjoint(one, other)) {
             return Optional.empty();
         }
         Term either = Terms.test(Function.OR, one, other);
