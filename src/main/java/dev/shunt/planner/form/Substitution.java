@@ -35,6 +35,18 @@ public final class Substitution {
         return renumbering(occurrences);
     }
 
+    /** Numbers the instances of each atom the other way round. */
+    public static Substitution mirroring(List<Instance> instances) {
+        var occurrences = new HashMap<Instance, Integer>();
+        for (Instance instance : instances) {
+            int count = nextOccurrence(instance, instances);
+            if (count > 1) {
+                occurrences.put(instance, count - 1 - instance.occurrence());
+            }
+        }
+        return renumbering(occurrences);
+    }
+
     private static int nextOccurrence(Instance instance, List<Instance> others) {
         int next = 0;
         for (Instance other : others) {

@@ -1,10 +1,12 @@
 package dev.shunt.planner.normalize;
 
 import dev.shunt.planner.form.Atom;
+import dev.shunt.planner.form.Canonical;
 import dev.shunt.planner.form.Derivation;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.form.Logic;
 import dev.shunt.planner.form.Rows;
+import dev.shunt.planner.form.Substitution;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
 import java.util.ArrayList;
@@ -18,7 +20,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * Lets the parts of a view that is split by a test on its keys read the groups that are stored for the whole.
+ * Where a GROUP BY has several normal forms, takes one whose groups are stored. So the parts of a view that is split by a
+ * test on its keys read the groups of the whole.
  *
  * <p>Safety: such a test passes or fails each group whole, so it may be made before or after grouping. Made after, it
  * keeps groups that the view does not show, and so that is chosen only where they are stored already.
@@ -49,14 +52,38 @@ public final class SharedGroups {
 
     Block aggregate(String view, Rows rows, List<Term> keys, List<Aggregation.Call> calls) {
         Block written = Aggregation.of(rows, keys, calls);
-        if (!readsStoredGroups(written)) {
-            for (List<Term> test : testsOnKeys(rows, keys)) {
-                if (readsStoredGroups(Aggregation.filteredAfter(rows, keys, List.of(), test))) {
-                    return noted(view, Aggregation.filteredAfter(rows, keys, calls, test), true);
-                }
+        if (readsStoredGroups(written)) {
+            return noted(view, written, false);
+        }
+        for (List<Term> test : testsOnKeys(rows, keys)) {
+            if (readsStoredGroups(Aggregation.filteredAfter(rows, keys, List.of(), test))) {
+                return noted(view, Aggregation.filteredAfter(rows, keys, calls, test), true);
             }
         }
-        return noted(view, written, false);
+        return noted(
+                view,
+                mirrored(rows, keys, calls).filter(this::readsStoredGroups).orElse(written),
+                false);
+    }
+
+    /** The same, with the sides of a self-join exchanged. The normal form tells them apart unless they are used alike. */
+    private static Optional<Block> mirrored(Rows rows, List<Term> keys, List<Aggregation.Call> calls) {
+        if (rows.instances().stream().allMatch(instance -> instance.occurrence() == 0)) {
+            return Optional.empty();
+        }
+        Substitution mirror = Substitution.mirroring(rows.instances());
+        var canonical =
+                new Canonical(rows.instances().stream().map(mirror::apply).toList(), mirror.apply(rows.conjuncts()));
+        return Optional.of(Aggregation.of(
+                canonical.rows(),
+                canonical.restate(mirror.apply(keys)),
+                calls.stream()
+                        .map(call -> new Aggregation.Call(
+                                call.kind(),
+                                canonical.restate(mirror.apply(call.argument())),
+                                call.distinct(),
+                                call.type()))
+                        .toList()));
     }
 
     private Block noted(String view, Block block, boolean isPart) {
