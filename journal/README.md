@@ -42,6 +42,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [A rebuild stops stores at a logged point, and is undone by filling them again](rebuilds.md)
 - [What a change costs before it does any work](fixed-cost-of-a-change.md)
 - [The command line's start-up counts toward time to live](command-start-up.md)
+- [What a plan shows, and who works it out](showing-a-plan.md)
 
 ## The engine and its state
 - [Operators: updates stay pairs, joins keep no state, extremes are mostly inline](engine-operators.md)

@@ -6,7 +6,7 @@ import java.util.Optional;
 /**
  * What a change means to those who read the graph, beside what the plan must do for it.
  *
- * @param effects each table or view that is edited, or whose contents may differ because of an edit; inputs come first
+ * @param effects one for each table or view that the plan lists; inputs come first
  * @param reach how many views are edited or lie below an edit: those that a tool without proofs would recompute
  * @param untouched how many of those the plan does not list
  * @param recomputeSeconds what recomputing them all would take, if a cluster could estimate it
@@ -35,7 +35,10 @@ public record Impact(List<Effect> effects, int reach, int untouched, Optional<Do
         return new Impact(effects, reach, untouched, seconds);
     }
 
-    public Optional<Effect> on(String name) {
-        return effects.stream().filter(effect -> effect.name.equals(name)).findFirst();
+    public Effect on(String name) {
+        return effects.stream()
+                .filter(effect -> effect.name.equals(name))
+                .findFirst()
+                .orElseThrow();
     }
 }

@@ -7,15 +7,19 @@ import dev.shunt.admin.Impact.Columns;
 import dev.shunt.admin.Impact.Effect;
 import dev.shunt.admin.Lineage;
 import dev.shunt.admin.Lineage.Origin;
+import dev.shunt.admin.TableChange;
+import dev.shunt.dataflow.Catalog;
 import dev.shunt.impact.Outline.Entry;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
+import dev.shunt.planner.explain.Classifier;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -26,44 +30,69 @@ public final class Comparison {
     private static final int LINES_OF_CONTEXT = 2;
     private static final int LINES_OF_FILE_NAMES = 2;
 
+    private final Catalog live;
+    private final Catalog next;
     private final Outline before;
     private final Outline after;
     private final Map<String, Effect> effects = new LinkedHashMap<>();
-    private final Set<String> reached = new HashSet<>();
 
-    private Comparison(Outline before, Outline after) {
-        this.before = before;
-        this.after = after;
+    private Comparison(GraphVersion live, GraphVersion next) {
+        this.live = live.catalog();
+        this.next = next.catalog();
+        before = new Outline(live);
+        after = new Outline(next);
     }
 
     public static Impact of(GraphVersion live, Plan plan) {
-        return new Comparison(new Outline(live), new Outline(plan.next())).impact(plan);
+        return new Comparison(live, plan.next())
+                .impact(plan.tables().stream().collect(Collectors.toMap(TableChange::name, line -> line)));
     }
 
-    private Impact impact(Plan plan) {
+    /** What the plan does not list, the planner has proved to be as it was. */
+    private Impact impact(Map<String, TableChange> listed) {
         Stream.concat(after.names().stream(), before.names().stream())
                 .distinct()
-                .forEach(name -> effectOn(name).ifPresent(effect -> effects.put(name, effect)));
-        var untouched = new HashSet<>(reached);
-        plan.tables().forEach(table -> untouched.remove(table.name()));
-        return new Impact(List.copyOf(effects.values()), reached.size(), untouched.size(), Optional.empty());
+                .filter(listed::containsKey)
+                .forEach(name -> effects.put(name, effectOn(listed.get(name))));
+        Set<String> reached = editedAndBelow();
+        int untouched =
+                (int) reached.stream().filter(view -> !listed.containsKey(view)).count();
+        return new Impact(List.copyOf(effects.values()), reached.size(), untouched, Optional.empty());
     }
 
-    private Optional<Effect> effectOn(String name) {
-        Optional<Entry> old = before.entry(name);
+    private Set<String> editedAndBelow() {
+        var reached = new HashSet<String>();
+        for (String name : after.names()) {
+            Lineage.Relation relation = after.entry(name).orElseThrow().lineage();
+            boolean edited =
+                    effects.containsKey(name) && !effects.get(name).diff().isEmpty();
+            if (relation.view() && (edited || relation.inputs().stream().anyMatch(reached::contains))) {
+                reached.add(name);
+            }
+        }
+        return reached;
+    }
+
+    private Effect effectOn(TableChange line) {
+        String name = line.name();
+        Optional<Entry> old = before.entry(formerName(name));
         Optional<Entry> now = after.entry(name);
         List<String> diff = diff(old, now);
-        now.map(Entry::lineage)
-                .filter(view -> view.view()
-                        && (!diff.isEmpty() || view.inputs().stream().anyMatch(reached::contains)))
-                .ifPresent(_ -> reached.add(name));
-        if (old.isEmpty() || now.isEmpty()) {
-            return Optional.of(new Effect(name, diff, true, Columns.SAME, List.of(), List.of()));
+        if (old.isEmpty() || now.isEmpty() || Classifier.provedTheSame(line)) {
+            return new Effect(name, diff, old.isEmpty() || now.isEmpty(), Columns.SAME, List.of(), List.of());
         }
-        return Optional.of(compare(old.get(), now.get(), diff))
-                .filter(effect -> !diff.isEmpty()
-                        || effect.otherRows()
-                        || !effect.columns().equals(Columns.SAME));
+        return compare(old.get(), now.get(), diff);
+    }
+
+    /** A table that is renamed keeps its store. */
+    private String formerName(String name) {
+        Catalog.Writable table = next.tables().get(name);
+        return live.tables().entrySet().stream()
+                .filter(old -> table != null
+                        && old.getValue().store().id().equals(table.store().id()))
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElse(name);
     }
 
     private Effect compare(Entry old, Entry now, List<String> diff) {

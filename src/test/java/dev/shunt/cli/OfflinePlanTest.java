@@ -42,10 +42,10 @@ class OfflinePlanTest {
         assertThat(impact.effects())
                 .extracting(Impact.Effect::name)
                 .containsExactly("hub", "shows", "filters", "counts");
-        assertThat(impact.on("shows").orElseThrow().columns().changed()).containsExactly("top");
-        assertThat(impact.on("filters").orElseThrow().otherRows()).isTrue();
-        assertThat(impact.on("filters").orElseThrow().through()).containsExactly(new Origin("hub", "edge"));
-        assertThat(impact.on("counts").orElseThrow().throughRowsOf()).containsExactly("filters");
+        assertThat(impact.on("shows").columns().changed()).containsExactly("top");
+        assertThat(impact.on("filters").otherRows()).isTrue();
+        assertThat(impact.on("filters").through()).containsExactly(new Origin("hub", "edge"));
+        assertThat(impact.on("counts").throughRowsOf()).containsExactly("filters");
         assertThat(impact.reach()).isEqualTo(5);
         assertThat(impact.untouched()).isEqualTo(1);
     }
@@ -77,6 +77,26 @@ class OfflinePlanTest {
         assertThat(PlanText.of(plan, Palette.PLAIN))
                 .containsPattern("> depot_dwell_grades +through depot_dwell_monthly.long_dwell_count")
                 .endsWith("174 untouched.");
+    }
+
+    @Test
+    void aSplitThatThePlannerSeesThroughChangesNoRows() throws IOException {
+        List<Workload.Change> changes =
+                Workload.read(Path.of("examples/larkspur"), 0, 1).changes();
+
+        assertThat(PlanText.of(plan(changes.get(7).graph(), changes.get(8).graph()), Palette.PLAIN))
+                .contains("- open_invoices")
+                .doesNotContain("other rows", "indirectly");
+    }
+
+    @Test
+    void aRenamedTableIsComparedWithWhatItWas() {
+        Explanation plan =
+                plan(GRAPH.replace("TABLE t ", "TABLE u /* renamed from t */ ").replace("FROM t", "FROM u"));
+
+        assertThat(PlanText.of(plan, Palette.PLAIN))
+                .contains("- CREATE TABLE t ")
+                .doesNotContain("other rows", "> t");
     }
 
     @Test

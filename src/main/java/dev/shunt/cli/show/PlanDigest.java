@@ -26,12 +26,7 @@ final class PlanDigest {
     PlanDigest(Explanation explanation) {
         plan = explanation.plan();
         impact = explanation.impact().orElseThrow();
-        items = Stream.concat(
-                        plan.tables().stream().map(TableChange::name),
-                        impact.effects().stream().map(Impact.Effect::name))
-                .distinct()
-                .map(this::item)
-                .toList();
+        items = plan.tables().stream().map(this::item).toList();
     }
 
     boolean isEmpty() {
@@ -97,8 +92,7 @@ final class PlanDigest {
         boolean savesWork = impact.untouched() > 0
                 || items.stream()
                         .filter(item -> item.action() == Action.ALTER)
-                        .anyMatch(item ->
-                                item.change().orElseThrow().changeClass().compareTo(ChangeClass.REBUILD) < 0);
+                        .anyMatch(item -> item.change().changeClass().compareTo(ChangeClass.REBUILD) < 0);
         return impact.recomputeSeconds()
                 .filter(_ -> savesWork)
                 .map(seconds -> Words.format(
@@ -116,15 +110,12 @@ final class PlanDigest {
         };
     }
 
-    private PlanItem item(String name) {
+    private PlanItem item(TableChange change) {
         return new PlanItem(
-                name,
-                plan.tables().stream()
-                        .filter(table -> table.name().equals(name))
-                        .findFirst(),
-                impact.on(name),
+                change,
+                impact.on(change.name()),
                 plan.estimate().map(Estimate::tables).orElse(List.of()).stream()
-                        .filter(table -> table.name().equals(name))
+                        .filter(table -> table.name().equals(change.name()))
                         .findFirst());
     }
 }

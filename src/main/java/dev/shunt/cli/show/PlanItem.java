@@ -10,15 +10,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/**
- * All that is known of one table or view in a plan, in phrases that every format shares.
- *
- * @param change empty for a view that only shows what changes above it
- */
-record PlanItem(
-        String name, Optional<TableChange> change, Optional<Impact.Effect> effect, Optional<Estimate.Table> estimate) {
+/** All that is known of one table or view in a plan, in phrases that every format shares. */
+record PlanItem(TableChange change, Impact.Effect effect, Optional<Estimate.Table> estimate) {
+    String name() {
+        return change.name();
+    }
+
     Action action() {
-        return change.map(TableChange::action).orElse(Action.DOWNSTREAM);
+        return change.action();
     }
 
     String sign() {
@@ -31,23 +30,23 @@ record PlanItem(
     }
 
     String changeClass() {
-        return change.map(table -> Words.lower(table.changeClass())).orElse("no work");
+        return Words.lower(change.changeClass());
     }
 
     List<String> diff() {
-        return effect.map(Impact.Effect::diff).orElse(List.of());
+        return effect.diff();
     }
 
-    Optional<String> reason() {
-        return change.map(TableChange::reason);
+    String reason() {
+        return change.reason();
     }
 
     Optional<String> obstacle() {
-        return change.map(TableChange::obstacle).filter(text -> !text.isEmpty());
+        return Optional.of(change.obstacle()).filter(text -> !text.isEmpty());
     }
 
     Optional<String> readsFrom() {
-        return change.map(TableChange::readsFrom).flatMap(names -> listed("", names));
+        return listed("", change.readsFrom());
     }
 
     Optional<String> cost() {
@@ -67,12 +66,12 @@ record PlanItem(
 
     /** What its readers will see. */
     Optional<String> outcome() {
-        if (effect.isEmpty() || action() == Action.CREATE || action() == Action.DROP) {
+        if (action() == Action.CREATE || action() == Action.DROP) {
             return Optional.empty();
         }
-        Impact.Columns columns = effect.get().columns();
+        Impact.Columns columns = effect.columns();
         var parts = new ArrayList<String>();
-        if (effect.get().otherRows()) {
+        if (effect.otherRows()) {
             parts.add("may have other rows");
         }
         listed("new values in ", columns.changed()).ifPresent(parts::add);
@@ -83,9 +82,9 @@ record PlanItem(
 
     /** How a change above reaches it. */
     Optional<String> through() {
-        return effect.flatMap(known -> Stream.concat(
-                        listed("", known.through()).stream(), listed("the rows of ", known.throughRowsOf()).stream())
-                .reduce((columns, rows) -> columns + " and " + rows));
+        return Stream.concat(
+                        listed("", effect.through()).stream(), listed("the rows of ", effect.throughRowsOf()).stream())
+                .reduce((columns, rows) -> columns + " and " + rows);
     }
 
     private static Optional<String> listed(String lead, List<?> names) {

@@ -51,7 +51,7 @@ public final class PlanMarkdown {
                         "`" + item.sign() + " " + item.name().replace("|", "\\|") + "`",
                         item.changeClass(),
                         cell(item.outcome(), through),
-                        cell(item.reason(), obstacle),
+                        cell(Optional.of(item.reason()), obstacle),
                         item.cost().orElse(""))
                 .collect(Collectors.joining(" | ", "| ", " |"));
     }

@@ -47,7 +47,7 @@ public final class PlanText {
     private void edit(PlanItem item) {
         if (!digest.showsSqlOf(item)) {
             lines.add(name(item, widthOf(digest.edited(), PlanItem::name)) + "  " + changeClass(item) + "  "
-                    + item.cost().or(item::reason).orElseThrow());
+                    + item.cost().orElse(item.reason()));
             return;
         }
         endParagraph();
@@ -58,7 +58,7 @@ public final class PlanText {
         }
         detail("result", item.outcome());
         detail("through", item.through());
-        detail("how", item.reason());
+        detail("how", Optional.of(item.reason()));
         detail("not cheaper", item.obstacle());
         detail("reads", item.readsFrom());
         detail("cost", item.cost());
@@ -74,9 +74,8 @@ public final class PlanText {
         int costs = widthOf(items, PlanItem::briefCost);
         var groups = new LinkedHashMap<String, List<String>>();
         for (PlanItem item : items) {
-            String reason = item.reason().orElse("it shows what changes above it");
             String cost = costs == 0 ? "" : padded(item.briefCost(), costs + 2);
-            groups.computeIfAbsent(changeClass(item) + ": " + reason, _ -> new ArrayList<>())
+            groups.computeIfAbsent(changeClass(item) + ": " + item.reason(), _ -> new ArrayList<>())
                     .add(("    " + name(item, names) + "  " + cost
                                     + item.through()
                                             .map(path -> "through " + path)
@@ -97,9 +96,7 @@ public final class PlanText {
     }
 
     private String changeClass(PlanItem item) {
-        return item.change()
-                .map(change -> palette.of(change.changeClass(), item.changeClass()))
-                .orElse(item.changeClass());
+        return palette.of(item.change().changeClass(), item.changeClass());
     }
 
     private String diffLine(String line) {

@@ -37,6 +37,8 @@ public final class Classifier {
             boolean readsAsBefore,
             boolean refreshed) {}
 
+    private static final String SAME_MEANING = "it means the same in other words";
+
     private final Change change;
 
     private Classifier(Change change) {
@@ -48,6 +50,11 @@ public final class Classifier {
         var classifier = new Classifier(change);
         boolean untouched = change.steps.isEmpty() && classifier.same(ViewDigest::text) && classifier.meansTheSame();
         return untouched ? Optional.empty() : Optional.of(classifier.line());
+    }
+
+    /** Whether the view was proved to keep its rows and columns. Its normal form may differ even so, as after a split. */
+    public static boolean provedTheSame(TableChange line) {
+        return line.reason().equals(SAME_MEANING);
     }
 
     private boolean meansTheSame() {
@@ -85,7 +92,7 @@ public final class Classifier {
             return "it is computed on read, from state that other tables keep";
         }
         if (meansTheSame()) {
-            return "it means the same in other words";
+            return SAME_MEANING;
         }
         if (!same(ViewDigest::rows)) {
             return "its rows are computed on read, from state that needs no work on its account";
