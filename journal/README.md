@@ -39,6 +39,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Revert without recomputing](retaining-the-prior-version.md)
 - [A held version is the transition, read through a second set of names](holding-a-version.md)
 - [Estimates come from samples taken on demand](estimates.md)
+- [A write to a row with many partners stays in one epoch](hot-rows.md)
 - [A rebuild stops stores at a logged point, and is undone by filling them again](rebuilds.md)
 - [What a change costs before it does any work](fixed-cost-of-a-change.md)
 - [The command line's start-up counts toward time to live](command-start-up.md)

@@ -27,6 +27,10 @@ rebuild tests read only whole views. `KeyTracerTest` now holds it.
 We chose the second. It is the one exception to [replay under the newest dataflow](declarative-dataflow.md). With the split
 taken out, 71 of the simulation's 391 every-step cases and 40 of its 300 random seeds failed.
 
+**A gap in it**, found when `RebuildIT` failed once. A replay reaches the freeze under the live dataflow. If the frontier stood
+exactly there, that epoch was published, and for a moment the views no longer said that they were catching up. Their rows
+were right for that point. Such an epoch is now passed over; `RareRacesTest` stages it, and failed before.
+
 **The way back** (reasoned; only the second was built).
 
 1. Keep the inputs' consolidated changes in a store, and drain it on a roll-back, as the starting design had it. Its cost

@@ -98,8 +98,7 @@ public final class CostModel {
         double workSeconds = stepsPerShard / speed.stepsPerSecond();
         double waitSeconds = EPOCHS_OF_WAITING * observed.traffic().epochSeconds();
         double seconds = speed.overheadSeconds() + waitSeconds + workSeconds / share;
-        // Fills give way to writes, so on a cluster that is nearly saturated a few more writes slow them many times
-        // over.
+        // Fills give way to writes, so near saturation a few more writes slow them many times over.
         double leastShare =
                 Math.min(share, Pacing.shareInABurst(observed.traffic().epochSeconds()));
         double rowsWritten = count.total(work -> work.rowsWrittenIn(seconds));
@@ -233,11 +232,11 @@ public final class CostModel {
 
     private Optional<Estimate.HotRow> hottestRow(Collection<FanOut.Scan> scans) {
         return scans.stream()
-                .max(Comparator.comparingDouble(FanOut.Scan::stepsOfHottestRow))
+                .max(Comparator.comparingDouble(scan -> scan.stepsOfHottestRow(shards)))
                 .map(scan -> new Estimate.HotRow(
                         viewOf(scan.target()),
                         (long) scan.supply().partners(),
-                        scan.stepsOfHottestRow() / speed.stepsPerSecond()))
+                        scan.stepsOfHottestRow(shards) / speed.stepsPerSecond()))
                 .filter(row -> row.seconds() > SECONDS_WORTH_A_WARNING);
     }
 

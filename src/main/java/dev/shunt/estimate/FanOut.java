@@ -47,9 +47,9 @@ final class FanOut {
             return supply.indivisibleSteps() + stepsPerRow * supply.indivisibleRows();
         }
 
-        /** What a change to the row with the most partners sets off. */
-        double stepsOfHottestRow() {
-            return supply.partners() * (Steps.READ + WorkCount.ROWS_OF_A_CHANGE * (Steps.PAIR + stepsPerRow));
+        /** What a change to the row with the most partners sets off on its shard, which reads them all, and shares the rest. */
+        double stepsOfHottestRow(int shards) {
+            return supply.partners() * (Steps.of(1, 0) + WorkCount.ROWS_OF_A_CHANGE * stepsPerRow / shards);
         }
 
         private Scan plus(Scan other) {

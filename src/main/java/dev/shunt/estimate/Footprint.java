@@ -19,6 +19,8 @@ record Footprint(WorkCount count, int shards, int nodes) {
     private static final double UNSAVED_SECONDS = 4;
 
     private static final double HEAP_PER_WRITTEN_ROW = 250;
+    /** Down a chain of new views, about twice the counted rows get written. */
+    private static final double MEMORY_DOUBT = 2;
 
     /** The factor from counted bytes to their bound: enough to have covered each recent migration of this cluster. */
     static double diskDoubt(List<MigrationReport> history) {
@@ -48,6 +50,6 @@ record Footprint(WorkCount count, int shards, int nodes) {
         double rowsWritten = count.total(work -> work.rowsWrittenIn(seconds));
         double bytes = count.total(work -> work.bytesWrittenIn(seconds));
         double unsaved = Math.min(1, UNSAVED_SECONDS / Math.max(1, workSeconds));
-        return (long) ((rowsWritten * HEAP_PER_WRITTEN_ROW + 2 * bytes) / nodes * unsaved);
+        return (long) (MEMORY_DOUBT * (rowsWritten * HEAP_PER_WRITTEN_ROW + 2 * bytes) / nodes * unsaved);
     }
 }
