@@ -23,7 +23,10 @@ final class Checkpointer {
     private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
 
     /** A failover replays this much work and what is done during one save, and must leave room in the 10 s. */
-    private static final Duration WORK_AT_RISK = Duration.ofSeconds(1);
+    private static final double SECONDS_AT_RISK = 1;
+
+    /** A replay is one long epoch, and an epoch of eight times the writes takes about four times as long. */
+    private static final double CONSOLIDATION = 1.5;
 
     private static final Duration LONGEST_GAP = Duration.ofSeconds(5);
     private static final Duration FRESH_FOR = Duration.ofMillis(200);
@@ -34,7 +37,9 @@ final class Checkpointer {
     private final Roster roster;
     private final Crew crew;
     private boolean saving;
-    private Duration unsavedWork = Duration.ZERO;
+    /** The time that a replay would take, to the power of {@link #CONSOLIDATION}. */
+    private double unsavedWork;
+
     private int unsavedEpochs;
     private Duration cutAt;
     private Duration recordedAt;
@@ -53,7 +58,8 @@ final class Checkpointer {
     /** Fills wait until after a replay, so theirs is work that a failover loses but that would not hold up the frontier. */
     void worked(Duration took, boolean forFills, double pressure) {
         workedAt = term.loop().now();
-        unsavedWork = unsavedWork.plus(forFills ? took.dividedBy(3) : took);
+        double seconds = took.toNanos() / 1e9;
+        unsavedWork += forFills ? seconds / 3 : Math.pow(seconds, CONSOLIDATION);
         unsavedEpochs++;
         pressureAfterEpoch = pressure;
     }
@@ -86,7 +92,7 @@ final class Checkpointer {
             return false;
         }
         boolean wanted = progress.filter(FillProgress::finished).isPresent()
-                || unsavedWork.compareTo(WORK_AT_RISK) >= 0
+                || unsavedWork >= Math.pow(SECONDS_AT_RISK, CONSOLIDATION)
                 || pressure() >= PRESSURE_THAT_FORCES
                 || 3 * term.ledger().heldBytes() >= term.limits().backlogBytes()
                 || term.loop().since(cutAt).compareTo(LONGEST_GAP) >= 0;
@@ -101,7 +107,7 @@ final class Checkpointer {
         Optional<FillProgress> filled = progress;
         saving = true;
         cutAt = term.loop().now();
-        unsavedWork = Duration.ZERO;
+        unsavedWork = 0;
         unsavedEpochs = 0;
         progress = Optional.empty();
         SortedSet<NodeId> usable = roster.usable();

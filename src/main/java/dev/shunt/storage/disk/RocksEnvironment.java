@@ -44,6 +44,8 @@ public final class RocksEnvironment implements AutoCloseable {
         Env.getDefault()
                 .incBackgroundThreadsIfNeeded(Math.max(2, threads / 2), Priority.LOW)
                 .incBackgroundThreadsIfNeeded(Math.max(1, threads / 4), Priority.BOTTOM);
+        // A shard that waits for a core holds up every other shard, and compaction can use the time in which they wait.
+        Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW).lowerThreadPoolCPUPriority(Priority.BOTTOM);
     }
 
     private static void loadLibrary(Path scratch) {
@@ -88,8 +90,9 @@ public final class RocksEnvironment implements AutoCloseable {
     private void configureCompaction() {
         try (CompactionOptionsUniversal universal = new CompactionOptionsUniversal()) {
             options.setCompactionStyle(CompactionStyle.UNIVERSAL)
-                    .setCompactionOptionsUniversal(universal.setSizeRatio(20).setMaxSizeAmplificationPercent(100))
-                    .setLevel0FileNumCompactionTrigger(8)
+                    .setCompactionOptionsUniversal(
+                            universal.setMinMergeWidth(5).setSizeRatio(50).setMaxSizeAmplificationPercent(100))
+                    .setLevel0FileNumCompactionTrigger(14)
                     .setLevel0SlowdownWritesTrigger(NEVER)
                     .setLevel0StopWritesTrigger(NEVER)
                     .setSoftPendingCompactionBytesLimit(0)
