@@ -22,8 +22,23 @@ average near 75 on 32 cores, so these are upper bounds, from one run each.
 | `--sample 1%` | 98,705 | 34 s |
 
 No node passed 3.0 GB. The sample saved far less than we had guessed. We did not profile why; the shards scan every row
-either way. Nothing larger was run. The work is linear, so 3 billion rows on 40 nodes would be about 11 times as much for
+either way.
+
+To force the disk, we joined 30M orders to 6M customers on 3 nodes of 2 GB, under writes, at a load average above 100.
+The same join as an ad hoc query ran out of its 224 MB. No node passed 1.8 GB.
+
+| View | Rows | Time | Spilled | With a sample |
+|---|--:|--:|--:|---|
+| Orders by amount | 997 | 24 s | 0 | |
+| Orders by customer | 6,000,000 | 49 s | 256 MB | 1%: 10 s, nothing spilled |
+| The join, by region | 50 | 41 s | 298 MB | 10%: 19 s, 258 MB |
+
+So one view takes 0.6 to 1.3 million input rows a second, which would be 15 to 30 minutes for a billion. Nothing larger was run.
+The work is linear, so 3 billion rows on 40 nodes would be about 11 times as much for
 each node, and more for whichever has the largest view.
+
+**Planted damage.** `VerifierTest` changes tables behind the stores' backs. By hand we also broke the engine, so that it forgot to take
+back some numeric values, and wrote to Larkspur for 15 s. `verify` exited with 6 and named rows in 55 views.
 
 **False alarms.** Views sum doubles exactly, while ad hoc queries rounded as they went; now both are exact. `ROW_NUMBER` breaks
 ties by stored bytes, which a second implementation cannot repeat, so a difference there is "undecided" if the order has ties.
