@@ -270,7 +270,10 @@
                 <param>dev.shunt.planner.layout.*</param>
                 <param>dev.shunt.planner.reuse.*</param>
               </targetClasses>
-              <targetTests>dev.shunt.planner.GoldenPlansTest</targetTests>
+              <targetTests>
+                <param>dev.shunt.planner.GoldenPlansTest</param>
+                <param>dev.shunt.planner.PremisesTest</param>
+              </targetTests>
               <mutators>
                 <mutator>REMOVE_CONDITIONALS_EQUAL_IF</mutator>
                 <mutator>REMOVE_CONDITIONALS_EQUAL_ELSE</mutator>

@@ -34,7 +34,17 @@ record Scenario(Path file, String title, List<SourceFile> live, List<Edit> edits
 
     private static final Pattern NAME = Pattern.compile("(CREATE TABLE |DROP )?(\\w+)");
 
-    static List<Scenario> all() throws IOException {
+    private static List<Scenario> parsed;
+
+    /** Parsed once, as a mutation run asks again for each case. */
+    static synchronized List<Scenario> all() throws IOException {
+        if (parsed == null) {
+            parsed = parseAll();
+        }
+        return parsed;
+    }
+
+    private static List<Scenario> parseAll() throws IOException {
         var scenarios = new ArrayList<Scenario>();
         try (var files = Files.list(FOLDER)) {
             for (Path file : files.filter(path -> path.toString().endsWith(".txt"))
