@@ -25,7 +25,20 @@ public record Estimate(
 
     public static final Estimate OF_NOTHING = new Estimate(0, 0, 0, 0, 0, 0, Upkeep.NONE, Basis.NONE, List.of());
 
-    public record Table(String name, long rowsRead, long rowsWritten, double seconds, long diskBytes) {}
+    /**
+     * One view's part of the work and of the bounds, without what every migration takes.
+     *
+     * @param load the part of the cluster that it takes to keep its new state fresh
+     */
+    public record Table(
+            String name,
+            long rowsRead,
+            long rowsWritten,
+            double seconds,
+            double upperSeconds,
+            long diskBytes,
+            long memoryBytes,
+            double load) {}
 
     /**
      * What it takes to keep the graph fresh under the present writes.

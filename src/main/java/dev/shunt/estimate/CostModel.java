@@ -36,6 +36,9 @@ public final class CostModel {
 
     private static final double SECONDS_WORTH_A_WARNING = 2;
 
+    /** The whole migration's, as expected; {@code leastShare} is that of its bound. */
+    private record Timing(double seconds, double workSeconds, double share, double leastShare) {}
+
     private final Plan plan;
     private final Observations observed;
     private final Speed speed;
@@ -112,11 +115,11 @@ public final class CostModel {
                         .sum(),
                 (long) rowsWritten,
                 footprint.diskBound(seconds, speed.diskDoubt()),
-                footprint.memoryBound(seconds, workSeconds),
+                (long) count.total(work -> footprint.memoryBound(work, seconds, workSeconds)),
                 upkeep(upkeep, cpuShare + freed, hottestRow(fanOut.scans())),
                 new Estimate.Basis(
                         share < spare ? 0 : stepsPerShard, share, waitSeconds, (long) footprint.diskBytes(seconds)),
-                tables(share, seconds));
+                tables(new Timing(seconds, workSeconds, share, leastShare)));
         return new Forecast(
                 estimate,
                 pacing(fanOut, share < spare ? Optional.of(workSeconds / share) : Optional.empty()),
@@ -183,19 +186,22 @@ public final class CostModel {
                 hotRow);
     }
 
-    private List<Estimate.Table> tables(double share, double seconds) {
+    private List<Estimate.Table> tables(Timing timing) {
         var tables = new ArrayList<Estimate.Table>();
         plan.work().forEach((view, work) -> {
             List<Contents.Supply> scans = present(work.fills(), count.fills());
             List<WorkCount.StoreWork> stores = present(work.stores(), count.stores());
+            double workSeconds = secondsFor(sum(scans, scan -> scan.steps() + waitForHotScan(scan))
+                    + sum(stores, store -> store.steps + waitForHotShard(store)));
             tables.add(new Estimate.Table(
                     view,
                     (long) sum(scans, Contents.Supply::entriesRead),
-                    (long) sum(stores, store -> store.rowsWrittenIn(seconds)),
-                    secondsFor(sum(scans, Contents.Supply::steps)
-                                    + sum(stores, store -> store.steps + waitForHotShard(store)))
-                            / share,
-                    (long) (speed.diskDoubt() * sum(stores, store -> footprint.diskBytes(store, seconds)))));
+                    (long) sum(stores, store -> store.rowsWrittenIn(timing.seconds)),
+                    workSeconds / timing.share,
+                    speed.doubt() * workSeconds / timing.leastShare,
+                    (long) (speed.diskDoubt() * sum(stores, store -> footprint.diskBytes(store, timing.seconds))),
+                    (long) sum(stores, store -> footprint.memoryBound(store, timing.seconds, timing.workSeconds)),
+                    secondsFor(sum(stores, store -> store.upkeepSteps))));
         });
         return tables;
     }

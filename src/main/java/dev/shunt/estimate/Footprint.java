@@ -46,10 +46,9 @@ record Footprint(WorkCount count, int shards, int nodes) {
         return FIXED_BYTES + (long) (doubt * diskBytes(seconds));
     }
 
-    long memoryBound(double seconds, double workSeconds) {
-        double rowsWritten = count.total(work -> work.rowsWrittenIn(seconds));
-        double bytes = count.total(work -> work.bytesWrittenIn(seconds));
+    double memoryBound(WorkCount.StoreWork work, double seconds, double workSeconds) {
+        double heap = work.rowsWrittenIn(seconds) * HEAP_PER_WRITTEN_ROW + 2 * work.bytesWrittenIn(seconds);
         double unsaved = Math.min(1, UNSAVED_SECONDS / Math.max(1, workSeconds));
-        return (long) (MEMORY_DOUBT * (rowsWritten * HEAP_PER_WRITTEN_ROW + 2 * bytes) / nodes * unsaved);
+        return MEMORY_DOUBT * heap / nodes * unsaved;
     }
 }
