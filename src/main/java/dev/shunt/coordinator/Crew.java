@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The processes that run one generation. Any failure ends it, and whatever it had under way is then ignored. */
 final class Crew {
@@ -59,6 +60,11 @@ final class Crew {
         var calls = new ArrayList<CompletableFuture<R>>();
         fences.forEach((node, fence) -> calls.add(term.transport().call(node, endpoint, request.apply(node, fence))));
         proceed(Futures.all(calls), endpoint.name(), then);
+    }
+
+    /** Does slow work off the loop, which also answers reads and writes. */
+    <T> void prepare(Supplier<T> work, Consumer<T> then) {
+        proceed(term.inBackground(work), "preparing an order", then);
     }
 
     /** Appends a step, and goes on only if it took effect. */

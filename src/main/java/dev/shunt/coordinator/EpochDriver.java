@@ -15,20 +15,17 @@ import dev.shunt.ledger.Ledger;
 import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Stretch;
-import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.EpochReport;
-import dev.shunt.topology.NodeId;
-import dev.shunt.transport.Codec;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -170,27 +167,30 @@ final class EpochDriver {
         busy = true;
         Duration startedAt = term.loop().now();
         epoch = epoch.next();
-        Optional<byte[]> dataflow = unsent.map(Codec::encodeCompressed);
+        Optional<Dataflow> dataflow = unsent;
         unsent = Optional.empty();
         served = heldBy(work.journal());
-        Map<NodeId, ChangeBlock> changes = route(work.writes());
-        crew.order(
-                ToWorker.RUN,
-                (node, fence) -> new ToWorker.RunEpoch(fence, epoch, dataflow, changes.get(node), piece),
-                reports -> {
-                    Duration took = term.loop().since(startedAt);
-                    LOG.debug(
-                            "{}: {} writes, {} rows changed, fill {}, {} ms",
-                            epoch,
-                            work.writes().rows(),
-                            reports.stream()
-                                    .mapToLong(report -> report.outcome().rowsChanged())
-                                    .sum(),
-                            piece.rows(),
-                            took.toMillis());
-                    measure(took, work.writes().rows(), forFills, reports);
-                    finish(work, reports);
-                });
+        Consumer<List<EpochReport>> done = reports -> {
+            Duration took = term.loop().since(startedAt);
+            LOG.debug(
+                    "{}: {} writes, {} rows changed, fill {}, {} ms",
+                    epoch,
+                    work.writes().rows(),
+                    reports.stream()
+                            .mapToLong(report -> report.outcome().rowsChanged())
+                            .sum(),
+                    piece.rows(),
+                    took.toMillis());
+            measure(took, work.writes().rows(), forFills, reports);
+            finish(work, reports);
+        };
+        crew.prepare(
+                () -> EpochInput.of(dataflow, work.writes(), crew.generation().leaders()),
+                input -> crew.order(
+                        ToWorker.RUN,
+                        (node, fence) -> new ToWorker.RunEpoch(
+                                fence, epoch, input.dataflow(), input.changes().get(node), piece),
+                        done));
     }
 
     /** Turns to the journal's dataflow, which the next epoch brings to the workers. */
@@ -210,20 +210,6 @@ final class EpochDriver {
         fills = journal.filling()
                 .map(running -> pace.begin(running.migration(), term.loop().now()));
         countdown = journal.filling().flatMap(Journal.Running::countdown);
-    }
-
-    private Map<NodeId, ChangeBlock> route(Stretch writes) {
-        List<NodeId> leaders = crew.generation().leaders();
-        var builders = new HashMap<NodeId, ChangeBlock.Builder>();
-        List<ChangeBlock.Builder> byShard = leaders.stream()
-                .map(node -> builders.computeIfAbsent(node, _ -> new ChangeBlock.Builder()))
-                .toList();
-        for (ChangeBlock block : writes.blocks()) {
-            block.forEach(change -> byShard.get(change.shard(leaders.size())).add(change));
-        }
-        return builders.entrySet().stream()
-                .collect(Collectors.toMap(
-                        Map.Entry::getKey, entry -> entry.getValue().build()));
     }
 
     private void finish(Ledger.Work work, List<EpochReport> reports) {

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Tells reads where the frontier is. Each answer waits for a log entry that was appended after the question came, as
+ * Tells reads where the frontier is. Each answer waits until a majority has confirmed the lead after the question came, as
  * otherwise a deposed coordinator could hand out a point that an earlier read has already passed.
  */
 final class ReadPoints {
@@ -72,7 +72,7 @@ final class ReadPoints {
         List<Question> batch = List.copyOf(unconfirmed);
         unconfirmed.clear();
         term.await(
-                term.confirm(),
+                term.log().confirmLead(term.number()),
                 _ -> {
                     confirming = false;
                     CommitPoint committed = term.ledger().committed();

@@ -93,6 +93,10 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         serve(Wire.VOTE, thread, request -> member.vote(Candidacy.parse(request)));
         serve(Wire.APPEND, thread, member::follow);
         serve(Wire.SNAPSHOT, thread, member::receive);
+        serve(
+                Wire.TERM,
+                Runnable::run,
+                _ -> member.seat().filter(Seat::isAlive).orElseThrow().term());
         serve(Wire.KEEP_ALIVE, sideThread, this::keepAlive);
         serve(Wire.REPORT, sideThread, _ -> member.report().orElseThrow());
     }
@@ -126,6 +130,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     @Override
     public CompletableFuture<byte[]> append(byte[] entry) {
         return member.seat().map(seat -> seat.append(entry)).orElseGet(Seat::notLeading);
+    }
+
+    @Override
+    public CompletableFuture<Void> confirmLead(long term) {
+        return member.seat().map(seat -> seat.confirmLead(term)).orElseGet(Seat::notLeading);
     }
 
     @Override

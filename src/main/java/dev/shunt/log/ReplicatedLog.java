@@ -15,6 +15,9 @@ public interface ReplicatedLog {
      */
     CompletableFuture<byte[]> append(byte[] entry);
 
+    /** Succeeds if this node still led in {@code term} at some moment after the call. It waits for no disk and no entry. */
+    CompletableFuture<Void> confirmLead(long term);
+
     /** The voting members, as far as this node knows. */
     SortedSet<NodeId> seats();
 

@@ -161,6 +161,23 @@ class RatisLogTest {
     }
 
     @Test
+    void aLeaderConfirmsItsLeadOnlyWithAMajorityAndOnlyInItsTerm() throws Exception {
+        try (var rig = new LogRig(folder, 3, 3)) {
+            rig.writeLittle();
+            rig.assertHealthy(0, 1, 2);
+            int leader = rig.leader();
+            long term = rig.ledger(leader).term();
+            rig.network.isolate(new NodeId((leader + 1) % 3));
+            rig.log(leader).confirmLead(term).join();
+            assertThatThrownBy(rig.log(leader).confirmLead(term - 1)::join).hasCauseInstanceOf(IOException.class);
+
+            rig.network.heal();
+            rig.network.isolate(new NodeId(leader));
+            assertThatThrownBy(rig.log(leader).confirmLead(term)::join).hasCauseInstanceOf(IOException.class);
+        }
+    }
+
+    @Test
     void anApplierThatThrowsStopsTheNode() throws IOException {
         try (var rig = new LogRig(folder, 1, 1)) {
             var _ = rig.log(rig.leader()).append(Ledger.entry(Ledger.POISON, 8));

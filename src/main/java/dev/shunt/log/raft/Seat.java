@@ -126,6 +126,16 @@ public final class Seat implements AutoCloseable {
         return term.isPresent() ? appends.submit(term.getAsLong(), entry) : notLeading();
     }
 
+    public long term() {
+        return division.getInfo().getCurrentTerm();
+    }
+
+    public CompletableFuture<Void> confirmLead(long term) {
+        // In this order, so that the seating is that of this leader's own log.
+        Seating seating = seating();
+        return termLed().equals(OptionalLong.of(term)) ? RollCall.hold(host.transport(), seating, term) : notLeading();
+    }
+
     public CompletableFuture<Void> reseat(SortedSet<NodeId> seats) {
         if (termLed().isEmpty()) {
             return notLeading();

@@ -7,6 +7,7 @@ import dev.shunt.transport.Endpoint;
 /** The log's messages. Plain bytes are Ratis's own protocol buffers. */
 public final class Wire {
     public static final Endpoint<Void, Report> REPORT = new Endpoint<>("log.report", Void.class, Report.class);
+    public static final Endpoint<Void, Long> TERM = new Endpoint<>("log.term", Void.class, Long.class);
     public static final Endpoint<byte[], byte[]> VOTE = new Endpoint<>("log.vote", byte[].class, byte[].class);
     public static final Endpoint<byte[], Appended> APPEND = new Endpoint<>("log.append", byte[].class, Appended.class);
 

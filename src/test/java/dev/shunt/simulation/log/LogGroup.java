@@ -25,6 +25,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -117,6 +118,14 @@ public final class LogGroup {
             underWay.add(proposal);
             world.after(world.upTo(SLOWEST_FLUSH), this::commitNext);
         }
+    }
+
+    /** The answer is true of a moment after the question, and may be stale by the time that it is heard. */
+    void callRoll(SimulatedLog author, long inTerm, Consumer<Boolean> answer) {
+        world.after(world.upTo(SLOWEST_FLUSH), () -> {
+            boolean confirmed = leads(author) && inTerm == term && canCommit();
+            world.after(world.upTo(confirmed ? SLOWEST_FLUSH : SLOWEST_NEWS), () -> answer.accept(confirmed));
+        });
     }
 
     boolean leads(SimulatedLog member) {

@@ -59,6 +59,22 @@ final class SimulatedLog implements ReplicatedLog {
     }
 
     @Override
+    public CompletableFuture<Void> confirmLead(long term) {
+        var result = new CompletableFuture<Void>();
+        group.callRoll(
+                this,
+                term,
+                confirmed -> thread.execute(() -> {
+                    if (confirmed) {
+                        result.complete(null);
+                    } else {
+                        result.completeExceptionally(unknown());
+                    }
+                }));
+        return result;
+    }
+
+    @Override
     public SortedSet<NodeId> seats() {
         return group.seats();
     }
