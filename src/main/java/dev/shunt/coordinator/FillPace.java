@@ -97,12 +97,14 @@ final class FillPace {
                 .orElse(wanted);
         lastPieceAt = now;
         lastRows = Math.max(1, Math.round(Math.min(wanted, earned)));
-        return Optional.of(new FillBudget((long) lastRows, new TreeMap<>(surcharges)));
+        // A share of the processors is given in rows, so under one each must count in full.
+        int bulk = allowedRowsPerSecond.isEmpty() ? FillBudget.BULK_BY_COST : FillBudget.NO_BULK;
+        return Optional.of(new FillBudget((long) lastRows, new TreeMap<>(surcharges), bulk));
     }
 
     /** A scan keeps ahead of new keys only if it runs in every epoch that adds some. */
     FillBudget besideWrites() {
-        return new FillBudget(1, new TreeMap<>(surcharges));
+        return new FillBudget(1, new TreeMap<>(surcharges), FillBudget.NO_BULK);
     }
 
     void scanned(Duration duration, Set<Integer> fills) {

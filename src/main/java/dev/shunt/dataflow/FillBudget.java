@@ -7,10 +7,18 @@ import java.util.Map;
  * takes it.
  *
  * @param surcharges for the fills whose rows fan out, how many times more their entries count
+ * @param bulk so many rows count as one where they need no object each: in a table's blocks, and in a spool. What the
+ *     feeds make of them then counts on top
  */
-public record FillBudget(long rows, Map<Integer, Integer> surcharges) {
+public record FillBudget(long rows, Map<Integer, Integer> surcharges, int bulk) {
+    /** Makes a budget take about as long whatever is scanned. */
+    public static final int BULK_BY_COST = 16;
+
+    /** Makes every row count in full. */
+    public static final int NO_BULK = 1;
+
     public static FillBudget of(long rows) {
-        return new FillBudget(rows, Map.of());
+        return new FillBudget(rows, Map.of(), NO_BULK);
     }
 
     public long surchargeOf(int fill) {

@@ -3,6 +3,7 @@ package dev.shunt.engine;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.Store;
 import dev.shunt.engine.program.Program;
 import dev.shunt.engine.shard.Shard;
 import dev.shunt.storage.ShardState;
@@ -101,6 +102,15 @@ public final class Engine {
     /** The spaces of a led shard that a migration writes. Call it between epochs, after the first. */
     public Set<Integer> migratingSpaces(ShardId shard) {
         return shards.get(shard).migratingSpaces();
+    }
+
+    /** The rows or entries written to a store on all the led shards so far. Call it between epochs. */
+    public long written(Store store) {
+        long total = 0;
+        for (Shard shard : shards.values()) {
+            total += shard.written(store);
+        }
+        return total;
     }
 
     /** Takes what a peer gave its outbox. Messages may come on any thread, early, late, twice or out of order. */

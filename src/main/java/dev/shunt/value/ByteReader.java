@@ -45,6 +45,10 @@ public final class ByteReader {
         return bytes[Objects.checkIndex(position++, end)] & 0xFF;
     }
 
+    int peekByte() {
+        return bytes[Objects.checkIndex(position, end)] & 0xFF;
+    }
+
     public int readInt() {
         return (int) ByteWriter.INT.get(bytes, advance(Integer.BYTES));
     }

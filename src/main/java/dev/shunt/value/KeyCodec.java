@@ -78,6 +78,18 @@ public final class KeyCodec {
         }
     }
 
+    /** The same for the value that a long stands for. */
+    public static void write(ByteWriter out, LongForm form, long bits) {
+        if (form == LongForm.INTEGER) {
+            writeInteger(out, bits);
+        } else if (form == LongForm.DATE) {
+            out.writeByte(DATE);
+            writeInteger(out, bits);
+        } else {
+            write(out, form.toValue(bits));
+        }
+    }
+
     public static void write(ByteWriter out, Object value, boolean descending, boolean nullsFirst) {
         if (value == null) {
             out.writeByte(nullsFirst ? NULL_FIRST : NULL_LAST);

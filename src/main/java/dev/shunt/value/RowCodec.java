@@ -23,9 +23,12 @@ public final class RowCodec {
 
     // Each of these starts a range of tags, which ends at the next.
     private static final int NUMERIC_OF_SCALE = 32;
-    private static final int TEXT_OF_LENGTH = 64;
+    private static final int TEXT_OF_LENGTH = NUMERIC_OF_SCALE + LongForm.SCALES;
     private static final int SMALL_INTEGER = 128;
     private static final int TAGS = 256;
+
+    /** Digits from here on are not {@linkplain Numerics#isCompact compact}. */
+    private static final long LEAST_WIDE = 10 * Numerics.powerOfTen(Numerics.COMPACT_DIGITS - 1);
 
     private RowCodec() {}
 
@@ -82,6 +85,39 @@ public final class RowCodec {
             out.writeSignedVarLong(interval.days());
             out.writeSignedVarLong(interval.micros());
         }
+    }
+
+    /** Writes what {@link #write(ByteWriter, Object)} would for the value that a long stands for. */
+    public static void write(ByteWriter out, LongForm form, long bits) {
+        if (form == LongForm.INTEGER) {
+            writeInteger(out, bits);
+        } else if (form.kind() == LongForm.Kind.NUMERIC && bits > -LEAST_WIDE && bits < LEAST_WIDE) {
+            out.writeByte(NUMERIC_OF_SCALE + form.scale());
+            out.writeSignedVarLong(bits);
+        } else {
+            write(out, form.toValue(bits));
+        }
+    }
+
+    /** The form in which {@link #readLong} can read the next value, or null if it has to be read as an object. */
+    public static LongForm nextForm(ByteReader in) {
+        int tag = in.peekByte();
+        if (tag >= SMALL_INTEGER || tag == INTEGER) {
+            return LongForm.INTEGER;
+        }
+        return switch (tag) {
+            case DATE -> LongForm.DATE;
+            case TIMESTAMP -> LongForm.TIMESTAMP;
+            default -> LongForm.numeric(tag - NUMERIC_OF_SCALE);
+        };
+    }
+
+    public static long readLong(ByteReader in) {
+        int tag = in.readByte();
+        if (tag >= SMALL_INTEGER) {
+            return tag - (long) SMALL_INTEGER;
+        }
+        return tag == TIMESTAMP ? in.readLong() : in.readSignedVarLong();
     }
 
     public static Object read(ByteReader in) {

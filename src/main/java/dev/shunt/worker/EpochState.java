@@ -36,7 +36,7 @@ final class EpochState {
     }
 
     List<EntryRun> sample(ShardId shard, StoreId store, Depth depth) {
-        return stores.containsKey(store) ? depth.sample(snapshots.get(shard), shard, store) : List.of();
+        return stores.containsKey(store) ? depth.sample(snapshots.get(shard), shard, stores.get(store)) : List.of();
     }
 
     /** Keeps a scan between pages, under a new number, so that a doubled request cannot skip rows. */

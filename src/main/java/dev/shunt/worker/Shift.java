@@ -192,7 +192,7 @@ final class Shift {
 
     private CompletableFuture<EpochReport> seal(EpochId epoch, EpochOutcome outcome) {
         checkNotEnded();
-        Map<StoreId, Long> written = meter.sinceLastEpoch(dataflow, states.values());
+        Map<StoreId, Long> written = meter.sinceLastEpoch(dataflow, engine);
         var snapshots = new ConcurrentHashMap<ShardId, StateSnapshot>();
         CompletableFuture<Void> sealing = CompletableFuture.allOf(led.stream()
                 .map(shard -> CompletableFuture.runAsync(

@@ -3,8 +3,7 @@ package dev.shunt.worker;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.storage.ShardState;
-import java.util.Collection;
+import dev.shunt.engine.Engine;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -15,13 +14,10 @@ final class WriteMeter {
     private final Map<StoreId, Long> totals = new HashMap<>();
 
     /** Call it after each epoch, while nothing else uses the states. */
-    Map<StoreId, Long> sinceLastEpoch(Dataflow dataflow, Collection<ShardState> states) {
+    Map<StoreId, Long> sinceLastEpoch(Dataflow dataflow, Engine engine) {
         var written = new LinkedHashMap<StoreId, Long>();
         for (Store store : dataflow.stores()) {
-            long total = 0;
-            for (ShardState state : states) {
-                total += state.usage(store.id().number()).written();
-            }
+            long total = engine.written(store);
             long before = Objects.requireNonNullElse(totals.put(store.id(), total), 0L);
             if (total > before) {
                 written.put(store.id(), total - before);

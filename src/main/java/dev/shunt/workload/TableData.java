@@ -51,12 +51,12 @@ public final class TableData {
         return recipe.get("columns").propertyStream().map(Map.Entry::getKey).toList();
     }
 
-    double trafficWeight(String verb) {
+    public double trafficWeight(String verb) {
         return recipe.path("traffic").path(verb).asDouble();
     }
 
     /** Appends the row as first written, in the text format of COPY. */
-    void appendLine(StringBuilder lines, long key) {
+    public void appendLine(StringBuilder lines, long key) {
         draw(key, 0, lines.append(key), (_, value) -> "\t".concat(value == null ? "\\N" : value));
         lines.append('\n');
     }

@@ -98,13 +98,10 @@ class CatchUpTest {
             LongStream.range(0, ROWS).forEach(keys::add);
             plan = rig.plan(TABLE + reader + VIEW);
             for (int epoch = 0; epoch < 10; epoch++) {
-                long before = rig.engine().usage(table).written();
+                long before = rig.engine().written(table);
                 Duration took = timeOf(epoch(rig.live().dataflow(), INGEST, FillBudget.of(0)));
                 meter.committed(now, new CommitPoint(writes));
-                meter.countEpoch(
-                        now,
-                        took,
-                        List.of(Map.of(table, rig.engine().usage(table).written() - before)));
+                meter.countEpoch(now, took, List.of(Map.of(table, rig.engine().written(table) - before)));
             }
         }
 

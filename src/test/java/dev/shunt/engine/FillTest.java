@@ -27,6 +27,7 @@ import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.table.TableSpaces;
 import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.testing.EngineRig;
@@ -144,13 +145,20 @@ class FillTest {
     void fillsOnOneSourceShareTheirScanAndItsBudget() {
         load(100);
 
+        long before = blocksRead();
+
         EpochOutcome outcome = rig.epoch(dataflow(FACTS, SUMS, byGroup(4, FACTS)), List.of(), 100);
 
         assertThat(outcome.rowsScannedByFill()).isEqualTo(Map.of(FILL, 50L, 1004, 50L));
         assertThat(outcome.rowsWrittenByStore()).isEqualTo(Map.of(3, 3L, 4, 50L));
-        assertThat(rig.usage(FACTS.id()).read())
-                .as("with the entry that it stopped at")
-                .isEqualTo(51);
+        assertThat(blocksRead() - before).as("the one block, once").isEqualTo(1);
+    }
+
+    private long blocksRead() {
+        return rig.states()
+                .getFirst()
+                .usage(TableSpaces.of(FACTS.id()).blocks())
+                .read();
     }
 
     @Test
@@ -170,6 +178,7 @@ class FillTest {
         load(100);
         MemoryState state = (MemoryState) rig.states().getFirst();
         Set<Integer> spaces = state.spaces();
+        int entries = spaces.stream().mapToInt(state::size).sum();
         Store least = groups(4, stored(FACTS), column(1), Accumulator.Kind.MINIMUM, column(2));
         rig.epoch(dataflow(FACTS, least), List.of(), 90);
 
@@ -178,7 +187,7 @@ class FillTest {
         assertThat(state.spaces()).isEqualTo(spaces);
         assertThat(spaces.stream().mapToInt(state::size).sum())
                 .as("the table, and the last space number given out")
-                .isEqualTo(101);
+                .isEqualTo(entries + 1);
     }
 
     @Test

@@ -55,7 +55,11 @@ interface RigStorage extends AutoCloseable {
         private long generation;
 
         OnDisk(Path folder, int shards) {
-            this.replicas = new DiskReplicas(folder, new LocalNetwork().join(new NodeId(0)), HEAP_BYTES, 32 << 20, 2);
+            this(folder, shards, HEAP_BYTES, 32 << 20);
+        }
+
+        OnDisk(Path folder, int shards, long heapBytes, long nativeBytes) {
+            this.replicas = new DiskReplicas(folder, new LocalNetwork().join(new NodeId(0)), heapBytes, nativeBytes, 2);
             this.shards = IntStream.range(0, shards).mapToObj(ShardId::new).toList();
         }
 

@@ -70,8 +70,8 @@ class WorkFollowsChangesTest {
         load(FACTS, sums(3, stored(FACTS), column(1), column(0)));
 
         assertThat(entriesTouchedBy(row(FACTS, 5, 7, -1)))
-                .as("the table's get and put")
-                .isEqualTo(2);
+                .as("the table's listing and block, and then its pending row and the listing again")
+                .isEqualTo(4);
     }
 
     @Test
@@ -80,7 +80,9 @@ class WorkFollowsChangesTest {
         load(FACTS, OTHERS, facts, index(4, flow(joined(JoinKind.INNER, facts, OTHERS), columns(1, 2, 3))));
         rig.write(dataflow, List.of(row(OTHERS, 7, 1, 1)));
 
-        assertThat(entriesTouchedBy(row(OTHERS, 7, 1, 2))).isEqualTo(2);
+        assertThat(entriesTouchedBy(row(OTHERS, 7, 1, 2)))
+                .as("only what replacing the table's one block takes")
+                .isEqualTo(7);
     }
 
     @Test

@@ -179,7 +179,7 @@ class CostModelTest {
         int piece = 800;
         Map<Integer, Integer> surcharges = rig.forecast(plan).pacing().surcharges();
 
-        long charged = mostWrittenInAnEpoch(plan, new FillBudget(piece, surcharges));
+        long charged = mostWrittenInAnEpoch(plan, new FillBudget(piece, surcharges, FillBudget.NO_BULK));
         long plain = mostWrittenInAnEpoch(plan, FillBudget.of(piece));
 
         assertThat(charged).isPositive().isLessThan(plain / 2);

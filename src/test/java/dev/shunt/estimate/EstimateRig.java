@@ -96,7 +96,8 @@ public final class EstimateRig implements AutoCloseable {
             try (StateSnapshot state = engine.states().get(shard).seal()) {
                 for (StoreId store : scope.sampled()) {
                     List<EntryRun> runs = samples.computeIfAbsent(store, _ -> new ArrayList<>());
-                    depth.sample(state, new ShardId(shard), store).forEach(run -> runs.add(run.scaled(times)));
+                    depth.sample(state, new ShardId(shard), scope.store(store))
+                            .forEach(run -> runs.add(run.scaled(times)));
                 }
             }
         }

@@ -227,7 +227,14 @@ public final class EngineRig implements AutoCloseable {
         return total(states.stream().map(state -> state.usage(store.number())));
     }
 
-    /** The same for all spaces that exist. */
+    /** What a node would report as written to a store since the last start. */
+    public long written(StoreId store) {
+        return engines.stream()
+                .mapToLong(engine -> engine.written(dataflow.storesById().get(store)))
+                .sum();
+    }
+
+    /** The entries read and written for all spaces that exist. */
     public ShardState.Usage usage() {
         return total(states.stream().flatMap(state -> state.spaces().stream().map(state::usage)));
     }

@@ -1,6 +1,7 @@
 package dev.shunt.engine.exchange;
 
 import dev.shunt.dataflow.Partitioner;
+import dev.shunt.dataflow.Store;
 import dev.shunt.engine.program.StoreNode;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.store.Tally;
@@ -25,20 +26,27 @@ public final class Packer {
     }
 
     public void add(StoreNode store, int inlet, List<Tally> tallies) {
-        int partitionWidth = store.store().partitionWidth();
         for (Tally tally : tallies) {
-            if (tally.isEmpty()) {
-                continue;
+            if (!tally.isEmpty()) {
+                scratch.reset();
+                scratch.writeBytes(tally.key());
+                tally.writeTo(scratch);
+                add(inlet, store.store(), scratch, tally.key().length);
             }
-            byte[] key = tally.key();
-            int shard = Partitioner.shardOf(key, Keys.lengthOf(key, partitionWidth), destinations.length);
-            if (destinations[shard] == null) {
-                destinations[shard] = new Destination();
-            }
-            destinations[shard].add(inlet, tally, scratch);
-            if (destinations[shard].writer.size() >= PARCEL_BYTES) {
-                seal(shard);
-            }
+        }
+    }
+
+    /** {@code tally} holds an entry's key, and after it the amounts. */
+    public void add(int inlet, Store store, ByteWriter tally, int keyLength) {
+        boolean byWholeKey = store instanceof Store.Groups groups && groups.partitionWidth() == groups.keyWidth();
+        int length = byWholeKey ? keyLength : Keys.lengthOf(tally.array(), store.partitionWidth());
+        int shard = Partitioner.shardOf(tally.array(), length, destinations.length);
+        if (destinations[shard] == null) {
+            destinations[shard] = new Destination();
+        }
+        destinations[shard].add(inlet, tally, keyLength);
+        if (destinations[shard].writer.size() >= PARCEL_BYTES) {
+            seal(shard);
         }
     }
 
@@ -64,7 +72,7 @@ public final class Packer {
         private int sectionStart;
         private int tallies;
 
-        void add(int next, Tally tally, ByteWriter scratch) {
+        void add(int next, ByteWriter tally, int keyLength) {
             if (next != inlet) {
                 endSection();
                 inlet = next;
@@ -73,12 +81,10 @@ public final class Packer {
                 writer.writeInt(0);
                 sectionStart = writer.size();
             }
-            writer.writeVarLong(tally.key().length);
-            writer.writeBytes(tally.key());
-            scratch.reset();
-            tally.writeTo(scratch);
-            writer.writeVarLong(scratch.size());
-            writer.writeBytes(scratch.array(), 0, scratch.size());
+            writer.writeVarLong(keyLength);
+            writer.writeBytes(tally.array(), 0, keyLength);
+            writer.writeVarLong(tally.size() - (long) keyLength);
+            writer.writeBytes(tally.array(), keyLength, tally.size() - keyLength);
             tallies++;
         }
 

@@ -72,8 +72,8 @@ final class JoinDelta {
         if (fetched.isEmpty()) {
             return;
         }
-        byte[][] values = state.getAll(
-                side.layout.space(), fetched.stream().map(key -> key.key).toList());
+        byte[][] values =
+                side.layout.getAll(state, fetched.stream().map(key -> key.key).toList());
         for (int index = 0; index < values.length; index++) {
             Touched key = fetched.get(index);
             Object[] row = values[index] == null ? null : side.row(side.layout.row(key.key, values[index]));

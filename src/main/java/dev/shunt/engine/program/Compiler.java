@@ -10,6 +10,7 @@ import dev.shunt.engine.join.Join;
 import dev.shunt.engine.program.SourceNode.FeedNode;
 import dev.shunt.engine.program.SourceNode.FillNode;
 import dev.shunt.engine.program.SourceNode.Input;
+import dev.shunt.engine.row.BatchProjection;
 import dev.shunt.engine.row.Projection;
 import dev.shunt.engine.store.FedValues;
 import dev.shunt.engine.store.Layout;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 
 /** Goes through the stores once to learn the levels and what is read of each, and then builds the program. */
@@ -152,7 +154,12 @@ final class Compiler {
                     target,
                     feedUse.inlet(),
                     projection.mask(),
-                    target.operator().feeder(feed, projection));
+                    target.operator().feeder(feed, projection),
+                    feed.fill().isPresent()
+                                    && source instanceof Source.Stored(StoreId id)
+                                    && use(id).store instanceof Store.Table
+                            ? Optional.of(new BatchProjection(feed.flow()))
+                            : Optional.empty());
             if (feed.fill().isEmpty()) {
                 live.add(node);
             } else {

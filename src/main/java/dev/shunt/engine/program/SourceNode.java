@@ -1,10 +1,12 @@
 package dev.shunt.engine.program;
 
 import dev.shunt.engine.join.Join;
+import dev.shunt.engine.row.BatchProjection;
 import dev.shunt.engine.store.FedValues;
 import dev.shunt.engine.store.Feeder;
 import dev.shunt.engine.store.Layout;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One source and all the feeds that read it, so that its changes are found once.
@@ -31,8 +33,10 @@ public record SourceNode(Input input, List<FeedNode> feeds, List<FillNode> fills
      *
      * @param inlet the index of the target, or of one of its {@link FillInlet}s
      * @param mask the columns that the feed reads
+     * @param batches present for a fill from a table
      */
-    public record FeedNode(StoreNode.Derived target, int inlet, long mask, Feeder feeder) {}
+    public record FeedNode(
+            StoreNode.Derived target, int inlet, long mask, Feeder feeder, Optional<BatchProjection> batches) {}
 
     public record FillNode(int id, List<FeedNode> feeds) {}
 }

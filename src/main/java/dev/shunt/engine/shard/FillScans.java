@@ -8,6 +8,7 @@ import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.RowScan;
 import dev.shunt.engine.store.Layout;
+import dev.shunt.engine.store.TableLayout;
 import dev.shunt.storage.StateReader;
 import dev.shunt.topology.ShardId;
 import java.util.ArrayList;
@@ -50,6 +51,15 @@ final class FillScans {
         }
     }
 
+    int bulk() {
+        return allowed.bulk();
+    }
+
+    /** Whether the fill scanned in this epoch, and so many tallies could cost more to apply than its budget. */
+    boolean outran(int fill, int tallies) {
+        return allowed.bulk() > 1 && scanned.containsKey(fill) && tallies > allowed.rows();
+    }
+
     Map<Integer, Long> scannedByFill() {
         return scanned;
     }
@@ -74,6 +84,8 @@ final class FillScans {
                 long extra = cursor.started() ? Math.min(arrivals.getAsLong(), Long.MAX_VALUE - budget) : 0;
                 Cursor reached = switch (source.input()) {
                     case Input.Unit _ -> giveUnit(fills);
+                    case Input.Stored stored
+                    when stored.layout() instanceof TableLayout table -> scanTable(table, fills, cursor, extra);
                     case Input.Stored stored -> scan(stored.layout(), fills, cursor, extra);
                     case Input.Values values -> scan(values.values().layout(spaces::overflow), fills, cursor, extra);
                     case Input.Joined joined -> scan(joined.join(), fills, cursor, extra);
@@ -92,9 +104,7 @@ final class FillScans {
 
     /** An entry is charged once for each feed, as feeding a row costs several times more than reading it. */
     private Cursor scan(Layout layout, List<FillNode> fills, Cursor from, long extra) {
-        long price = fills.stream()
-                .mapToLong(fill -> fill.feeds().size() * allowed.surchargeOf(fill.id()))
-                .sum();
+        long price = priceOf(fills);
         long limit = Math.ceilDiv(budget, price) + extra;
         try (RowScan rows = layout.scan(state, new RowScan.Range(Keys.EMPTY, from.next(), limit))) {
             Batcher batcher = new Batcher(batch -> feed(fills, batch));
@@ -106,6 +116,26 @@ final class FillScans {
             fills.forEach(fill -> scanned.merge(fill.id(), rows.entriesRead(), Long::sum));
             return Cursor.at(rows.stoppedAt());
         }
+    }
+
+    private long priceOf(List<FillNode> fills) {
+        return fills.stream()
+                .mapToLong(fill -> fill.feeds().size() * allowed.surchargeOf(fill.id()))
+                .sum();
+    }
+
+    private Cursor scanTable(TableLayout table, List<FillNode> fills, Cursor from, long extra) {
+        long price = priceOf(fills);
+        long limit = Math.ceilDiv(budget, price) + extra;
+        var piece = new TablePiece(
+                table,
+                outgoing,
+                fills.stream().flatMap(fill -> fill.feeds().stream()).toList(),
+                allowed.bulk());
+        Cursor reached = piece.scan(state, from, limit);
+        budget -= Math.max(0, piece.charge() - extra) * price;
+        fills.forEach(fill -> scanned.merge(fill.id(), piece.rowsRead(), Long::sum));
+        return reached;
     }
 
     private void feed(List<FillNode> fills, List<Change> rows) {

@@ -25,14 +25,16 @@ record Intake(Shard shard, FillScans fills, Inbox inbox, boolean fillingAbove) {
         List<Section> arrived = inbox.take(inlet.index());
         Spool spool = shard.spool(store, inlet);
         boolean scanning = isScanning(store, inlet);
-        if (spool.isEmpty() && !(scanning && Spool.isWorthStarting(tallies(arrived)))) {
+        boolean tooMany = fills.outran(inlet.fill(), tallies(arrived));
+        if (spool.isEmpty() && !((scanning || tooMany) && Spool.isWorthStarting(tallies(arrived)))) {
             arrived.forEach(sums::add);
             return;
         }
         spool.append(arrived);
         if (!scanning) {
-            long arrivedBytes = arrived.stream().mapToLong(Section::length).sum();
-            fills.spend(inlet.fill(), budget -> spool.drain(sums, budget, arrivedBytes));
+            long freeBytes =
+                    tooMany ? 0 : arrived.stream().mapToLong(Section::length).sum();
+            fills.spend(inlet.fill(), budget -> spool.drain(sums, budget, fills.bulk(), freeBytes));
         }
     }
 

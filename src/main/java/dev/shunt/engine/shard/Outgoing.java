@@ -82,11 +82,21 @@ final class Outgoing {
     private void pack(StoreNode store, int inlet) {
         KeyMap<Tally> tallies = talliesByInlet.set(inlet, null);
         if (tallies != null) {
-            if (packersByLevel[store.level()] == null) {
-                packersByLevel[store.level()] = new Packer(shardCount);
-            }
-            packersByLevel[store.level()].add(store, inlet, tallies.values());
+            packerFor(store).add(store, inlet, tallies.values());
         }
+    }
+
+    private Packer packerFor(StoreNode store) {
+        if (packersByLevel[store.level()] == null) {
+            packersByLevel[store.level()] = new Packer(shardCount);
+        }
+        return packersByLevel[store.level()];
+    }
+
+    /** For a fill's batches. The caller flushes it. */
+    BatchTallies batchTallies(FeedNode feed) {
+        levels.set(feed.target().level());
+        return new BatchTallies(feed, packerFor(feed.target()));
     }
 
     List<Parcel> ship(int level) {

@@ -2,6 +2,7 @@ package dev.shunt.engine.shard;
 
 import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.program.FillInlet;
 import dev.shunt.engine.program.Program;
 import dev.shunt.engine.program.StoreNode;
@@ -9,6 +10,7 @@ import dev.shunt.storage.ShardState;
 import dev.shunt.topology.ShardId;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,7 @@ public final class Shard {
     final Cursors cursors;
     final Checks checks;
 
+    final Map<StoreId, Long> rowsWrittenByTable = new HashMap<>();
     private Program program;
 
     /** The spaces of each fork and of each store with a fill, by the store's number. */
@@ -91,6 +94,13 @@ public final class Shard {
             }
         }
         return levels;
+    }
+
+    /** Since the state was opened: the rows written to a table, whose entries are blocks, and else the entries. */
+    public long written(Store store) {
+        return store instanceof Store.Table
+                ? rowsWrittenByTable.getOrDefault(store.id(), 0L)
+                : state.usage(store.id().number()).written();
     }
 
     Spool spool(StoreNode store, FillInlet inlet) {

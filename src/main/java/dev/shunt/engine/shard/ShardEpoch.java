@@ -58,11 +58,12 @@ public final class ShardEpoch {
             List<RowChange> own = byTable.get(node.store().id());
             if (own != null && node instanceof StoreNode.Table table) {
                 rowsChanged += own.size();
-                if (table.readerLevels().isEmpty()) {
-                    table.operator().overwrite(shard.state, own);
-                } else {
-                    publish(table, table.operator().apply(shard.state, own));
-                }
+                List<Change> made = new ArrayList<>();
+                int written = table.readerLevels().isEmpty()
+                        ? table.operator().overwrite(shard.state, own)
+                        : table.operator().apply(shard.state, own, made);
+                shard.rowsWrittenByTable.merge(table.store().id(), (long) written, Long::sum);
+                publish(table, made);
             }
         }
         runSources(0, false);

@@ -4,6 +4,7 @@ import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.row.Keys;
+import dev.shunt.engine.table.TableSpaces;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StateReader;
 import java.nio.ByteBuffer;
@@ -84,7 +85,7 @@ final class Spaces {
                 establish(named.get(origin), named, present);
             }
             if (origin == null) {
-                state.create(store.id().number());
+                own(store).forEach(state::create);
             } else if (present.contains(origin.number())) {
                 state.fork(store.id().number(), origin.number());
             } else {
@@ -150,10 +151,16 @@ final class Spaces {
 
     /** All the spaces that hold a store. */
     Set<Integer> of(Store store) {
-        Set<Integer> spaces = new HashSet<>();
-        spaces.add(store.id().number());
+        Set<Integer> spaces = new HashSet<>(own(store));
         extremes(store).forEach(accumulator -> spaces.add(overflow(store.id(), accumulator)));
         return spaces;
+    }
+
+    /** The spaces whose numbers follow from the store's. */
+    private static List<Integer> own(Store store) {
+        return store instanceof Store.Table
+                ? TableSpaces.of(store.id()).all()
+                : List.of(store.id().number());
     }
 
     private static List<Integer> extremes(Store store) {

@@ -102,9 +102,10 @@ final class Spool {
     /**
      * Moves tallies to the sums, a whole bucket at a time, and returns how much of the budget that took.
      *
+     * @param bulk how many tallies count as one row
      * @param freeBytes how much to move on top of the budget, so that the spool shrinks however fast it is added to
      */
-    long drain(Sums sums, long budget, long freeBytes) {
+    long drain(Sums sums, long budget, int bulk, long freeBytes) {
         int space = spaces.spool(store, fill).orElseThrow();
         List<byte[]> drained = new ArrayList<>();
         long spent = 0;
@@ -115,7 +116,7 @@ final class Spool {
                     && (spent < budget || chunks.key()[0] == drained.getLast()[0])) {
                 byte[] chunk = chunks.value();
                 int groups = sums.entries();
-                long rows = sums.add(chunk) + (long) ROWS_FOR_A_GROUP * (sums.entries() - groups);
+                long rows = Math.ceilDiv(sums.add(chunk), bulk) + (long) ROWS_FOR_A_GROUP * (sums.entries() - groups);
                 spent += free > 0 ? 0 : rows;
                 free -= chunk.length;
                 drained.add(chunks.key());

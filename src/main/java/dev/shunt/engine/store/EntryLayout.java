@@ -1,9 +1,9 @@
 package dev.shunt.engine.store;
 
 import dev.shunt.dataflow.Store;
-import dev.shunt.engine.row.RowScan;
 import dev.shunt.storage.StateReader;
 import java.util.BitSet;
+import java.util.List;
 
 /** A layout in which each entry gives one row by itself. A row's position is its entry's key. */
 public interface EntryLayout extends Layout {
@@ -17,8 +17,6 @@ public interface EntryLayout extends Layout {
         };
     }
 
-    int space();
-
     /** Whether the first {@code columns} key columns are an entry's whole key. */
     boolean isKeyedBy(int columns);
 
@@ -30,8 +28,6 @@ public interface EntryLayout extends Layout {
         return 1;
     }
 
-    @Override
-    default RowScan scan(StateReader state, RowScan.Range range) {
-        return new EntryScan(this, state.scan(space(), range.prefix(), range.from()), range.limit());
-    }
+    /** The values of some entries, in the order of their keys, with null for those absent. */
+    byte[][] getAll(StateReader state, List<byte[]> keys);
 }

@@ -51,11 +51,11 @@ final class Extremes {
     void apply(ValueCounts delta, Overflow overflow) {
         delta.tidy();
         Object lastInline = overflows ? inline.value(inline.size() - 1) : null;
-        int near = 0;
-        while (near < delta.size() && (lastInline == null || delta.compare(delta.value(near), lastInline) <= 0)) {
-            inline.add(delta.value(near), delta.count(near));
+        int near = overflows ? 0 : delta.size();
+        while (near < delta.size() && delta.compare(delta.value(near), lastInline) <= 0) {
             near++;
         }
+        inline.addFirst(delta, near);
         inline.tidy();
         if (near < delta.size()) {
             overflow.add(delta, near);

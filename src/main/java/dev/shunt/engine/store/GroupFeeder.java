@@ -1,11 +1,14 @@
 package dev.shunt.engine.store;
 
 import dev.shunt.dataflow.Accumulator.Kind;
+import dev.shunt.engine.row.BatchProjection;
 import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.KeyMap;
 import dev.shunt.engine.row.Projection;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
+import dev.shunt.value.vector.Batch;
+import dev.shunt.value.vector.Vector;
 import java.math.BigDecimal;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -17,6 +20,7 @@ final class GroupFeeder implements Feeder {
     private final int[] accumulators;
     private final long[] accumulatorMasks;
     private final boolean[] totals;
+    private final Kind[] kinds;
     private final long groupMask;
     private final Function<byte[], Tally> newTally;
 
@@ -24,6 +28,7 @@ final class GroupFeeder implements Feeder {
     GroupFeeder(Projection projection, int keyWidth, int[] accumulators, Kind[] kinds) {
         this.projection = projection;
         this.keyWidth = keyWidth;
+        this.kinds = kinds;
         this.accumulators = accumulators;
         this.accumulatorMasks = IntStream.range(keyWidth, keyWidth + accumulators.length)
                 .mapToLong(column -> projection.columnMask(column, column + 1))
@@ -79,6 +84,49 @@ final class GroupFeeder implements Feeder {
                 tally.add(accumulators[index], projection.column(keyWidth + index, change.after()), copies);
             }
         }
+    }
+
+    @Override
+    public void add(Batch rows, BatchProjection batches, TallySink sink) {
+        Batch passed = batches.filter(rows);
+        long[] weights = batches.weights(passed);
+        Vector[] amounts = batches.columns(passed, keyWidth, keyWidth + accumulators.length);
+        int[] adding = new int[passed.size()];
+        int count = findAdding(amounts, weights, adding);
+        Vector[] keys = batches.columns(passed.select(adding, count), 0, keyWidth);
+        var tally = new ByteWriter();
+        for (int index = 0; index < count; index++) {
+            int row = adding[index];
+            tally.reset();
+            for (Vector key : keys) {
+                key.writeKey(index, tally);
+            }
+            int keyLength = tally.size();
+            for (int amount = 0; amount < amounts.length; amount++) {
+                int accumulator = accumulators[amount];
+                GroupTally.writeAmount(tally, accumulator, kinds[accumulator], amounts[amount], row, weights[row]);
+            }
+            GroupTally.writeEnd(tally);
+            sink.add(tally, keyLength);
+        }
+    }
+
+    /** Lists the rows that add something, so that no key is read for the others, and returns how many there are. */
+    private int findAdding(Vector[] amounts, long[] weights, int[] adding) {
+        for (int amount = 0; amount < amounts.length; amount++) {
+            Vector vector = amounts[amount];
+            long[] numbers = totals[amount] && vector instanceof Vector.Longs longs ? longs.values() : null;
+            for (int row = 0; row < adding.length; row++) {
+                adding[row] |= (vector.isNull(row) ? 0 : 1) & (numbers == null || numbers[row] != 0 ? 1 : 0);
+            }
+        }
+        int count = 0;
+        for (int row = 0; row < adding.length; row++) {
+            int adds = weights[row] == 0 ? 0 : adding[row];
+            adding[count] = row;
+            count += adds;
+        }
+        return count;
     }
 
     private GroupTally tallyOf(Object[] row, KeyMap<Tally> tallies, ByteWriter scratch) {

@@ -6,7 +6,7 @@ import dev.shunt.value.ByteReader;
 import dev.shunt.value.KeyCodec;
 import java.util.BitSet;
 
-final class GroupLayout implements EntryLayout {
+final class GroupLayout implements SpaceLayout {
     private final int space;
     private final int keyWidth;
     private final int[] ids;

@@ -113,7 +113,7 @@ final class GroupOperator implements Operator {
                 case NUMERIC_TOTAL -> {
                     // The canonical form keeps a group's row independent of the rows that came and went.
                     BigDecimal total = (BigDecimal)
-                            KeyCodec.canonical(record.numeric(accumulator).add(tally.numeric(accumulator)));
+                            KeyCodec.canonical(record.numeric(accumulator).add(tally.numericTotal(accumulator)));
                     record.writeField(accumulator, total, writer);
                     updated[accumulator] = total;
                 }

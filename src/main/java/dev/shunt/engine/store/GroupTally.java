@@ -3,13 +3,19 @@ package dev.shunt.engine.store;
 import dev.shunt.dataflow.Accumulator.Kind;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
+import dev.shunt.value.LongForm;
 import dev.shunt.value.RowCodec;
+import dev.shunt.value.vector.Vector;
 import java.math.BigDecimal;
 
 /** What some rows add to each accumulator of one group. */
 final class GroupTally extends Tally {
     private final Kind[] kinds;
+
+    /** For a BIGINT total the sum, and for a NUMERIC total the digits of a sum that has its place's scale. */
     private final long[] integers;
+
+    private byte[] scales;
 
     /** {@link ValueCounts} for an extreme, and for a total the BigDecimal that a long cannot hold; null if none. */
     private Object[] others;
@@ -54,12 +60,25 @@ final class GroupTally extends Tally {
 
     private void addInteger(int accumulator, long value, long copies) {
         long added = value * copies;
-        boolean isExact = Math.multiplyHigh(value, copies) == added >> (Long.SIZE - 1);
-        if (isExact && canAdd(integers[accumulator], added)) {
+        if (isExact(value, copies) && canAdd(integers[accumulator], added)) {
             integers[accumulator] += added;
         } else {
             addNumeric(accumulator, BigDecimal.valueOf(value), copies);
         }
+    }
+
+    private void addDigits(int accumulator, long digits, int scale) {
+        scales = scales == null ? new byte[kinds.length] : scales;
+        if (integers[accumulator] == 0 || (scales[accumulator] == scale && canAdd(integers[accumulator], digits))) {
+            scales[accumulator] = (byte) scale;
+            integers[accumulator] += digits;
+        } else {
+            addNumeric(accumulator, BigDecimal.valueOf(digits, scale), 1);
+        }
+    }
+
+    private static boolean isExact(long value, long copies) {
+        return Math.multiplyHigh(value, copies) == (value * copies) >> (Long.SIZE - 1);
     }
 
     private static boolean canAdd(long first, long second) {
@@ -112,7 +131,17 @@ final class GroupTally extends Tally {
         return integers[accumulator];
     }
 
-    BigDecimal numeric(int accumulator) {
+    /** All that is added to a NUMERIC total. */
+    BigDecimal numericTotal(int accumulator) {
+        BigDecimal rest = numeric(accumulator);
+        if (integers[accumulator] == 0) {
+            return rest == null ? BigDecimal.ZERO : rest;
+        }
+        BigDecimal digits = BigDecimal.valueOf(integers[accumulator], scales[accumulator]);
+        return rest == null ? digits : digits.add(rest);
+    }
+
+    private BigDecimal numeric(int accumulator) {
         return others == null ? null : (BigDecimal) others[accumulator];
     }
 
@@ -122,10 +151,18 @@ final class GroupTally extends Tally {
 
     boolean touches(int accumulator) {
         return switch (kinds[accumulator]) {
-            case BIGINT_TOTAL, NUMERIC_TOTAL -> integers[accumulator] != 0 || hasNumeric(accumulator);
+            case BIGINT_TOTAL -> integers[accumulator] != 0 || hasNumeric(accumulator);
+            case NUMERIC_TOTAL ->
+                hasNumeric(accumulator) ? numericTotal(accumulator).signum() != 0 : integers[accumulator] != 0;
             case MINIMUM, MAXIMUM ->
                 values(accumulator) != null && !values(accumulator).isEmpty();
         };
+    }
+
+    private boolean hasOther(int accumulator) {
+        return others != null
+                && others[accumulator] != null
+                && (others[accumulator] instanceof ValueCounts values ? !values.isEmpty() : hasNumeric(accumulator));
     }
 
     private boolean hasNumeric(int accumulator) {
@@ -147,10 +184,14 @@ final class GroupTally extends Tally {
     public void writeTo(ByteWriter writer) {
         for (int accumulator = first; accumulator <= last; accumulator++) {
             if (integers[accumulator] != 0) {
-                writer.writeVarLong(2L * accumulator + 1);
-                writer.writeSignedVarLong(integers[accumulator]);
+                writeSum(
+                        writer,
+                        accumulator,
+                        kinds[accumulator],
+                        integers[accumulator],
+                        scales == null ? 0 : scales[accumulator]);
             }
-            if (others != null && others[accumulator] != null && touches(accumulator)) {
+            if (hasOther(accumulator)) {
                 writer.writeVarLong(2L * accumulator + 2);
                 switch (kinds[accumulator]) {
                     case BIGINT_TOTAL, NUMERIC_TOTAL -> RowCodec.write(writer, numeric(accumulator));
@@ -158,6 +199,49 @@ final class GroupTally extends Tally {
                 }
             }
         }
+        writeEnd(writer);
+    }
+
+    /** Writes what some copies of one row add to an accumulator, as a part of a tally. */
+    static void writeAmount(ByteWriter writer, int accumulator, Kind kind, Vector amounts, int row, long copies) {
+        if (amounts.isNull(row)) {
+            return;
+        }
+        if (kind == Kind.MINIMUM || kind == Kind.MAXIMUM) {
+            writer.writeVarLong(2L * accumulator + 2);
+            writer.writeVarLong(1);
+            amounts.write(row, writer);
+            writer.writeSignedVarLong(copies);
+        } else if (amounts instanceof Vector.Longs longs
+                && (longs.form() == LongForm.INTEGER || kind == Kind.NUMERIC_TOTAL)
+                && isExact(longs.values()[row], copies)) {
+            if (longs.values()[row] != 0) {
+                writeSum(
+                        writer,
+                        accumulator,
+                        kind,
+                        longs.values()[row] * copies,
+                        longs.form().scale());
+            }
+        } else {
+            Object amount = amounts.get(row);
+            BigDecimal exact = amount instanceof Long integer ? BigDecimal.valueOf(integer) : (BigDecimal) amount;
+            writer.writeVarLong(2L * accumulator + 2);
+            RowCodec.write(writer, exact.multiply(BigDecimal.valueOf(copies)));
+        }
+    }
+
+    private static void writeSum(ByteWriter writer, int accumulator, Kind kind, long digits, int scale) {
+        if (kind == Kind.BIGINT_TOTAL) {
+            writer.writeVarLong(2L * accumulator + 1);
+            writer.writeSignedVarLong(digits);
+        } else {
+            writer.writeVarLong(2L * accumulator + 2);
+            RowCodec.write(writer, LongForm.numeric(scale), digits);
+        }
+    }
+
+    static void writeEnd(ByteWriter writer) {
         writer.writeVarLong(0);
     }
 
@@ -172,7 +256,14 @@ final class GroupTally extends Tally {
                 continue;
             }
             switch (kinds[accumulator]) {
-                case BIGINT_TOTAL, NUMERIC_TOTAL -> addNumeric(accumulator, (BigDecimal) RowCodec.read(reader), 1);
+                case BIGINT_TOTAL, NUMERIC_TOTAL -> {
+                    LongForm form = kinds[accumulator] == Kind.NUMERIC_TOTAL ? RowCodec.nextForm(reader) : null;
+                    if (form == null) {
+                        addNumeric(accumulator, (BigDecimal) RowCodec.read(reader), 1);
+                    } else {
+                        addDigits(accumulator, RowCodec.readLong(reader), form.scale());
+                    }
+                }
                 case MINIMUM, MAXIMUM ->
                     rows = Math.max(rows, valuesFor(accumulator).addFrom(reader));
             }

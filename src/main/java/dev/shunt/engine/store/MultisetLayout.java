@@ -7,7 +7,7 @@ import dev.shunt.value.RowCodec;
 import java.util.BitSet;
 
 /** An index or a check. The key columns appear twice in an entry's key, as their ordered form loses a numeric's scale. */
-final class MultisetLayout implements EntryLayout {
+final class MultisetLayout implements SpaceLayout {
     private final int space;
     private final int keyWidth;
     private final NeededColumns needed;

@@ -1,9 +1,12 @@
 package dev.shunt.engine.store;
 
+import dev.shunt.engine.row.BatchProjection;
 import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.KeyMap;
 import dev.shunt.engine.row.Projection;
 import dev.shunt.value.ByteWriter;
+import dev.shunt.value.vector.Batch;
+import dev.shunt.value.vector.Vector;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
 
@@ -26,6 +29,27 @@ record RowFeeder(Projection projection, BiConsumer<ByteWriter, Object[]> entryKe
         }
         if (after != null) {
             count(after, added * change.count(), tallies, scratch);
+        }
+    }
+
+    @Override
+    public void add(Batch rows, BatchProjection batches, TallySink sink) {
+        Batch passed = batches.filter(rows);
+        long[] weights = batches.weights(passed);
+        Vector[] columns = batches.columns(passed, 0, projection.width());
+        var row = new Object[columns.length];
+        var tally = new ByteWriter();
+        for (int index = 0; index < passed.size(); index++) {
+            if (weights[index] != 0) {
+                for (int column = 0; column < row.length; column++) {
+                    row[column] = columns[column].get(index);
+                }
+                tally.reset();
+                entryKey.accept(tally, row);
+                int keyLength = tally.size();
+                tally.writeSignedVarLong(weights[index]);
+                sink.add(tally, keyLength);
+            }
         }
     }
 

@@ -1,26 +1,33 @@
 package dev.shunt.engine.store;
 
 import dev.shunt.dataflow.Store;
+import dev.shunt.engine.row.Change;
+import dev.shunt.engine.row.Keys;
+import dev.shunt.engine.row.RowScan;
+import dev.shunt.engine.table.Segment;
+import dev.shunt.engine.table.Segments;
+import dev.shunt.engine.table.TableReader;
+import dev.shunt.storage.StateReader;
 import dev.shunt.value.ByteReader;
+import dev.shunt.value.vector.Batch;
 import java.util.BitSet;
+import java.util.List;
 
-final class TableLayout implements EntryLayout {
+/** A table's entries are its primary keys and its rows' slots, however {@link dev.shunt.engine.table} keeps them. */
+public final class TableLayout implements EntryLayout {
     private final Store.Table table;
     private final NeededColumns needed;
+    private final int[] slots;
     private final Object[] missingValues;
 
     TableLayout(Store.Table table, BitSet columns) {
         this.table = table;
         this.needed = new NeededColumns(columns);
+        this.slots = columns.stream().toArray();
         this.missingValues = new Object[needed.width()];
-        columns.stream()
-                .forEach(slot ->
-                        missingValues[slot] = table.missingValues().get(slot).value());
-    }
-
-    @Override
-    public int space() {
-        return table.id().number();
+        for (int slot : slots) {
+            missingValues[slot] = table.missingValues().get(slot).value();
+        }
     }
 
     @Override
@@ -31,7 +38,39 @@ final class TableLayout implements EntryLayout {
     @Override
     public Object[] row(byte[] key, byte[] value) {
         ByteReader reader = new ByteReader(value);
-        int slots = reader.readVarInt();
-        return needed.decodeInto(missingValues.clone(), reader, slots);
+        int width = reader.readVarInt();
+        return needed.decodeInto(missingValues.clone(), reader, width);
+    }
+
+    @Override
+    public byte[][] getAll(StateReader state, List<byte[]> keys) {
+        return new TableReader(table, state).getAll(keys);
+    }
+
+    @Override
+    public RowScan scan(StateReader state, RowScan.Range range) {
+        return new TableScan(this, new TableReader(table, state).scan(range.prefix(), range.from()), range.limit());
+    }
+
+    /** For a reader that takes rows in batches, and in any order. */
+    public Segments segments(StateReader state, byte[] from) {
+        return new TableReader(table, state).scan(Keys.EMPTY, from);
+    }
+
+    /** A segment's packed rows before a place. */
+    public Batch packedRows(Segment segment, int until) {
+        return segment.packedBefore(until, missingValues);
+    }
+
+    /** Its other rows before a place, as inserts. */
+    public List<Change> looseRows(Segment segment, int until) {
+        return segment.looseBefore(until).stream()
+                .map(loose -> Change.at(loose.key(), null, row(loose.key(), loose.row()), 1))
+                .toList();
+    }
+
+    Object[] row(Segment segment, int place) {
+        Object[] row = missingValues.clone();
+        return segment.unpack(place, slots, row) ? row : row(Keys.EMPTY, segment.row(place));
     }
 }

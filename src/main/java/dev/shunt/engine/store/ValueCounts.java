@@ -2,15 +2,17 @@ package dev.shunt.engine.store;
 
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
-import dev.shunt.value.Date;
+import dev.shunt.value.LongForm;
 import dev.shunt.value.RowCodec;
-import dev.shunt.value.Timestamp;
 import dev.shunt.value.Values;
 import java.util.Arrays;
 
-/** A multiset of values with signed counts. Once tidied, it holds each value once, the most extreme first. */
+/**
+ * A multiset of values with signed counts. Once tidied, it holds each value once, the most extreme first. The values
+ * are longs for as long as they share a form, as a fill passes every row of a table through here.
+ */
 final class ValueCounts {
-    private static final int FIRST_CAPACITY = 2;
+    private static final int FIRST_CAPACITY = 4;
 
     /** Until it is this large, a full multiset grows without first merging equal values. */
     private static final int FEWEST_MERGED = 256;
@@ -18,13 +20,24 @@ final class ValueCounts {
     private static final int FEWEST_PRESORTED = 8;
 
     private final boolean greatestFirst;
-    private Object[] values = new Object[FIRST_CAPACITY];
-    private long[] counts = new long[FIRST_CAPACITY];
+
+    /** Null before the first value, and once there are {@link #objects}. */
+    private LongForm form;
+
+    private long[] longs;
+    private Object[] objects;
+    private long[] counts;
     private int size;
     private boolean tidy = true;
 
     ValueCounts(boolean greatestFirst) {
+        this(greatestFirst, FIRST_CAPACITY);
+    }
+
+    private ValueCounts(boolean greatestFirst, int capacity) {
         this.greatestFirst = greatestFirst;
+        this.longs = new long[capacity];
+        this.counts = new long[capacity];
     }
 
     boolean greatestFirst() {
@@ -41,7 +54,7 @@ final class ValueCounts {
     }
 
     Object value(int index) {
-        return values[index];
+        return objects == null ? form.toValue(longs[index]) : objects[index];
     }
 
     long count(int index) {
@@ -57,28 +70,98 @@ final class ValueCounts {
         return Arrays.compareUnsigned(RowCodec.encode(new Object[] {first}), RowCodec.encode(new Object[] {second}));
     }
 
+    private int compareAt(int first, int second) {
+        if (objects != null) {
+            return compare(objects[first], objects[second]);
+        }
+        return greatestFirst ? Long.compare(longs[second], longs[first]) : Long.compare(longs[first], longs[second]);
+    }
+
     void add(Object value, long count) {
-        if (size == values.length) {
-            if (size >= FEWEST_MERGED) {
-                tidy();
+        LongForm its = objects == null ? LongForm.of(value) : null;
+        if (its != null && (its == form || size == 0)) {
+            add(its, its.toLong(value), count);
+        } else {
+            addObject(value, count);
+        }
+    }
+
+    private void addObject(Object value, long count) {
+        if (objects == null) {
+            var boxed = new Object[counts.length];
+            for (int index = 0; index < size; index++) {
+                boxed[index] = value(index);
             }
-            if (2 * size > values.length) {
-                values = Arrays.copyOf(values, 2 * values.length);
-                counts = Arrays.copyOf(counts, values.length);
+            objects = boxed;
+            form = null;
+        }
+        makeRoom();
+        objects[size] = value;
+        append(count);
+    }
+
+    private void add(LongForm its, long bits, long count) {
+        if (its == form || (size == 0 && objects == null)) {
+            form = its;
+            makeRoom();
+            longs[size] = bits;
+            append(count);
+        } else {
+            addObject(its.toValue(bits), count);
+        }
+    }
+
+    /** Adds the first so many of another's values. */
+    void addFirst(ValueCounts other, int end) {
+        if (size + end > counts.length) {
+            resize(size + end);
+        }
+        for (int index = 0; index < end; index++) {
+            if (other.objects == null) {
+                add(other.form, other.longs[index], other.counts[index]);
+            } else {
+                add(other.objects[index], other.counts[index]);
             }
         }
-        tidy = tidy && (size == 0 || compare(values[size - 1], value) < 0);
-        values[size] = value;
-        counts[size++] = count;
     }
 
     /** Returns how many values it read. */
     int addFrom(ByteReader reader) {
         int written = reader.readVarInt();
         for (int read = 0; read < written; read++) {
-            add(RowCodec.read(reader), reader.readSignedVarLong());
+            LongForm its = RowCodec.nextForm(reader);
+            if (its == null) {
+                add(RowCodec.read(reader), reader.readSignedVarLong());
+            } else {
+                add(its, RowCodec.readLong(reader), reader.readSignedVarLong());
+            }
         }
         return written;
+    }
+
+    private void makeRoom() {
+        if (size == counts.length) {
+            if (size >= FEWEST_MERGED) {
+                tidy();
+            }
+            if (2 * size > counts.length) {
+                resize((size < FEWEST_MERGED ? 4 : 2) * counts.length);
+            }
+        }
+    }
+
+    private void resize(int capacity) {
+        counts = Arrays.copyOf(counts, capacity);
+        if (objects == null) {
+            longs = Arrays.copyOf(longs, capacity);
+        } else {
+            objects = Arrays.copyOf(objects, capacity);
+        }
+    }
+
+    private void append(long count) {
+        tidy = tidy && (size == 0 || compareAt(size - 1, size) < 0);
+        counts[size++] = count;
     }
 
     /** Keeps only the first values of a tidy multiset. */
@@ -90,59 +173,73 @@ final class ValueCounts {
         if (tidy) {
             return;
         }
-        if (size >= FEWEST_PRESORTED) {
-            presort();
+        if (size < FEWEST_PRESORTED || !presort()) {
+            it.unimi.dsi.fastutil.Arrays.mergeSort(0, size, this::compareAt, this::swap);
         }
-        it.unimi.dsi.fastutil.Arrays.mergeSort(0, size, (a, b) -> compare(values[a], values[b]), this::swap);
         int kept = 0;
         for (int index = 0; index < size; index++) {
-            if (kept > 0 && values[kept - 1].equals(values[index])) {
+            if (kept > 0 && compareAt(kept - 1, index) == 0) {
                 counts[kept - 1] += counts[index];
                 kept -= counts[kept - 1] == 0 ? 1 : 0;
-            } else {
-                values[kept] = values[index];
-                counts[kept++] = counts[index];
+            } else if (kept++ != index) {
+                swap(kept - 1, index);
             }
         }
         size = kept;
         tidy = true;
     }
 
-    /** Sorts by a rough magnitude, as primitives, which leaves the exact sort little more than to check the order. */
-    private void presort() {
-        long indexMask = -1L >>> Long.numberOfLeadingZeros(size);
+    /** Sorts primitives that hold a magnitude above an index, and returns whether they were exact. */
+    private boolean presort() {
+        int indexBits = Integer.SIZE - Integer.numberOfLeadingZeros(size);
+        long indexMask = (1L << indexBits) - 1;
+        boolean exact = objects == null;
+        for (int index = 0; index < size && exact; index++) {
+            exact = longs[index] << indexBits >> indexBits == longs[index];
+        }
         long[] order = new long[size];
         for (int index = 0; index < size; index++) {
-            long bits = Double.doubleToLongBits(magnitude(values[index]));
-            long ascending = bits < 0 ? bits ^ Long.MAX_VALUE : bits;
+            long ascending = exact ? longs[index] << indexBits : magnitude(index);
             order[index] = ((greatestFirst ? ~ascending : ascending) & ~indexMask) | index;
         }
         Arrays.sort(order);
-        Object[] oldValues = Arrays.copyOf(values, size);
         long[] oldCounts = Arrays.copyOf(counts, size);
+        long[] oldLongs = objects == null ? Arrays.copyOf(longs, size) : null;
+        Object[] oldObjects = objects == null ? null : Arrays.copyOf(objects, size);
         for (int index = 0; index < size; index++) {
             int from = (int) (order[index] & indexMask);
-            values[index] = oldValues[from];
             counts[index] = oldCounts[from];
+            if (objects == null) {
+                longs[index] = oldLongs[from];
+            } else {
+                objects[index] = oldObjects[from];
+            }
         }
+        return exact;
     }
 
-    private static double magnitude(Object value) {
-        return switch (value) {
-            case Number number -> number.doubleValue();
-            case Timestamp timestamp -> (double) timestamp.micros();
-            case Date date -> date.days();
-            default -> 0;
-        };
+    private long magnitude(int index) {
+        if (objects == null) {
+            return longs[index];
+        }
+        return objects[index] instanceof Number number ? LongForm.DOUBLE.toLong(number.doubleValue()) : 0;
     }
 
     private void swap(int first, int second) {
-        Object value = values[first];
-        values[first] = values[second];
-        values[second] = value;
-        long count = counts[first];
-        counts[first] = counts[second];
-        counts[second] = count;
+        if (objects == null) {
+            swap(longs, first, second);
+        } else {
+            Object value = objects[first];
+            objects[first] = objects[second];
+            objects[second] = value;
+        }
+        swap(counts, first, second);
+    }
+
+    private static void swap(long[] array, int first, int second) {
+        long element = array[first];
+        array[first] = array[second];
+        array[second] = element;
     }
 
     void writeTo(ByteWriter writer) {
@@ -154,20 +251,18 @@ final class ValueCounts {
     void writeTo(ByteWriter writer, int first, int end) {
         writer.writeVarLong(end - first);
         for (int index = first; index < end; index++) {
-            RowCodec.write(writer, values[index]);
+            if (objects == null) {
+                RowCodec.write(writer, form, longs[index]);
+            } else {
+                RowCodec.write(writer, objects[index]);
+            }
             writer.writeSignedVarLong(counts[index]);
         }
     }
 
     static ValueCounts read(ByteReader reader, boolean greatestFirst) {
-        ValueCounts read = new ValueCounts(greatestFirst);
-        read.size = reader.readVarInt();
-        read.values = new Object[read.size + FIRST_CAPACITY];
-        read.counts = new long[read.size + FIRST_CAPACITY];
-        for (int index = 0; index < read.size; index++) {
-            read.values[index] = RowCodec.read(reader);
-            read.counts[index] = reader.readSignedVarLong();
-        }
+        ValueCounts read = new ValueCounts(greatestFirst, Extremes.INLINE_VALUES + FIRST_CAPACITY);
+        read.addFrom(reader);
         return read;
     }
 }

@@ -1,6 +1,6 @@
 package dev.shunt.estimate.sample;
 
-import dev.shunt.dataflow.StoreId;
+import dev.shunt.dataflow.Store;
 import dev.shunt.storage.StateSnapshot;
 import dev.shunt.topology.ShardId;
 import java.util.List;
@@ -30,16 +30,20 @@ public record Depth(int entriesPerShard, int stride) {
     }
 
     /** The seed is fixed, so that the same state gives the same estimate. */
-    public List<EntryRun> sample(StateSnapshot state, ShardId shard, StoreId store) {
-        int space = store.number();
+    public List<EntryRun> sample(StateSnapshot state, ShardId shard, Store store) {
+        int space = store.id().number();
         if (stride > 1) {
-            Optional<EntryRun> all = Sampler.whole(state, space, FEW_ENTRIES);
+            Optional<EntryRun> all = store instanceof Store.Table table
+                    ? TableSampler.whole(state, table, FEW_ENTRIES)
+                    : Sampler.whole(state, space, FEW_ENTRIES);
             if (all.isPresent() || (shard.number() + space) % stride != 0) {
                 return all.stream().toList();
             }
         }
-        return Sampler.sample(state, space, entriesPerShard, ((long) shard.number() << Integer.SIZE) + space).stream()
-                .map(run -> run.scaled(stride))
-                .toList();
+        long seed = ((long) shard.number() << Integer.SIZE) + space;
+        List<EntryRun> runs = store instanceof Store.Table table
+                ? TableSampler.sample(state, table, entriesPerShard, seed)
+                : Sampler.sample(state, space, entriesPerShard, seed);
+        return runs.stream().map(run -> run.scaled(stride)).toList();
     }
 }

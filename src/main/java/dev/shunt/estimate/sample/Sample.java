@@ -5,6 +5,7 @@ import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.Projection;
 import dev.shunt.engine.row.RowScan;
 import dev.shunt.engine.store.Layout;
+import dev.shunt.engine.store.TableLayout;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
 import dev.shunt.value.RowCodec;
@@ -37,13 +38,25 @@ public record Sample(List<Row> rows) {
         var rows = new ArrayList<Row>();
         for (EntryRun run : runs) {
             int first = rows.size();
-            try (RowScan scan = layout.scan(run.asState(), RowScan.Range.within(Keys.EMPTY))) {
-                while (scan.next()) {
-                    rows.add(new Row(scan.row(), run.weight(), run.weight() == 1 ? rows.size() : first));
-                }
+            for (Object[] row : rowsOf(run, layout)) {
+                rows.add(new Row(row, run.weight(), run.weight() == 1 ? rows.size() : first));
             }
         }
         return new Sample(rows);
+    }
+
+    private static List<Object[]> rowsOf(EntryRun run, Layout layout) {
+        var rows = new ArrayList<Object[]>();
+        if (layout instanceof TableLayout table) {
+            run.values().forEach(slots -> rows.add(table.row(Keys.EMPTY, slots)));
+            return rows;
+        }
+        try (RowScan scan = layout.scan(run.asState(), RowScan.Range.within(Keys.EMPTY))) {
+            while (scan.next()) {
+                rows.add(scan.row());
+            }
+        }
+        return rows;
     }
 
     private static int width(Store store) {

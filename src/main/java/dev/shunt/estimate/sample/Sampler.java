@@ -17,9 +17,9 @@ import java.util.SplittableRandom;
  */
 final class Sampler {
     /** A branch with no more entries than this is counted, and not split. */
-    private static final int LEAF_ENTRIES = 32;
+    static final int LEAF_ENTRIES = 32;
 
-    private static final int RUN_ENTRIES = 8;
+    static final int RUN_ENTRIES = 8;
     private static final int LEAST_BRANCHES = 4;
 
     /** The storage cannot tell smaller sizes apart. */
@@ -49,9 +49,11 @@ final class Sampler {
         var sampler = new Sampler(state, space, seed);
         int enough = Math.max(wanted, LEAF_ENTRIES);
         EntryRun head = sampler.read(NO_BYTES, 0, enough + 1);
-        return head.keys().size() <= enough
-                ? List.of(head)
-                : sampler.descend(new Branch(head, 0, 1), Math.max(LEAST_BRANCHES, wanted / RUN_ENTRIES));
+        return head.keys().size() <= enough ? List.of(head) : sampler.descend(new Branch(head, 0, 1), runsFor(wanted));
+    }
+
+    static int runsFor(int wanted) {
+        return Math.max(LEAST_BRANCHES, wanted / RUN_ENTRIES);
     }
 
     /** All the entries, unless there are more than {@code most}. */

@@ -17,7 +17,7 @@ import java.util.TreeMap;
 public record Manifest(CheckpointId id, Layout layout, Map<Integer, byte[]> ceilings) {
     static final Manifest EMPTY = new Manifest(CheckpointId.ORIGIN, Layout.EMPTY, Map.of());
 
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
 
     byte[] encode() {
         int size = 4 * Integer.BYTES + 2 * Long.BYTES;

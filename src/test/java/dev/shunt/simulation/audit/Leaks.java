@@ -18,6 +18,9 @@ public final class Leaks {
     /** Those for the cursors and for the directory of overflow spaces. */
     private static final int ENGINE_SPACES = 2;
 
+    /** Its directory and its blocks. */
+    private static final int MORE_SPACES_OF_A_TABLE = 2;
+
     private Leaks() {}
 
     public static List<String> on(NodeId node, SimulatedDisk disk, SimulatedReplicas replicas, ClusterState state) {
@@ -45,7 +48,10 @@ public final class Leaks {
                         store -> store instanceof Store.Groups groups ? groups.accumulators().stream() : Stream.empty())
                 .filter(each -> each.kind() == Accumulator.Kind.MINIMUM || each.kind() == Accumulator.Kind.MAXIMUM)
                 .count();
-        return contents.spaces().size() == dataflow.stores().size() + overflows + ENGINE_SPACES
+        long tables =
+                dataflow.stores().stream().filter(Store.Table.class::isInstance).count();
+        return contents.spaces().size()
+                        == dataflow.stores().size() + MORE_SPACES_OF_A_TABLE * tables + overflows + ENGINE_SPACES
                 && !ScanAudit.hasCursors(contents);
     }
 }

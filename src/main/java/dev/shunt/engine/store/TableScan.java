@@ -1,0 +1,69 @@
+package dev.shunt.engine.store;
+
+import dev.shunt.engine.row.RowScan;
+import dev.shunt.engine.table.Segment;
+import dev.shunt.engine.table.Segments;
+
+/** A table's rows one by one. Each counts as an entry. */
+final class TableScan implements RowScan {
+    private final TableLayout layout;
+    private final Segments segments;
+    private final long limit;
+    private Segment segment;
+    private int place;
+    private long entriesRead;
+    private byte[] stoppedAt;
+
+    TableScan(TableLayout layout, Segments segments, long limit) {
+        this.layout = layout;
+        this.segments = segments;
+        this.limit = limit;
+    }
+
+    @Override
+    public boolean next() {
+        if (segment == null || ++place >= segment.size()) {
+            segment = segments.next();
+            place = 0;
+        }
+        if (segment == null) {
+            return false;
+        }
+        if (entriesRead >= limit) {
+            stoppedAt = position();
+            return false;
+        }
+        entriesRead++;
+        return true;
+    }
+
+    @Override
+    public byte[] position() {
+        return segment.key(place);
+    }
+
+    @Override
+    public Object[] row() {
+        return layout.row(segment, place);
+    }
+
+    @Override
+    public long count() {
+        return 1;
+    }
+
+    @Override
+    public long entriesRead() {
+        return entriesRead;
+    }
+
+    @Override
+    public byte[] stoppedAt() {
+        return stoppedAt;
+    }
+
+    @Override
+    public void close() {
+        segments.close();
+    }
+}

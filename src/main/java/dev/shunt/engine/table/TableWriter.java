@@ -1,0 +1,150 @@
+package dev.shunt.engine.table;
+
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.Store;
+import dev.shunt.engine.row.Keys;
+import dev.shunt.storage.ShardState;
+import dev.shunt.value.vector.Vector;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** Applies one epoch's writes to one shard's rows of a table. Of several to one key, the last counts. */
+public final class TableWriter {
+    /**
+     * A block is replaced once it has a pending change for every so many rows. So a write has at most this many rows
+     * packed again on its account, and a scan finds at most this part of a table loose.
+     */
+    private static final int ROWS_FOR_A_CHANGE = 8;
+
+    /** Wide rows make blocks of fewer, as a read by key fetches the whole block. */
+    private static final int BLOCK_BYTES = 48 << 10;
+
+    private static final Comparator<RowChange> BY_KEY = Comparator.comparing(RowChange::key, Arrays::compareUnsigned);
+
+    private final ShardState state;
+    private final TableReader reader;
+    private final TableSpaces spaces;
+
+    public TableWriter(Store.Table table, ShardState state) {
+        this.state = state;
+        this.reader = new TableReader(table, state);
+        this.spaces = reader.spaces;
+    }
+
+    /** Writes without reading the old rows, and returns to how many keys. */
+    public int overwrite(List<RowChange> writes) {
+        List<RowChange> latest = latest(writes);
+        for (TableReader.Part part : reader.divide(keysOf(latest))) {
+            store(part.listing(), latest.subList(part.from(), part.until()));
+        }
+        return latest.size();
+    }
+
+    /** Tells {@code observer} of each write that changes a row, with the old row or null, and returns their number. */
+    public int write(List<RowChange> writes, BiConsumer<RowChange, byte[]> observer) {
+        List<RowChange> latest = latest(writes);
+        List<byte[]> keys = keysOf(latest);
+        int changed = 0;
+        for (TableReader.Part part : reader.divide(keys)) {
+            byte[][] old = reader.getAll(part.listing(), keys.subList(part.from(), part.until()));
+            var effective = new ArrayList<RowChange>(old.length);
+            for (int index = 0; index < old.length; index++) {
+                RowChange write = latest.get(part.from() + index);
+                if (!Arrays.equals(old[index], write.deletes() ? null : write.row())) {
+                    effective.add(write);
+                    observer.accept(write, old[index]);
+                }
+            }
+            if (!effective.isEmpty()) {
+                store(part.listing(), effective);
+                changed += effective.size();
+            }
+        }
+        return changed;
+    }
+
+    private static List<RowChange> latest(List<RowChange> writes) {
+        var sorted = new ArrayList<>(writes);
+        sorted.sort(BY_KEY);
+        var latest = new ArrayList<RowChange>(sorted.size());
+        for (int index = 0; index < sorted.size(); index++) {
+            if (index + 1 == sorted.size()
+                    || !Arrays.equals(
+                            sorted.get(index).key(), sorted.get(index + 1).key())) {
+                latest.add(sorted.get(index));
+            }
+        }
+        return latest;
+    }
+
+    private static List<byte[]> keysOf(List<RowChange> changes) {
+        return changes.stream().map(RowChange::key).toList();
+    }
+
+    private void store(Listing listing, List<RowChange> changes) {
+        int pending = listing.pending() + changes.size();
+        if (pending > listing.rows() / ROWS_FOR_A_CHANGE) {
+            fold(listing, changes);
+            return;
+        }
+        changes.forEach(change -> state.put(spaces.pending(), listing.pendingKey(change.key()), change.row()));
+        byte[] last = changes.getLast().key();
+        list(new Listing(
+                listing.fence(),
+                listing.number(),
+                listing.rows(),
+                pending,
+                listing.mayHold(last) ? listing.greatest() : last));
+    }
+
+    private void fold(Listing listing, List<RowChange> changes) {
+        List<RowChange> pending = reader.pending(listing, Keys.EMPTY, Keys.EMPTY);
+        var all = new ArrayList<>(pending);
+        all.addAll(changes);
+        var segment = new Segment(reader.block(listing), 0, listing.rows(), pending.isEmpty() ? changes : latest(all));
+        pending.forEach(change -> state.delete(spaces.pending(), listing.pendingKey(change.key())));
+        if (listing.rows() > 0) {
+            state.delete(spaces.blocks(), listing.blockKey());
+        }
+        if (segment.size() == 0) {
+            state.delete(spaces.directory(), listing.position());
+        } else {
+            replace(listing, segment);
+        }
+    }
+
+    /** The last block is cut into full ones and a rest, as a table mostly grows at its end. Others are cut evenly. */
+    private void replace(Listing listing, Segment segment) {
+        int size = segment.size();
+        int full = Math.clamp((long) BLOCK_BYTES * size / Math.max(1, segment.bytes()), 1, Vector.MOST_ROWS);
+        int blocks = Math.ceilDiv(size, full);
+        int rows = listing.fence() == null ? full : Math.ceilDiv(size, blocks);
+        long number = takeNumbers(blocks);
+        for (int from = 0; from < size; from += rows) {
+            int until = Math.min(size, from + rows);
+            byte[] greatest = segment.key(until - 1);
+            var made = new Listing(until == size ? listing.fence() : greatest, number++, until - from, 0, greatest);
+            state.put(spaces.blocks(), made.blockKey(), segment.pack(from, until));
+            list(made);
+        }
+    }
+
+    /** No number is used twice, so a read of pending changes never wades through those deleted with an older block. */
+    private long takeNumbers(int count) {
+        byte[] stored = state.get(spaces.blocks(), Keys.EMPTY);
+        long first = stored == null ? 0 : ByteBuffer.wrap(stored).getLong();
+        state.put(
+                spaces.blocks(),
+                Keys.EMPTY,
+                ByteBuffer.allocate(Long.BYTES).putLong(first + count).array());
+        return first;
+    }
+
+    private void list(Listing listing) {
+        state.put(spaces.directory(), listing.position(), listing.encode());
+    }
+}

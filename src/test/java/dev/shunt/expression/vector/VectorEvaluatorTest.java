@@ -1,0 +1,93 @@
+package dev.shunt.expression.vector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.expression.Evaluator;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.RandomExpressions;
+import dev.shunt.expression.SampleTable;
+import dev.shunt.value.ByteWriter;
+import dev.shunt.value.KeyCodec;
+import dev.shunt.value.RowCodec;
+import dev.shunt.value.vector.Batch;
+import dev.shunt.value.vector.Vector;
+import dev.shunt.value.vector.VectorBuilder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A kernel declines a batch with one awkward value in it, so most batches here have few distinct rows. */
+class VectorEvaluatorTest {
+    private static final List<Object[]> ROWS = SampleTable.rows(200);
+
+    private final Random random = new Random(1);
+
+    @Test
+    void everyKernelAgreesWithTheRowEvaluator() {
+        var expressions = new ArrayList<>(List.of(
+                "ts::date",
+                "i::smallint",
+                "l::int",
+                "i::numeric",
+                "m::numeric",
+                "NOT b",
+                "b AND c",
+                "b OR c",
+                "b AND t = 'a'",
+                "n IS NULL",
+                "coalesce(m, n, 0)",
+                "coalesce(i, j)",
+                "f < 2.5::float8",
+                "f = 0",
+                "d >= '2020-12-31'",
+                "b < c",
+                "CASE WHEN b THEN m END",
+                "CASE WHEN t = 'a' THEN m ELSE 0 END",
+                "CASE WHEN i <> 0 THEN j / i WHEN c THEN 7 ELSE j END",
+                "CASE WHEN b THEN t ELSE v END",
+                "d - d"));
+        for (String operator : List.of("+", "-", "*", "/", "%", "<", "<=", "=", "<>", ">", ">=")) {
+            Stream.of("s ? s", "i ? j", "l ? i", "m ? n", "m ? 1.5", "m ? i", "(l::numeric * 3) ? m")
+                    .forEach(operands -> expressions.add(operands.replace("?", operator)));
+        }
+        expressions.forEach(sql -> compare(sql, 300));
+    }
+
+    @Test
+    void soDoRandomExpressions() {
+        new RandomExpressions().take(2000, "any", 3).forEach(sql -> compare(sql, 8));
+    }
+
+    private void compare(String sql, int batches) {
+        Expression expression = SampleTable.parse(sql);
+        VectorEvaluator evaluator = VectorEvaluator.of(expression);
+        Evaluator reference = Evaluator.lenient(expression);
+        for (int batch = 0; batch < batches; batch++) {
+            int[] kinds = random.ints(1 + random.nextInt(4), 0, ROWS.size()).toArray();
+            int[] rows = random.ints(1 + random.nextInt(8), 0, kinds.length)
+                    .map(kind -> kinds[kind])
+                    .toArray();
+            Vector results = evaluator.evaluate(new Batch(VectorEvaluatorTest::read, rows, rows.length));
+            for (int row = 0; row < rows.length; row++) {
+                Object expected = reference.evaluate(ROWS.get(rows[row]));
+                var actualBytes = new ByteWriter();
+                results.write(row, actualBytes);
+                results.writeKey(row, actualBytes);
+                var expectedBytes = new ByteWriter();
+                RowCodec.write(expectedBytes, expected);
+                KeyCodec.write(expectedBytes, expected);
+                assertThat(results.get(row)).as("%s on row %d", sql, rows[row]).isEqualTo(expected);
+                assertThat(actualBytes.toByteArray()).as(sql).isEqualTo(expectedBytes.toByteArray());
+            }
+        }
+    }
+
+    private static Vector read(int column, int[] rows, int count) {
+        var values = new VectorBuilder(count);
+        IntStream.range(0, count).forEach(row -> values.add(ROWS.get(rows[row])[column]));
+        return values.build();
+    }
+}
