@@ -4,6 +4,7 @@ import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.storage.StateReader;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,8 +30,7 @@ public final class TableReader {
     /** The rows of these keys, in their order, with null for those absent. */
     public byte[][] getAll(List<byte[]> keys) {
         int[] order = IntStream.range(0, keys.size()).toArray();
-        it.unimi.dsi.fastutil.ints.IntArrays.quickSort(
-                order, (first, second) -> Arrays.compareUnsigned(keys.get(first), keys.get(second)));
+        IntArrays.quickSort(order, (first, second) -> Arrays.compareUnsigned(keys.get(first), keys.get(second)));
         List<byte[]> sorted = Arrays.stream(order).mapToObj(keys::get).toList();
         var rows = new byte[order.length][];
         for (Part part : divide(sorted)) {

@@ -3,11 +3,15 @@ package dev.shunt.storage.disk;
 import dev.shunt.storage.StorageException;
 import dev.shunt.storage.run.Cursor;
 import dev.shunt.storage.run.KeyRange;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -22,6 +26,11 @@ import org.rocksdb.Snapshot;
  * exception and not a freed pointer.
  */
 public final class DiskVersion {
+    private static final int FEWEST_KEYS_SWEPT = 512;
+
+    /** Stepping over so much of the disk, some ten entries, costs about as much as one get. */
+    private static final int BYTES_SWEPT_FOR_A_KEY = 300;
+
     private final RocksDB database;
     private final Manifest manifest;
     private final Failures failures;
@@ -74,6 +83,13 @@ public final class DiskVersion {
 
     /** Not by RocksJava's {@code multiGetAsList}, which reports a key in a damaged block as absent. */
     public List<byte[]> getAll(int layer, List<byte[]> keys) {
+        if (keys.size() >= FEWEST_KEYS_SWEPT) {
+            byte[] least = Collections.min(keys, Arrays::compareUnsigned);
+            byte[] greatest = Collections.max(keys, Arrays::compareUnsigned);
+            if (approximateBytes(layer, least, greatest) < (long) BYTES_SWEPT_FOR_A_KEY * keys.size()) {
+                return sweep(layer, keys, least);
+            }
+        }
         return read(() -> {
             List<byte[]> values = new ArrayList<>(keys.size());
             for (byte[] key : keys) {
@@ -81,6 +97,23 @@ public final class DiskVersion {
             }
             return values;
         });
+    }
+
+    /** Reads all the entries from the least of some keys to the greatest, and keeps theirs. */
+    private List<byte[]> sweep(int layer, List<byte[]> keys, byte[] least) {
+        int[] order = IntStream.range(0, keys.size()).toArray();
+        IntArrays.quickSort(order, (first, second) -> Arrays.compareUnsigned(keys.get(first), keys.get(second)));
+        byte[][] values = new byte[order.length][];
+        try (Cursor entries = cursor(layer, new KeyRange(new byte[0], least))) {
+            boolean hasEntry = entries.next();
+            for (int index : order) {
+                while (hasEntry && entries.compareKey(keys.get(index)) < 0) {
+                    hasEntry = entries.next();
+                }
+                values[index] = hasEntry && entries.compareKey(keys.get(index)) == 0 ? entries.value() : null;
+            }
+        }
+        return Arrays.asList(values);
     }
 
     /** {@code until} is null for the layer's end. */

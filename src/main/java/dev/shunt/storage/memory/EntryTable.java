@@ -19,6 +19,9 @@ public final class EntryTable {
     private static final int FEWEST_INSERTS_JUDGED = 1 << 12;
     private static final int INSERTS_FOR_EACH_REUSE = 16;
 
+    /** A larger value counts as several, or a few blocks and spooled chunks could push all the groups out. */
+    private static final int BYTES_OF_AN_INSERT = 256;
+
     // An entry's mark is two flags under the low bits of the epoch that last used it.
     private static final int WRITTEN = 1;
     /** It was used again in a later epoch. That earns it a second chance, which a read and a write in one do not. */
@@ -200,7 +203,8 @@ public final class EntryTable {
     }
 
     private int insert(int hash, byte[] key, byte[] value, long epoch) {
-        if (++recentInserts == RECENT_INSERTS) {
+        recentInserts += value == null ? 1 : 1 + value.length / BYTES_OF_AN_INSERT;
+        while (recentInserts >= RECENT_INSERTS) {
             recentInserts /= 2;
             recentReuses /= 2;
         }

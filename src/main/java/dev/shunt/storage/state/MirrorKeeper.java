@@ -27,6 +27,7 @@ final class MirrorKeeper {
     private static final int MOST_MERGES_SAVED_UP = 30;
 
     private static final int LARGEST_BYTES = 16 << 20;
+    private static final int LARGEST_VALUE_BYTES = 1 << 10;
     private static final int MOST_ENTRIES_LOADED_AT_ONCE = 500_000;
     private static final int FEWEST_ENTRIES_LOADED = 64;
 
@@ -119,8 +120,9 @@ final class MirrorKeeper {
             earned.addAndGet(SEEK_COST);
         }
 
-        void lookedUp() {
-            earned.addAndGet(GET_COST);
+        /** Costs are by the entry, so a layer of large values would pay far too little for its room. */
+        void lookedUp(int valueBytes) {
+            earned.addAndGet(valueBytes > LARGEST_VALUE_BYTES ? 0 : GET_COST);
         }
     }
 }

@@ -68,7 +68,7 @@ final class OpenLayer implements LayerReader {
     /** A key above the disk's greatest is cheap to look up again, and is mostly about to be written. */
     private void remember(SealedLayer below, byte[] key, byte[] value) {
         if (below.image().diskReaches(key)) {
-            demand.lookedUp();
+            demand.lookedUp(value == null ? 0 : value.length);
             table.remember(key, value, owner.epoch());
         }
     }
