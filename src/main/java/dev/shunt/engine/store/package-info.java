@@ -1,9 +1,8 @@
 /**
  * How each kind of store lies in a shard's state, and how it takes in an epoch's changes. A store's rows are in the
- * space that has the store's number:
+ * space that has the store's number, unless it is a {@linkplain dev.shunt.engine.table table}:
  *
  * <pre>
- * table         primary key                  -> slots
  * groups        group key                    -> the accumulators that are not empty, by id
  * index, check  key, exact row               -> count
  * ranking       partition, order, exact row  -> count
