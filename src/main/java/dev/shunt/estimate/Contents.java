@@ -1,5 +1,6 @@
 package dev.shunt.estimate;
 
+import dev.shunt.algebra.JoinKind;
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Feed;
 import dev.shunt.dataflow.Source;
@@ -10,6 +11,7 @@ import dev.shunt.estimate.sample.GroupSample;
 import dev.shunt.estimate.sample.JoinSample;
 import dev.shunt.estimate.sample.KeyCounts;
 import dev.shunt.estimate.sample.Sample;
+import dev.shunt.expression.Expression;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -131,8 +133,12 @@ final class Contents {
         StoreId left = joined.left().store();
         StoreId right = joined.right().store();
         JoinSample join = JoinSample.of(joined, scope.store(left), of(left), scope.store(right), of(right));
-        double entries = of(left).size() + of(right).size();
         double rows = join.rows().size();
+        // A scan skips the left rows whose key has no match. With no other test, that leaves a semi join's own.
+        boolean readsOnlyItsRows = joined.kind() == JoinKind.SEMI
+                && joined.condition().equals(Expression.TRUE)
+                && joined.left().filter().equals(Expression.TRUE);
+        double entries = (readsOnlyItsRows ? rows : of(left).size()) + of(right).size();
         return new Supply(
                 join.rows(),
                 Math.max(entries, rows),

@@ -5,7 +5,9 @@ import dev.shunt.dataflow.Feed;
 import dev.shunt.dataflow.Store;
 import dev.shunt.estimate.sample.KeyCounts;
 import dev.shunt.estimate.sample.Sample;
+import dev.shunt.expression.Expression;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -57,6 +59,10 @@ record Writes(double entries, double spooled, double groups, double valueBytes, 
             return asChanges(changed);
         }
         double sent = Math.min(keys.keysOfRuns(), count < GROUPS_ADDED_UP ? count * shards * epochs : fed.size());
+        if (takesBackOrigin(groups, feed)) {
+            // These meet the groups that are computed again, and can only cancel their writes. How many is not known.
+            return new Writes(0, sent, 0, 0, 0);
+        }
         double packed = Math.min(overflowing, count * VALUES_IN_A_PACK);
         double packs = Math.min(count, packed);
         double valueBytes = values.entrySet().stream()
@@ -64,6 +70,13 @@ record Writes(double entries, double spooled, double groups, double valueBytes, 
                 .sum();
         return new Writes(
                 count + packs + overflowing - packed, Math.max(sent, overflowing), count, valueBytes, changed);
+    }
+
+    private static boolean takesBackOrigin(Store.Groups groups, Feed feed) {
+        return !feed.flow().copies().equals(Expression.ONE)
+                && groups.forkOf()
+                        .filter(origin -> Scope.storesOf(feed.flow().source()).equals(List.of(origin)))
+                        .isPresent();
     }
 
     private static Writes asChanges(double entries) {

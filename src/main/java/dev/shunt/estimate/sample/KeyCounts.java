@@ -97,9 +97,12 @@ public final class KeyCounts {
         return new Sample(rows);
     }
 
-    /** The number of keys, seen or not. */
+    /** The number of keys, seen or not. A sampled row that a join mostly drops stands for less than one. */
     public double distinct() {
-        return buckets.size() + unseen();
+        return buckets.values().stream()
+                        .mapToDouble(bucket -> Math.min(1, bucket.weight))
+                        .sum()
+                + unseen();
     }
 
     /** A small sample says little of a key of several columns, but much of each column, and their product bounds it. */
