@@ -30,13 +30,17 @@ class ChangedJoinsTest {
 
     private EstimateRig rig;
 
-    /** One customer in a hundred is of tier 0, has complained twice, and is no member. */
+    /**
+     * One customer in a hundred is of tier 0, has complained twice, and is no member. A third of the orders are of
+     * customer 7, so one shard ends its scan of an index long after the others.
+     */
     @BeforeEach
     void load() {
         rig = new EstimateRig(GRAPH.formatted(""));
         var random = new Random(1);
-        rig.load("orders", ORDERS, id ->
-                new Object[] {id, random.nextLong(CUSTOMERS), random.nextLong(ORDERS / 2), random.nextLong(1_000_000)});
+        rig.load("orders", ORDERS, id -> new Object[] {
+            id, id % 3 == 0 ? 7 : random.nextLong(CUSTOMERS), random.nextLong(ORDERS / 2), random.nextLong(1_000_000)
+        });
         rig.load("customers", CUSTOMERS, id -> new Object[] {id, id % 100});
         rig.load("complaints", CUSTOMERS / 50, id -> new Object[] {id, id / 2 * 100});
         rig.load("members", CUSTOMERS, id -> new Object[] {id, id % 100 == 0 ? id + 1 : id});
@@ -53,12 +57,13 @@ class ChangedJoinsTest {
                 "WHERE NOT EXISTS (SELECT 1 FROM complaints c WHERE c.customer = o.customer)",
                 "WHERE customer IN (SELECT customer FROM members)",
                 "JOIN customers c ON c.id = o.customer AND c.tier > 0",
+                "WHERE item IN (SELECT p.item FROM orders p JOIN customers c ON c.id = p.customer AND c.tier > 0)",
                 REPEATING
             })
     void forksTakeOnlyTheGroupsThatDifferThereAndBack(String join) {
         for (String from : new String[] {join, ""}) {
             Plan plan = rig.plan(GRAPH.formatted(from));
-            // Small pieces, so that the shards end their scans in different epochs.
+
             EpochOutcome outcome = rig.engine().fill(plan.transition(), 50);
 
             assertThat(plan.transition().stores())

@@ -39,17 +39,16 @@ public record Rows(List<Instance> instances, List<List<Term.Leaf>> classes, List
     private static Identity outline(List<Instance> instances, List<List<Term.Leaf>> classes) {
         return Identity.of("rows")
                 .andInOrder(instances.stream()
-                        .filter(instance -> !isLookedUp(instance, classes))
+                        .filter(instance -> instances.size() == 1 || !isLookedUp(instance, classes))
                         .toList());
     }
 
-    /** Whether it only hangs on the others, or is found by its key from columns that refer to it. */
+    /** Whether it only hangs on the others, has one row, or is found by its key from columns that refer to it. */
     private static boolean isLookedUp(Instance instance, List<List<Term.Leaf>> classes) {
         return instance.isAttachment()
-                || (!classes.isEmpty()
-                        && instance.key()
-                                .filter(key -> key.stream().allMatch(leaf -> isReferredTo(leaf, classes)))
-                                .isPresent());
+                || instance.key()
+                        .filter(key -> key.stream().allMatch(leaf -> isReferredTo(leaf, classes)))
+                        .isPresent();
     }
 
     private static boolean isReferredTo(Term.Leaf key, List<List<Term.Leaf>> classes) {
