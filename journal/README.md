@@ -60,5 +60,6 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [pg_catalog is SQL over a few tables, and its dialect is rewritten](system-tables.md)
 - [A lookup in a join view traces its key upstream](lookups-in-join-views.md)
 - [One scanner for the parser and the session](one-scanner.md)
+- [Sources: one bookmark, a copy for each table, and a schema parsed once](sources.md)
 - [How ingest statements are bound](ingest-statements.md)
 - [Transactions without locks](transactions-without-locks.md)

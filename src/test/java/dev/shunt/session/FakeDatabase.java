@@ -3,6 +3,7 @@ package dev.shunt.session;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
+import dev.shunt.database.Bookmark;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
 import dev.shunt.database.Freeze;
@@ -46,6 +47,7 @@ public final class FakeDatabase implements Database {
 
     private record Row(RowChange change, long writtenAt) {}
 
+    private final Map<String, Bookmark> bookmarks = new HashMap<>();
     private final AtomicInteger openSnapshots = new AtomicInteger();
     private final AtomicInteger snapshotsTaken = new AtomicInteger();
     private final AtomicLong rowsScanned = new AtomicLong();
@@ -99,6 +101,14 @@ public final class FakeDatabase implements Database {
         return lastWrite;
     }
 
+    public synchronized List<Bookmark> bookmarks() {
+        return List.copyOf(bookmarks.values());
+    }
+
+    private long versionOf(String bookmark) {
+        return bookmarks.containsKey(bookmark) ? bookmarks.get(bookmark).version() : 0;
+    }
+
     public int openSnapshots() {
         return openSnapshots.get();
     }
@@ -139,6 +149,11 @@ public final class FakeDatabase implements Database {
         if (!catalog.tables().values().containsAll(write.tables())) {
             return new Outcome.StaleCatalog();
         }
+        if (write.bookmark()
+                .filter(next -> next.version() != versionOf(next.name()) + 1)
+                .isPresent()) {
+            return new Outcome.Conflict();
+        }
         for (Write.KeyRead read : write.reads()) {
             Row row = committed.get(new Key(read.table(), ByteBuffer.wrap(read.key())));
             if (row != null && row.writtenAt() > read.readAt().position()) {
@@ -151,6 +166,7 @@ public final class FakeDatabase implements Database {
         for (RowChange change : write.changes()) {
             committed.put(new Key(change.table(), ByteBuffer.wrap(change.key())), new Row(change, position));
         }
+        write.bookmark().ifPresent(next -> bookmarks.put(next.name(), next));
         return new Outcome.Committed(new CommitPoint(position));
     }
 

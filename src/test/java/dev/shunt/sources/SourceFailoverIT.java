@@ -171,7 +171,7 @@ class SourceFailoverIT {
         rig.await("meters", State.RETRYING, "Kafka");
     }
 
-    /** The frozen node keeps its slot and its fetched records, and on waking tries to commit them. */
+    /** The frozen node keeps its slot, which its successor must take from it. */
     private void killAndThenFreeze(Watch watch) {
         watch.awaitProgress();
         rig.cluster.signal("KILL", rig.admin.status().coordinator());

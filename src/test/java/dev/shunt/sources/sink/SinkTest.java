@@ -1,0 +1,97 @@
+package dev.shunt.sources.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunt.admin.SourceSpec;
+import dev.shunt.session.FakeDatabase;
+import dev.shunt.value.RowCursor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The interleavings that a frozen node meets only by chance. */
+class SinkTest {
+    private static final String TABLE = "CREATE TABLE counts (id INT PRIMARY KEY, amount INT);";
+
+    private final FakeDatabase database = new FakeDatabase(TABLE);
+    private final Register register = new Register(database, database::bookmarks);
+
+    @BeforeEach
+    void declare() {
+        var kafka =
+                new SourceSpec.Kafka("", SourceSpec.Format.JSON, Optional.empty(), Optional.empty(), Optional.empty());
+        var spec = new SourceSpec(Map.of("counts", "counts"), Optional.empty(), Optional.empty(), Optional.of(kafka));
+        register.update("feed", _ -> Optional.of(SourceRecord.of(spec)));
+    }
+
+    @Test
+    void aRunThatWasTakenOverCommitsNothingEvenBeforeItsSuccessorHas() {
+        Sink zombie = claim(register.read("feed"));
+        put(zombie, 1, 10);
+        Sink successor = claim(register.read("feed"));
+        assertThatThrownBy(() -> zombie.commit(1)).isInstanceOf(Halt.class);
+
+        put(successor, 1, 20);
+        successor.commit(2);
+        assertThatThrownBy(() -> zombie.commit(1)).isInstanceOf(Halt.class);
+        assertThat(amounts()).containsExactly(20L);
+        assertThat(position()).contains(2);
+    }
+
+    @Test
+    void aRunCannotStartFromAPositionThatHasMoved() {
+        Sink first = claim(register.read("feed"));
+        Register.Entry stale = register.read("feed");
+        first.commit(1);
+        assertThatThrownBy(() -> claim(stale)).isInstanceOf(Halt.class);
+        assertThat(position()).contains(1);
+    }
+
+    @Test
+    void aCommandFencesTheRunThatStartedBeforeIt() {
+        Sink sink = claim(register.read("feed"));
+        put(sink, 1, 10);
+        register.update("feed", record -> record.map(SourceRecord::remove));
+        assertThatThrownBy(() -> sink.commit(1)).isInstanceOf(Halt.class);
+        assertThat(amounts()).isEmpty();
+    }
+
+    @Test
+    void aTransactionThatHasNotEndedIsLeftOut() {
+        Sink sink = claim(register.read("feed"));
+        put(sink, 1, 10);
+        sink.add(sink.target("counts").upsert(new Object[] {2L, 20L}));
+        sink.commit(1);
+        assertThat(amounts()).containsExactly(10L);
+    }
+
+    private Sink claim(Register.Entry entry) {
+        var sink = new Sink(database, register, entry, _ -> {});
+        sink.claim();
+        return sink;
+    }
+
+    private static void put(Sink sink, long id, long amount) {
+        sink.add(sink.target("counts").upsert(new Object[] {id, amount}));
+        sink.endTransaction();
+    }
+
+    private Optional<Integer> position() {
+        return register.read("feed").record().orElseThrow().positionAs(Integer.class);
+    }
+
+    private List<Object> amounts() {
+        var amounts = new ArrayList<>();
+        try (var snapshot = database.flushedSnapshot();
+                RowCursor rows = new Target(snapshot.catalog().tables().get("counts")).scanAll(snapshot)) {
+            for (Object[] row = rows.next(); row != null; row = rows.next()) {
+                amounts.add(row[1]);
+            }
+        }
+        return amounts;
+    }
+}
