@@ -26,11 +26,11 @@ void main(String[] arguments) throws Exception {
         from.start();
         from.call(b, sink, new byte[1]).join();
         var body = new byte[1 << 20];
-        for (String phase : List.of("first 3 s", "next 3 s")) {
+        for (String phase : List.of("first 15 s", "next 15 s")) {
             long start = System.nanoTime();
             long cpu = os.getProcessCpuTime();
             long megabytes = 0;
-            for (; System.nanoTime() - start < 3e9; megabytes += 8) {
+            for (; System.nanoTime() - start < 15e9; megabytes += 8) {
                 Stream.generate(() -> from.call(b, sink, body)).limit(8).toList().forEach(CompletableFuture::join);
             }
             System.out.printf(

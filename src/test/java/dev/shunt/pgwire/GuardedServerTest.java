@@ -124,6 +124,21 @@ class GuardedServerTest {
     }
 
     @Test
+    void aStatementMayBeLargeButMayNotSwell() throws SQLException {
+        String manyKeys = "1" + ",1".repeat(250_000);
+        String doubling = "(SELECT id + id AS id FROM ".repeat(20) + "item" + ") t".repeat(20);
+        try (var rig = new ServerRig();
+                Connection connection = rig.connect()) {
+            assertThat(outcome(connection, "SELECT id FROM item WHERE qty IN (" + manyKeys + ")"))
+                    .isEqualTo("ok");
+            assertThat(outcome(connection, "SELECT id FROM " + doubling)).isEqualTo("54000");
+            assertThat(rows(connection, "SELECT 'ab-12' ~ '^([a-z(]{1,64}-){1,20}[0-9]{2,}$'"))
+                    .isEqualTo("t");
+            assertThat(outcome(connection, "SELECT 'a' ~ '(a{200}[)]){200}'")).isEqualTo("2201B");
+        }
+    }
+
+    @Test
     void largeMessagesShareTheirRoomAndSmallOnesNeedNone() {
         var memory = new MessageMemory(1 << 20, Duration.ZERO);
         Frontend first = sending(1 << 20, memory);

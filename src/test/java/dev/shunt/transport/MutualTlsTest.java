@@ -75,6 +75,18 @@ class MutualTlsTest {
                 .hasMessageContaining("lacks this cluster's credentials");
     }
 
+    @Test
+    void theAuthorityCanBeChangedOneNodeAtATime() throws IOException {
+        Path before = new CredentialsFolder(folder.resolve("old")).issue(List.of("a"));
+        Path after = new CredentialsFolder(folder.resolve("new")).issue(List.of("b"));
+        String both = Files.readString(before.resolve("ca.crt")) + Files.readString(after.resolve("ca.crt"));
+        Files.writeString(before.resolve("ca.crt"), both);
+        Files.writeString(after.resolve("ca.crt"), both);
+        start(B, Credentials.read(after));
+        assertThat(start(A, Credentials.read(before)).call(B, ECHO, new byte[1]).join())
+                .hasSize(1);
+    }
+
     /** These callers trust the node and know the protocol, so only the node's own check can stop them. */
     @Test
     void onlyACallerWithTheClustersCertificateIsAnswered() throws IOException, GeneralSecurityException {
