@@ -22,7 +22,6 @@ enum ClosureCompiler {
     LENIENT;
 
     private static final Object[] NO_ROW = {};
-    private static final int LONGEST_FOLDED_TEXT = 64 << 10;
 
     Evaluator compile(Expression expression) {
         return switch (expression) {
@@ -76,7 +75,7 @@ enum ClosureCompiler {
     private static Evaluator fold(Evaluator constant) {
         try {
             Object value = constant.evaluate(NO_ROW);
-            return value instanceof String text && text.length() > LONGEST_FOLDED_TEXT ? constant : new Fixed(value);
+            return Expressions.isHuge(value) ? constant : new Fixed(value);
         } catch (SqlException failure) {
             return constant;
         }

@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
 
 /** Builds, takes apart and rewrites expressions that are typed already. */
 public final class Expressions {
+    private static final int LONGEST_FOLDED_TEXT = 64 << 10;
+
     private Expressions() {}
 
     /** Flat, and without the operands that are TRUE. Of none, it is TRUE. */
@@ -90,6 +92,16 @@ public final class Expressions {
         } catch (SqlException failure) {
             return constant;
         }
+    }
+
+    /** As {@link #fold}, but a huge text is left to be computed when it is needed, as a statement may have many. */
+    public static Expression foldUnlessHuge(Expression constant) {
+        Expression folded = fold(constant);
+        return folded instanceof Constant(Object value, var _) && isHuge(value) ? constant : folded;
+    }
+
+    static boolean isHuge(Object value) {
+        return value instanceof String text && text.length() > LONGEST_FOLDED_TEXT;
     }
 
     /** Rewrites each column, constant and parameter. */

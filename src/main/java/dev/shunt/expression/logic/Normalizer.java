@@ -51,7 +51,7 @@ public final class Normalizer {
     static Expression build(Function function, List<Expression> arguments, Type type) {
         var call = new Call(function, List.copyOf(arguments), type);
         if (arguments.stream().allMatch(Constant.class::isInstance)) {
-            return Expressions.fold(call) instanceof Constant value ? plain(value) : call;
+            return Expressions.foldUnlessHuge(call) instanceof Constant value ? plain(value) : call;
         }
         if (function.propagatesNull()
                 && arguments.stream().anyMatch(Facts::isNull)

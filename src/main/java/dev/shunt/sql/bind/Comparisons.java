@@ -14,6 +14,9 @@ import java.util.stream.IntStream;
 
 /** Binds operators and tests. One that is given rows is spelled out in terms of their parts. */
 final class Comparisons {
+    /** Ordering two rows nests one level deeper for each of their parts. */
+    private static final int MAX_ORDERED_PARTS = 100;
+
     private final Binding binding;
     private final TermBinder terms;
 
@@ -73,6 +76,9 @@ final class Comparisons {
             case "=" -> Expressions.and(results);
             case "<>" -> Expressions.or(results);
             case "<", "<=", ">", ">=" -> {
+                if (results.size() > MAX_ORDERED_PARTS) {
+                    throw SourceError.unsupported(offset, "ordering rows of more than " + MAX_ORDERED_PARTS + " parts");
+                }
                 List<Expression> decided = compareParts(offset, symbol.substring(0, 1), left, right);
                 List<Expression> tied = compareParts(offset, "=", left, right);
                 Expression result = results.getLast();

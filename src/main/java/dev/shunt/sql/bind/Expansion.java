@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
  */
 final class Expansion {
     private static final int MAX_OPERATORS = 10_000;
+    private static final int MAX_COLUMNS = 1664;
     private static final int MAX_ADDED_TERMS = 200_000;
     private static final int TERMS_PER_CHARACTER = 4;
 
@@ -37,7 +38,9 @@ final class Expansion {
     }
 
     void check(int offset, Relation query) {
-        SourceError.at(offset, () -> sizeOf(query));
+        if (SourceError.at(offset, () -> sizeOf(query)).columns.size() > MAX_COLUMNS) {
+            throw new SourceError(offset, SqlState.LIMIT_EXCEEDED, "a query may have " + MAX_COLUMNS + " columns");
+        }
     }
 
     private Size sizeOf(Relation relation) {
