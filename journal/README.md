@@ -52,6 +52,11 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [RocksDB as a store that only ingests](storage-rocksdb.md)
 - [Evaluating expressions with closures](expression-evaluator.md)
 
+## Security
+- [TLS between nodes uses BoringSSL](tls-provider.md)
+- [Users are in the ledger, and one wrapper checks their roles](users-and-roles.md)
+- [What Jazzer found, and what it missed](fuzzing-with-jazzer.md)
+
 ## SQL and clients
 - [Giving PostgreSQL's answers, digit for digit](expressions-match-postgres.md)
 - [Turning subqueries into joins](subqueries.md)

@@ -9,6 +9,7 @@ import dev.shunt.security.scram.Verifier;
 import dev.shunt.topology.Standing;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -297,9 +298,18 @@ public interface Protocol {
 
     record User(String name, Role role) {}
 
-    record ChangeUser(String author, UserChange change) {}
+    record ChangeUser(String author, UserChange change) {
+        public ChangeUser {
+            Objects.requireNonNull(change, "change is missing");
+        }
+    }
 
-    record OwnPassword(String author, Verifier verifier) {}
+    record OwnPassword(String author, Verifier verifier) {
+        public OwnPassword {
+            Objects.requireNonNull(author, "author is missing");
+            Objects.requireNonNull(verifier, "verifier is missing");
+        }
+    }
 
     record Changed(long usersVersion) {}
 

@@ -32,6 +32,12 @@ class PushDownFiltersTest {
     }
 
     @Test
+    void computesAConstantAheadUnlessItIsHuge() {
+        assertThat(shape("SELECT x FROM a WHERE x::text = repeat('y', 3)")).contains("yyy");
+        assertThat(shape("SELECT x FROM a WHERE x::text = repeat('y', 100000)")).hasSizeLessThan(100);
+    }
+
+    @Test
     void carriesAConstantAcrossJoinKeys() {
         assertThat(shape("SELECT x FROM a JOIN b ON a.k = b.k LEFT JOIN c ON c.k = b.k WHERE b.k = 7"))
                 .isEqualTo("LEFT(INNER(a[c0 = 7], b[c0 = 7], c0 = c2), c[c0 = 7], c4 = c2)");
