@@ -35,10 +35,63 @@ refresh at 3M stopped after change 07. The first four columns are from a slightl
 
 - Of the 17 that took over 3 s, 17 were within a factor of 2; of all 73, 64. Rows read were within 25% in 66.
 - 0 passed the bound on time. The nearest used 36% of it. No run had a failover, so its 6 s are reasoned.
-- **Disk is shown only in part.** The first builds, which run without writes, grew the fullest node by 19% to 54% of the bound.
-  Under writes the folders grew by more than the bound in 37 of 66 changes. Checkpoints of the ordinary writes are in that
-  figure (up to 60 MB during a change that wrote 74 rows), and we could not tell the two apart.
-- The bound on memory was not measured, nor any size above 3M rows.
+- Under writes the nodes' folders grew by more than the bound on disk in 37 of 66 changes.
+
+## Whose disk it is
+
+We sampled one node's files every 50 ms, at 3M rows and 5,000 changes/s. **With no migration running** its shards grew by 8 to
+34 MB in 9 of 19 windows of 1.5 s. That is the checkpoint of ordinary writes, every 5 s, and the compaction that it sets off.
+Every fill ends with a checkpoint, so it always meets one: changes with a bound of 0.1 MB or less saw up to 13 MB.
+
+We could have added that to the bound, but `--max-disk` would then refuse a change for what happens anyway. So each
+checkpoint now says how much of its file belongs to the stores that the migration writes, and `history` has the sum for the
+fullest node. It counts a rewritten entry each time, and leaves out a compaction's copy, for which the bound allows a factor
+of 2. `shunt bench` prints it beside the growth of the whole folder. With something to compare, three faults showed:
+
+- A build of 2,000 rows took 3,220 bytes against a bound of 1,965. The bound now starts at 1 MB, which also covers the plan.
+- One more sum in groups of 47 aggregates was counted at 7 MB and took 21, as a group is rewritten whole. The size of its
+  entries is now sampled (30 MB). A cluster also widens its bounds if a recent migration came near its own.
+- The values that a `MAX` keeps were counted at 8 bytes, whatever their type.
+
+## Later runs
+
+`shunt bench`, on 3 nodes that shared 18 cores with other work, at a load of 20 to 130. So the cluster's speed changed between
+an estimate and its migration. Each row is one run; builds differ, as the bounds were mended on the way.
+
+| Rows, changes/s | Over 3 s | Within a factor of 2 | Misses: estimated / actual s | Past the bound in time, disk |
+|---|--:|--:|---|--:|
+| 3M, 20,000 | 1 | 1 | | 0, 0 |
+| 3M, 20,000, full refresh | 4 | 3 | 04: 4.9 / 13.7 | 0, 0 |
+| 1M, 5,000 | 4 | 4 | | 0, 0 |
+| 1M, 5,000, full refresh | 5 | 5 | | 0, 0 |
+| 10M, 30,000 | 10 | 8 | 11: 5.6 / 13.3; 13: 2.3 / 6.5 | 0, 0 |
+| 10M, 30,000, full refresh, stopped early | 4 | 3 | 02: 8.2 / 89, bound 34 | **1**, 0 |
+| *The bound allows for longer epochs of writes* | | | | |
+| 1M, 2,000 | 1 | 1 | | 0, 0 |
+| 1M, 2,000, full refresh | 7 | 6 | 05: 15 / 32 | 0, 0 |
+| 3M, 5,000 | 4 | 4 | | 0, 0 |
+| 3M, 5,000, full refresh, stopped early | 6 | 5 | 05: 12 / 221, bound 159 | **1**, 0 |
+| *And for the new state's upkeep in them; fills take turns* | | | | |
+| 2M, 5,000 | 2 | 2 | | 0, 0 |
+| 2M, 5,000, full refresh | 6 | 5 | 05: 14 / 60 | 0, 0 |
+
+In both runs that passed the bound the writes alone nearly saturated the cluster, where the fills fall to their floor. There we also saw an
+estimate made for an idle cluster, because writers that were held back had committed nothing for a second; they now count.
+The full refresh of 05 is still underestimated. We suspect the upkeep of a second copy of 180 views, which is not proved.
+
+In the last two runs, the bound on disk was 4 to 6.3 times the outcome where that passed 50 MB, and up to 44 times where it
+was a few MB or less, leaving aside those that the first 1 MB dominates. The nearest was the migration of 221 s, at 369 of 377 MB.
+
+**Memory.** We forced a full collection on one node about every second of a migration, without writes, and took the growth of its
+live heap. That can miss a peak between two collections.
+
+| Growth / bound, MB | First build | 04 | 05, full refresh | 11, full refresh |
+|---|--:|--:|--:|--:|
+| 5M rows | **206 / 140** | 90 / 114 | 119 / 242 | 22 / 60 |
+| 20M rows | | 135 / 188 | 299 / 456 | 48 / 156 |
+
+The first build wrote 2.3 times the rows that were counted, and 115 MB stayed afterwards. The bound has since been doubled,
+and not measured again.
 
 ## What went wrong on the way
 

@@ -102,19 +102,19 @@ public final class CostModel {
         double waitSeconds = EPOCHS_OF_WAITING * observed.traffic().epochSeconds();
         double seconds = speed.overheadSeconds() + waitSeconds + workSeconds / share;
         // Fills give way to writes, so near saturation a few more writes slow them many times over.
-        double leastShare =
-                Math.min(share, Pacing.shareInABurst(observed.traffic().epochSeconds()));
+        double leastShare = Math.min(share, Pacing.shareInABurst(writeEpochWith(upkeep - freed)));
+        double slowSeconds = speed.overheadSeconds() + waitSeconds + workSeconds / leastShare;
         double rowsWritten = count.total(work -> work.rowsWrittenIn(seconds));
 
         var fanOut = new FanOut(count);
         var estimate = new Estimate(
                 seconds,
-                upperSeconds(speed.overheadSeconds() + waitSeconds + workSeconds / leastShare, speed),
+                upperSeconds(slowSeconds, speed),
                 (long) count.fills().values().stream()
                         .mapToDouble(Contents.Supply::entriesRead)
                         .sum(),
                 (long) rowsWritten,
-                footprint.diskBound(seconds, speed.diskDoubt()),
+                footprint.diskBound(slowSeconds, speed.diskDoubt()),
                 (long) count.total(work -> footprint.memoryBound(work, seconds, workSeconds)),
                 upkeep(upkeep, cpuShare + freed, hottestRow(fanOut.scans())),
                 new Estimate.Basis(
@@ -127,6 +127,12 @@ public final class CostModel {
                 upkeepSteps / shards / bestStepsPerSecond(),
                 (long) (footprint.diskBytes(0) / Footprint.LEAST_DISK_DOUBT),
                 hottestKey(fanOut.scans()));
+    }
+
+    /** How long an epoch of writes takes once it keeps the added state fresh too. */
+    private double writeEpochWith(double upkeep) {
+        Observations.Traffic traffic = observed.traffic();
+        return traffic.load() == 0 ? 0 : traffic.epochSeconds() * (1 + Math.max(0, upkeep) / traffic.load());
     }
 
     /** The part of the cluster that a rebuild frees by stopping stores, and may use on top of its own share. */
