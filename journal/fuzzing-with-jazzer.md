@@ -8,8 +8,8 @@ bound stops a node, and the same input sent to each stops the cluster.
 | Target | Seconds | Inputs | Found |
 |---|--:|--:|---|
 | `node` | 693 | 4.8 million | A frame's header alone had its whole body allocated, up to 65 MiB for each lane. Lengths in a block of changes were believed. Nothing in the last 4.0 million, after the fixes. |
-| `wire` | 662 | 370,000 | Nothing |
-| `sql` | 662 | 270,000 | Nothing |
+| `wire` | 993 | 720,000 | Nothing |
+| `sql` | 993 | 430,000 | Nothing |
 
 **Wrong guess.** That a clean run meant a safe front end. Jazzer grows its inputs slowly (257 bytes after seven minutes),
 and a doubling needs 20 or more exact repeats before it hurts. So we read the code for what multiplies, and wrote 38 inputs

@@ -18,6 +18,8 @@ public record Users(long version, List<Account> accounts) {
     private static final Pattern NAME = Pattern.compile("\\w[\\w.@-]{0,62}");
 
     /**
+     * One user.
+     *
      * @param since the version that created it, which tells it from a dropped user of the same name
      * @param verifier absent while the founder still has the first password, which is in each node's credentials
      */
