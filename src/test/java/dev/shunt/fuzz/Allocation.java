@@ -11,7 +11,8 @@ public final class Allocation {
 
     /** Work that seems to fail is done once more, as the first time may have had to load classes. */
     public static void requireAtMost(long bytes, Runnable work) {
-        if (allocatedBy(work) > bytes && allocatedBy(work) > bytes) {
+        boolean suspect = allocatedBy(work) > bytes;
+        if (suspect && allocatedBy(work) > bytes) {
             throw new AssertionError("allocated more than %,d bytes".formatted(bytes));
         }
     }

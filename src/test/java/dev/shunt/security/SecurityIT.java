@@ -78,7 +78,8 @@ class SecurityIT {
             """)
     void eachRoleMayDoItsPartAndNoMore(Role needed, String sql) throws SQLException {
         for (Role role : Role.values()) {
-            try (Connection connection = cluster.connect(role.ordinal() % 2, role.sqlName() + "_user", SECRET)) {
+            try (Connection connection =
+                    cluster.connect(role.includes(Role.MIGRATE) ? 0 : 1, role.sqlName() + "_user", SECRET)) {
                 assertThat(outcome(connection, sql)).as("as " + role).isEqualTo(role.includes(needed) ? "ok" : "42501");
             }
         }

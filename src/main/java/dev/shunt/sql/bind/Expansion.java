@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -26,7 +25,7 @@ final class Expansion {
     /** How many operators a relation has, and how many terms each of its columns, once all is written out. */
     private record Size(int operators, List<Long> columns) {}
 
-    private final Map<Relation, Size> known = new IdentityHashMap<>();
+    private final IdentityHashMap<Relation, Size> known = new IdentityHashMap<>();
     private long termsBound;
     private int furthestOffset;
 
