@@ -33,6 +33,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Knowing state by what it holds](normal-form.md)
 - [Join order and keys without statistics](store-layout.md)
 - [Getting new state from old](patches-and-roll-ups.md)
+- [A join that only drops rows is a filter; other groups are computed again into a fork](joins-as-filters.md)
 - [Proving that one filter implies another](proving-filters.md)
 - [Fills: a cursor in the shard's state, upstream first](fill-cursors.md)
 - [A fill's tallies wait in a spool, and a large MIN or MAX is packed](spooled-fills.md)

@@ -30,7 +30,7 @@ After that, 44 single edits of its graph were planned, and not run.
 - Any narrowed filter could keep the wider index, and write nothing. But the index would then hold dead rows for good.
   So only new and unchanged views share one.
 - A full join could always index both sides, which would let change 22 be patched. It would double the state of every
-  full join of groups, and make each new aggregate rebuild an index. It was left as it is.
+  full join of groups, and make each new aggregate rebuild an index. It was left as it is; [a later change](joins-as-filters.md) found a third way.
 
 **A wrong guess.** The first `founder_history` ran its correlated subqueries for every buyer. Shunt kept up, but
 PostgreSQL, which has no index there, scans once for each buyer. The view now covers under 1% of them.

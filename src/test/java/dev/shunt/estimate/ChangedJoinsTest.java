@@ -26,6 +26,8 @@ class ChangedJoinsTest {
             CREATE MATERIALIZED VIEW totals AS SELECT item, sum(amount) AS total, max(amount) AS most FROM orders o %s GROUP BY item;
             CREATE MATERIALIZED VIEW spread AS SELECT total, count(*) AS items FROM totals GROUP BY total;
             """;
+    private static final String THROUGH_ORDERS =
+            "WHERE item IN (SELECT p.item FROM orders p JOIN customers c ON c.id = p.customer AND c.tier > 0)";
     private static final String REPEATING = "LEFT JOIN complaints c ON c.customer = o.customer";
 
     private EstimateRig rig;
@@ -51,13 +53,32 @@ class ChangedJoinsTest {
         rig.close();
     }
 
+    /** A ranking has no spool in which a row that is taken back too early could meet its return. */
+    @Test
+    void noRowIsTakenBackForWantOfAMatchThatIsStillToCome() {
+        String ranking = GRAPH.formatted("")
+                + "CREATE MATERIALIZED VIEW top AS SELECT id FROM orders %s ORDER BY amount, id LIMIT 3;";
+        rig.migrate(rig.plan(ranking.formatted("")));
+        Plan plan = rig.plan(ranking.formatted(THROUGH_ORDERS));
+
+        EpochOutcome outcome = rig.engine().fill(plan.transition(), 200);
+
+        assertThat(plan.transition().stores())
+                .filteredOn(store ->
+                        store instanceof Store.Ranking each && each.forkOf().isPresent())
+                .singleElement()
+                .satisfies(fork -> assertThat(
+                                outcome.rowsWrittenByStore().get(fork.id().number()))
+                        .isBetween(1L, ORDERS / 40L));
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
                 "WHERE NOT EXISTS (SELECT 1 FROM complaints c WHERE c.customer = o.customer)",
                 "WHERE customer IN (SELECT customer FROM members)",
                 "JOIN customers c ON c.id = o.customer AND c.tier > 0",
-                "WHERE item IN (SELECT p.item FROM orders p JOIN customers c ON c.id = p.customer AND c.tier > 0)",
+                THROUGH_ORDERS,
                 REPEATING
             })
     void forksTakeOnlyTheGroupsThatDifferThereAndBack(String join) {
