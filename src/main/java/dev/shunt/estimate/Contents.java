@@ -42,7 +42,11 @@ final class Contents {
             double indivisibleSteps,
             double partners) {
         static Supply of(Sample rows) {
-            return new Supply(rows, rows.size(), rows.size() * Steps.READ, 0, 0, 0);
+            return of(rows, Steps.READ);
+        }
+
+        static Supply of(Sample rows, double stepsEach) {
+            return new Supply(rows, rows.size(), rows.size() * stepsEach, 0, 0, 0);
         }
     }
 
@@ -59,10 +63,15 @@ final class Contents {
     Supply of(Source source) {
         return sources.computeIfAbsent(source, _ -> switch (source) {
             case Source.Unit _ -> Supply.of(Sample.UNIT);
-            case Source.Stored(StoreId store) -> Supply.of(of(store));
+            case Source.Stored(StoreId store) ->
+                Supply.of(of(store), Steps.READ * (isTable(source) ? Steps.IN_BATCHES : 1));
             case Source.FedValues values -> Supply.of(fedValues(values));
             case Source.Joined joined -> join(joined);
         });
+    }
+
+    boolean isTable(Source source) {
+        return source instanceof Source.Stored(StoreId store) && scope.store(store) instanceof Store.Table;
     }
 
     /** Makes a new store's sample from the rows that each of its feeds gives. */

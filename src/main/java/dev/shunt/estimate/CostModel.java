@@ -3,6 +3,7 @@ package dev.shunt.estimate;
 import dev.shunt.admin.Budget;
 import dev.shunt.admin.Estimate;
 import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.Plan;
@@ -106,7 +107,7 @@ public final class CostModel {
         double slowSeconds = speed.overheadSeconds() + waitSeconds + workSeconds / leastShare;
         double rowsWritten = count.total(work -> work.rowsWrittenIn(seconds));
 
-        var fanOut = new FanOut(count);
+        var fanOut = new FanOut(count, share < spare ? FillBudget.NO_BULK : FillBudget.BULK_BY_COST);
         var estimate = new Estimate(
                 seconds,
                 upperSeconds(slowSeconds, speed),

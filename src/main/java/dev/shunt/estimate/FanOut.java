@@ -11,6 +11,7 @@ import java.util.Map;
 /** What one row of a fill can set off in the epoch that scans it, down to the last store that it reaches. */
 final class FanOut {
     private final WorkCount count;
+    private final int bulk;
 
     /** The steps that follow from each entry that is written to a store. */
     private final Map<StoreId, Double> stepsBelow = new HashMap<>();
@@ -26,8 +27,8 @@ final class FanOut {
         }
     }
 
-    /** A fill: its feeds, and the steps that they take in all for each row of its source. */
-    record Scan(int fill, Contents.Supply supply, StoreId target, int feeds, double stepsPerRow) {
+    /** A fill: its feeds, and what they take in all for each row of its source, in steps and from the budget. */
+    record Scan(int fill, Contents.Supply supply, StoreId target, int feeds, double stepsPerRow, double chargePerRow) {
         double steps() {
             return supply.steps() + stepsPerRow * supply.rows().size();
         }
@@ -40,7 +41,7 @@ final class FanOut {
 
         /** What the engine takes from its budget for the whole scan. */
         double charge() {
-            return supply.entriesRead() * feeds * surcharge();
+            return supply.entriesRead() * chargePerRow * surcharge();
         }
 
         double indivisibleSteps() {
@@ -53,11 +54,19 @@ final class FanOut {
         }
 
         private Scan plus(Scan other) {
-            return new Scan(fill, supply, target, feeds + other.feeds, stepsPerRow + other.stepsPerRow);
+            return new Scan(
+                    fill,
+                    supply,
+                    target,
+                    feeds + other.feeds,
+                    stepsPerRow + other.stepsPerRow,
+                    chargePerRow + other.chargePerRow);
         }
     }
 
-    FanOut(WorkCount count) {
+    /** {@code bulk} is that of the budgets which the fills will get. */
+    FanOut(WorkCount count, int bulk) {
+        this.bulk = bulk;
         this.count = count;
         count.edges().reversed().forEach(this::add);
     }
@@ -78,16 +87,17 @@ final class FanOut {
     private void add(WorkCount.Edge edge) {
         double below = edge.writes().entries() * stepsBelow.getOrDefault(edge.target(), 0.0);
         double steps = edge.steps() + below;
-        if (edge.writes().drainCharge() > 0) {
+        if (edge.writes().drainCharge(bulk) > 0) {
             double rows = edge.sourceRows();
             var drain = new Stage(
-                    rows * edge.writes().drainCharge(), rows * (edge.writes().steps() + below));
+                    rows * edge.writes().drainCharge(bulk),
+                    rows * (edge.writes().steps() + below));
             drains.merge(edge.feed().fill().getAsInt(), drain, Stage::plus);
         }
         if (edge.feed().fill().isPresent()) {
             scans.merge(
                     edge.feed().fill().getAsInt(),
-                    new Scan(edge.feed().fill().getAsInt(), edge.supply(), edge.target(), 1, steps),
+                    new Scan(edge.feed().fill().getAsInt(), edge.supply(), edge.target(), 1, steps, edge.charge(bulk)),
                     Scan::plus);
             // Upstream fills go first, so this one has not started while its source is being written.
             return;

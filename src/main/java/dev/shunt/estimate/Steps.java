@@ -17,10 +17,13 @@ final class Steps {
     static final double WRITE = 8;
 
     /** Sending a tally, keeping it in a spool on every replica, and reading it back. */
-    static final double SPOOL = 2;
+    static final double SPOOL = 0.5;
 
     /** Looking up the other side of a join for a changed row. */
     static final double PROBE = 4;
+
+    /** The part of reading, filtering and feeding that is left when a fill takes a table's rows in batches. */
+    static final double IN_BATCHES = 0.08;
 
     private Steps() {}
 

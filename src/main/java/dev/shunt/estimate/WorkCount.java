@@ -23,7 +23,7 @@ final class WorkCount {
     private static final double LEAST_ENTRIES = 10_000;
 
     /** One added feed, and what it does for each row of its source. */
-    record Edge(Feed feed, StoreId target, Contents.Supply supply, double feedSteps, Writes writes) {
+    record Edge(Feed feed, StoreId target, Contents.Supply supply, double feedSteps, Writes writes, boolean inBatches) {
         Source source() {
             return feed.flow().source();
         }
@@ -33,7 +33,12 @@ final class WorkCount {
         }
 
         double steps() {
-            return feedSteps + writes.steps();
+            return feedSteps * (inBatches ? Steps.IN_BATCHES : 1) + writes.steps();
+        }
+
+        /** What the engine takes from a budget with this bulk. */
+        double charge(int bulk) {
+            return inBatches ? Math.min(1, 1.0 / bulk + writes.batchCharge()) : 1;
         }
     }
 
@@ -132,7 +137,8 @@ final class WorkCount {
                     supply,
                     Steps.FILTER + Steps.FEED * fed.size() / rows,
                     Writes.of(store, feed, fed, rows, observed.shape().shardCount())
-                            .dividedBy(rows * sharers(store, feed, feeds)));
+                            .dividedBy(rows * sharers(store, feed, feeds)),
+                    feed.fill().isPresent() && contents.isTable(feed.flow().source()));
             work.entryBytes = Math.max(work.entryBytes, Contents.entryBytes(store, fed));
             edges.add(edge);
             charge(edge, work);

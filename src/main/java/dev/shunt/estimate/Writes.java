@@ -34,6 +34,9 @@ record Writes(double entries, double spooled, double groups, double valueBytes, 
     /** What the engine takes from a fill's budget for each group that it drains. */
     private static final int CHARGE_OF_A_GROUP = 3;
 
+    /** The engine goes by their bytes, and this holds for a key and one amount. */
+    private static final int TALLIES_FOR_A_ROW = 4;
+
     /** {@code given} is what the feed gives for {@code sourceRows} rows. */
     static Writes of(Store store, Feed feed, Sample given, double sourceRows, int shards) {
         if (!(store instanceof Store.Groups groups)) {
@@ -96,9 +99,14 @@ record Writes(double entries, double spooled, double groups, double valueBytes, 
         return spooled / 2 * entryBytes + valueBytes;
     }
 
+    /** What it takes for making these of a table's batches. */
+    double batchCharge() {
+        return spooled > 0 ? spooled / TALLIES_FOR_A_ROW : entries;
+    }
+
     /** What the engine takes from its budget for draining the spool. */
-    double drainCharge() {
-        return spooled + CHARGE_OF_A_GROUP * groups;
+    double drainCharge(int bulk) {
+        return spooled / bulk + CHARGE_OF_A_GROUP * groups;
     }
 
     /** For each column that is fed to a MINIMUM or MAXIMUM, how many values all groups together keep. */
