@@ -6,6 +6,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 ## Where we stand
 - [The baseline](baseline.md)
 - [What a second workload found](a-second-workload.md)
+- [A third graph's edits, and testing each premise](edits-and-premises.md)
 - [Auditing the promises from outside](promise-audit.md)
 - [The referee under faults: every run](fault-runs.md)
 - [Simulating the cluster](simulation.md)
@@ -39,6 +40,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [A fill's tallies wait in a spool, and a large MIN or MAX is packed](spooled-fills.md)
 - [Revert without recomputing](retaining-the-prior-version.md)
 - [A held version is the transition, read through a second set of names](holding-a-version.md)
+- [Base columns are widened and renamed without touching a row](base-columns.md)
 - [Estimates come from samples taken on demand](estimates.md)
 - [A write to a row with many partners stays in one epoch](hot-rows.md)
 - [A rebuild stops stores at a logged point, and is undone by filling them again](rebuilds.md)

@@ -28,7 +28,8 @@ up among the live ones. Following columns downstream is not a rule; it is what i
 - Writing views out in their readers seemed cheap. A chain of 300 filters on one column took 36 s, as each conjunct was
   proven against the rest, and a chain of self-joins did not end in 150 s, as its key doubled at each step. With limits on
   both, and with large views stored for their readers, they take 0.4 s and 5 s. Very deep chains are still slow: 1,000
-  views in a row take 3-4 s if each adds a join or a union, and 21 s if each joins the last to itself.
+  views in a row take 3-4 s if each adds a join or a union, and 21 s if each joins the last to itself
+  ([since cut](edits-and-premises.md)).
 
 **Measured** by `PlannerBenchmark`, warm, on a machine with a load average near 30: 81-138 ms for each of Larkspur's
 changes, and 1.6-2.4 s with 21 copies of it, 5,043 views. A version encodes to 0.6 MB and 11.7 MB before compression.

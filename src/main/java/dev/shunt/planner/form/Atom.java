@@ -89,8 +89,7 @@ public sealed interface Atom extends Identity.Bearer {
 
         public static Ranked of(Rows input, RankKind kind, List<Term> partition, List<Order> order) {
             List<Term> sorted = Terms.sorted(partition);
-            Identity id =
-                    Identity.of(kind.name()).and(input.id()).andInOrder(sorted).andInOrder(order);
+            Identity id = Identity.of(kind).and(input.id()).andInOrder(sorted).andInOrder(order);
             return new Ranked(
                     input, kind, sorted, order, Dependencies.keyOf(input).map(Atom::passed), id);
         }
@@ -105,7 +104,7 @@ public sealed interface Atom extends Identity.Bearer {
      */
     record Attachment(JoinKind kind, Rows right, List<Term> condition, boolean unique, Identity id) implements Atom {
         public static Attachment of(JoinKind kind, Rows right, List<Term> condition, boolean unique) {
-            Identity id = Identity.of(kind.name()).and(right.id()).andInAnyOrder(condition);
+            Identity id = Identity.of(kind).and(right.id()).andInAnyOrder(condition);
             return new Attachment(kind, right, Terms.sorted(condition), unique, id);
         }
 

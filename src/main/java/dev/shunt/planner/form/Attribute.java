@@ -45,7 +45,7 @@ public sealed interface Attribute extends Identity.Bearer {
 
         @Override
         public Identity id() {
-            return Identity.of(side.name()).and(term.id());
+            return Identity.of(side).and(term.id());
         }
     }
 
@@ -109,7 +109,7 @@ public sealed interface Attribute extends Identity.Bearer {
 
         @Override
         public Identity id() {
-            Identity id = Identity.of(kind.name()).and(argument.id()).andInOrder(levels);
+            Identity id = Identity.of(kind).and(argument.id()).andInOrder(levels);
             return kind == Kind.SUM ? id.and(type().kind().name()) : id;
         }
     }

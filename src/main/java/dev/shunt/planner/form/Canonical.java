@@ -190,7 +190,7 @@ public final class Canonical {
     }
 
     private static Identity anonymous(Term.Call call, Instance marked) {
-        Identity id = Identity.of(call.function().name());
+        Identity id = Identity.of(call.function());
         if (Spelling.commutes(call.function())) {
             return id.and(anonymous(call.arguments(), marked));
         }

@@ -3,6 +3,8 @@ package dev.shunt.planner.form;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * A 128-bit hash of what something means.
@@ -14,6 +16,7 @@ import java.util.List;
  */
 public record Identity(long high, long low, long shape, long outline) implements Comparable<Identity> {
     private static final Identity ZERO = new Identity(0, 0, 0, 0);
+    private static final Map<Enum<?>, Identity> TAGS = new ConcurrentHashMap<>();
     private static final Comparator<Identity> ORDER = Comparator.comparingLong(Identity::outline)
             .thenComparingLong(Identity::shape)
             .thenComparingLong(Identity::high)
@@ -28,6 +31,11 @@ public record Identity(long high, long low, long shape, long outline) implements
 
     public static Identity of(String tag) {
         return ZERO.and(tag);
+    }
+
+    /** As for its name, which is hashed only once. */
+    public static Identity of(Enum<?> tag) {
+        return TAGS.computeIfAbsent(tag, _ -> of(tag.name()));
     }
 
     public Identity and(long value) {

@@ -116,7 +116,7 @@ final class Spelling {
                 && Types.family(given.getFirst().type())
                         == Types.family(given.getLast().type());
         List<Term> arguments = commutes ? given.stream().sorted(Term.ORDER).toList() : List.copyOf(given);
-        Identity id = Identity.of(function.name()).andInOrder(arguments);
+        Identity id = Identity.of(function).andInOrder(arguments);
         if (function == Function.CAST || function == Function.ASSIGN) {
             id = id.and(type.precision()).and(type.scale());
         }

@@ -22,7 +22,7 @@ public final class Terms {
     private Terms() {}
 
     public static Literal literal(Object value, Type type) {
-        Identity family = Identity.of(Types.family(type).name());
+        Identity family = Identity.of(Types.family(type));
         return new Literal(new Expression.Constant(value, type), value == null ? family : family.and(value.toString()));
     }
 

@@ -12,7 +12,7 @@ public record Cell(Accumulator.Kind kind, Term argument, List<Atom.Group> levels
     /** Says what its value is. */
     @Override
     public Identity id() {
-        return Identity.of(kind.name()).and(argument.id()).andInOrder(levels);
+        return Identity.of(kind).and(argument.id()).andInOrder(levels);
     }
 
     /** Says what its state is. An extreme keeps every value that it is fed, so for one it matters who feeds it. */
