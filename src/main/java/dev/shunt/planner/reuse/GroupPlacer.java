@@ -17,7 +17,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -59,24 +58,25 @@ final class GroupPlacer {
         if (holder.isPresent()) {
             return wouldFeedItself(holder.get()) ? create(true) : keep(holder.get());
         }
-        Optional<Match> nearest = nearestOf(bench.counterparts(design, wires.getFirst()))
-                .or(() -> nearestOf(bench.predecessors(design))
-                        .filter(match -> !redefines(
-                                match.store,
-                                (accumulator, i) ->
-                                        match(match.store, accumulator, i).isPresent())));
-        if (nearest.isEmpty()) {
-            return Recomputation.of(design, bench)
-                    .filter(each -> rolledUp(0).isEmpty()
-                            && !redefines(
-                                    each.old(),
-                                    (accumulator, i) -> each.holds(
-                                            accumulator, columns.get(i).cell())))
-                    .map(this::recompute)
-                    .orElseGet(() -> create(true));
-        }
-        Store.Groups store = nearest.get().store;
-        boolean inPlace = nearest.get().patch.isEmpty()
+        return nearestOf(bench.counterparts(design, wires.getFirst()))
+                .map(this::patch)
+                .orElseGet(this::succeed);
+    }
+
+    /** No live groups read what these do, but some may have read the same rows with a join more or less. */
+    private Placement succeed() {
+        List<Predecessor> predecessors = Predecessor.of(design, bench);
+        return nearestOf(predecessors.stream().map(Predecessor::store).toList())
+                .map(this::patch)
+                .or(() -> Recomputation.of(design, predecessors, bench.live())
+                        .filter(_ -> rolledUp(0).isEmpty())
+                        .map(this::recompute))
+                .orElseGet(() -> create(true));
+    }
+
+    private Placement patch(Match nearest) {
+        Store.Groups store = nearest.store;
+        boolean inPlace = nearest.patch.isEmpty()
                 && wires.stream().noneMatch(column -> bench.comesAfter(column, store.id()))
                 && bench.claim(store.id());
         return inPlace ? extend(store) : fork(store);
@@ -87,19 +87,6 @@ final class GroupPlacer {
                 .map(Store.Groups.class::cast)
                 .flatMap(store -> match(store, store.accumulators().getFirst(), 0).stream())
                 .min(Comparator.comparingInt(match -> match.patch.distance()));
-    }
-
-    /**
-     * Whether an aggregate goes and another comes. Every group is then written anyway, and so is every group of the
-     * readers, so finding the rows that a join changes would only add to the work.
-     */
-    private boolean redefines(Store.Groups store, BiPredicate<Accumulator, Integer> becomes) {
-        List<Accumulator> old = store.accumulators().stream()
-                .filter(each -> bench.live().inUse().contains(new Part(store.id(), each.id())))
-                .toList();
-        return IntStream.range(0, columns.size()).anyMatch(i -> old.stream().noneMatch(each -> becomes.test(each, i)))
-                && old.stream()
-                        .anyMatch(each -> IntStream.range(0, columns.size()).noneMatch(i -> becomes.test(each, i)));
     }
 
     Placement build() {
@@ -175,7 +162,7 @@ final class GroupPlacer {
         for (int i = 0; i < columns.size(); i++) {
             Cell cell = columns.get(i).cell();
             Optional<Accumulator> same = unplaced(recomputation.old(), i)
-                    .filter(each -> recomputation.holds(each, cell))
+                    .filter(each -> recomputation.predecessor().holds(each, cell))
                     .findFirst();
             if (same.isPresent()) {
                 place(i, same.get());

@@ -127,13 +127,8 @@ public final class LiveState implements Blueprint.Precedent {
         return behindViews.computeIfAbsent(view, this::storesBehind).contains(store);
     }
 
-    /** The derived stores that the live view of that name depends on, the newest first. */
-    List<Label> behind(String view) {
-        return behindViews.computeIfAbsent(view, this::storesBehind).stream()
-                .filter(labels::containsKey)
-                .sorted(Comparator.comparingInt(store -> -store.number()))
-                .map(labels::get)
-                .toList();
+    boolean hasView(String view) {
+        return catalog.relations().containsKey(view);
     }
 
     /** Whether another store that is in use is fed from this one. */

@@ -3,7 +3,6 @@ package dev.shunt.planner.reuse;
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Store;
 import dev.shunt.expression.Expression;
-import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.layout.Cell;
 import dev.shunt.planner.layout.GroupDesign;
 import dev.shunt.planner.wiring.Input;
@@ -12,7 +11,6 @@ import dev.shunt.planner.wiring.Wire;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /**
  * Computes groups anew, but into a fork of those that they replace, and takes back what those hold. New and old cancel
@@ -21,37 +19,19 @@ import java.util.stream.IntStream;
  * <p>Safety: the fork starts as the live groups and follows their changes. One fill takes back all that they hold and
  * another gives all that the new wires do, so it ends as the sum of the new wires, whatever the two mean.
  *
- * <p>It costs a scan of the live groups more than building does. So it is used only if another store reads them, and if
- * many groups are likely to stay as they are: the keys and aggregates are the same formulas, over other rows.
+ * <p>It costs a scan of the live groups more than building does. So it is used only if another store reads them, and not
+ * for a single group, which is no cheaper to patch than to replace.
  */
-record Recomputation(Store.Groups old, Label label) {
-    static Optional<Recomputation> of(GroupDesign design, Workbench bench) {
-        return bench.predecessors(design).stream()
-                .map(store -> new Recomputation(
-                        (Store.Groups) store, bench.live().labels().get(store.id())))
-                .filter(each -> each.hasKeyOf(design)
-                        && each.holds(
+record Recomputation(Store.Groups old, Predecessor predecessor) {
+    static Optional<Recomputation> of(GroupDesign design, List<Predecessor> predecessors, LiveState live) {
+        return predecessors.stream()
+                .map(each -> new Recomputation((Store.Groups) each.store(), each))
+                .filter(each -> each.old.keyWidth() > 0
+                        && each.predecessor.holds(
                                 each.old.accumulators().getFirst(),
                                 design.columns().getFirst().cell())
-                        && bench.live().feedsAnother(each.old.id()))
+                        && live.feedsAnother(each.old.id()))
                 .findFirst();
-    }
-
-    /** One group is no cheaper to patch than to replace. */
-    private boolean hasKeyOf(GroupDesign design) {
-        return old.keyWidth() > 0
-                && IntStream.range(0, old.keyWidth())
-                        .allMatch(i -> resembles(i, design.key().terms().get(i).id()));
-    }
-
-    /** Whether the live accumulator has the cell's formula. */
-    boolean holds(Accumulator accumulator, Cell cell) {
-        return accumulator.kind() == cell.kind() && resembles(old.keyWidth() + accumulator.id(), cell.stateId());
-    }
-
-    private boolean resembles(int column, Identity content) {
-        return label.columns().stream()
-                .anyMatch(each -> each.number() == column && each.id().outline() == content.outline());
     }
 
     /** The wires that turn a fork of the accumulator into the sum of {@code after}. */

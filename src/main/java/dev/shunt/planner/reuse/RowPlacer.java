@@ -68,7 +68,9 @@ final class RowPlacer {
 
     private Optional<Placement> patch() {
         return nearestOf(bench.counterparts(design, wires))
-                .or(() -> nearestOf(bench.predecessors(design)))
+                .or(() -> nearestOf(Predecessor.of(design, bench).stream()
+                        .map(Predecessor::store)
+                        .toList()))
                 .map(match -> {
                     Store.Derived store = match.store;
                     if (match.patch.isEmpty() && bench.claim(store.id())) {

@@ -132,7 +132,7 @@ final class Workbench {
 
     /** Live stores that the design could start from: its view's own, and those that nothing else is to use. */
     List<Store.Derived> counterparts(Design design, List<Wire> wires) {
-        if (unpatched.contains(design.view())) {
+        if (!mayFork(design.view())) {
             return List.of();
         }
         return wires.stream()
@@ -144,16 +144,8 @@ final class Workbench {
                 .toList();
     }
 
-    /** Live stores that the design may take the place of, whatever they read: those of its view that it alone has, or that go. */
-    List<Store.Derived> predecessors(Design design) {
-        if (unpatched.contains(design.view())) {
-            return List.of();
-        }
-        return live.behind(design.view()).stream()
-                .filter(label -> !isClaimed(label.store()) || label.view().equals(design.view()))
-                .map(live::store)
-                .filter(store -> Stores.sameShape(store, design.shape()))
-                .toList();
+    boolean mayFork(String view) {
+        return !unpatched.contains(view);
     }
 
     /**

@@ -1,0 +1,75 @@
+package dev.shunt.planner.reuse;
+
+import dev.shunt.dataflow.Accumulator;
+import dev.shunt.dataflow.Store;
+import dev.shunt.planner.form.Identity;
+import dev.shunt.planner.layout.Cell;
+import dev.shunt.planner.layout.Design;
+import dev.shunt.planner.layout.GroupDesign;
+import dev.shunt.planner.layout.RowDesign;
+import dev.shunt.planner.wiring.Part;
+import dev.shunt.planner.wiring.Stores;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * A live store that a design takes the place of, whatever the two read: it has the same formulas, over other rows. Many
+ * of its rows are then likely to stay as they are. This is a guess from outlines, and a wrong one costs only time.
+ */
+record Predecessor(Store.Derived store, Label label) {
+    /** Of the stores behind the design's view, those that are its own or that nothing else is to use. */
+    static List<Predecessor> of(Design design, Workbench bench) {
+        LiveState live = bench.live();
+        if (!bench.mayFork(design.view()) || !live.hasView(design.view())) {
+            return List.of();
+        }
+        return live.labels().values().stream()
+                .filter(label -> label.view().equals(design.view()) || !bench.isClaimed(label.store()))
+                .map(label -> new Predecessor(live.store(label), label))
+                .filter(each -> Stores.sameShape(each.store, design.shape())
+                        && each.hasFormulasOf(design, live)
+                        && live.serves(each.store.id(), design.view()))
+                .toList();
+    }
+
+    private boolean hasFormulasOf(Design design, LiveState live) {
+        return switch (design) {
+            case GroupDesign groups ->
+                IntStream.range(0, groups.shape().keyWidth())
+                                .allMatch(i ->
+                                        resembles(i, groups.key().terms().get(i).id()))
+                        && !isRedefinedBy(groups, live);
+            case RowDesign rows ->
+                rows.columns().stream()
+                        .allMatch(wanted -> label.columns().stream()
+                                .anyMatch(held ->
+                                        held.id().outline() == wanted.id().outline()));
+        };
+    }
+
+    /**
+     * Whether an aggregate goes and another comes. Every group is then written anyway, and so is every group of the
+     * readers, so finding the rows that differ would only add to the work.
+     */
+    private boolean isRedefinedBy(GroupDesign design, LiveState live) {
+        List<Cell> cells =
+                design.columns().stream().map(GroupDesign.Column::cell).toList();
+        List<Accumulator> old = ((Store.Groups) store)
+                .accumulators().stream()
+                        .filter(each -> live.inUse().contains(new Part(store.id(), each.id())))
+                        .toList();
+        return cells.stream().anyMatch(cell -> old.stream().noneMatch(each -> holds(each, cell)))
+                && old.stream().anyMatch(each -> cells.stream().noneMatch(cell -> holds(each, cell)));
+    }
+
+    /** Whether the live accumulator has the cell's formula. */
+    boolean holds(Accumulator accumulator, Cell cell) {
+        return accumulator.kind() == cell.kind()
+                && resembles(store.keyColumns().size() + accumulator.id(), cell.stateId());
+    }
+
+    private boolean resembles(int column, Identity content) {
+        return label.columns().stream()
+                .anyMatch(each -> each.number() == column && each.id().outline() == content.outline());
+    }
+}
