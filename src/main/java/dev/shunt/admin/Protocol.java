@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Each command's request and reply. Every command may be repeated, on any node. Each says which role it
@@ -38,6 +40,18 @@ public interface Protocol {
     /** Takes {@code {}} and gives a {@link Status}. */
     @Needs(Role.READ)
     String STATUS = "status";
+
+    /** Takes a {@link Vitals.Request} and gives {@link Vitals}. It is the one to poll. */
+    @Needs(Role.READ)
+    String VITALS = "vitals";
+
+    /** Takes a {@link Watch} and gives that migration's {@link Milestone.Steps}. */
+    @Needs(Role.READ)
+    String JOURNAL = "journal";
+
+    /** Takes {@code {}} and gives the {@link Prospect}. */
+    @Needs(Role.READ)
+    String PROSPECT = "prospect";
 
     /** Takes {@code {}} and gives the live graph's {@link Sizes}. It samples every store, so do not poll it often. */
     @Needs(Role.READ)
@@ -182,12 +196,17 @@ public interface Protocol {
 
     record Watch(long migration) {}
 
+    /** The live graph, and what a migration that has yet to swap would make of it. */
+    record Prospect(Lineage live, Optional<Lineage> next, Optional<Impact> impact) {}
+
     record Cancel(long migration, Optional<String> author) {}
 
     /**
      * The times are the coordinator's, and only for show. The counts stop when a version is held.
      *
      * @param detail why it was rolled back
+     * @param work what checkpoints hold
+     * @param unsavedWork what has been done since, and would be done again after a failover
      * @param diskBytes what the fullest node has saved for the stores that it writes
      */
     record MigrationReport(
@@ -197,6 +216,7 @@ public interface Protocol {
             String detail,
             List<TableChange> tables,
             List<TableWork> work,
+            List<TableWork> unsavedWork,
             Estimate estimate,
             long startedAtMillis,
             long elapsedMillis,
@@ -208,6 +228,14 @@ public interface Protocol {
             return elapsedMillis > 1000 * estimate.upperSeconds();
         }
 
+        /** Read and written, saved or not, for the tables and views whose names pass the test. */
+        public long rowsDone(Predicate<String> names) {
+            return Stream.concat(work.stream(), unsavedWork.stream())
+                    .filter(table -> names.test(table.name()))
+                    .mapToLong(table -> table.rowsRead() + table.rowsWritten())
+                    .sum();
+        }
+
         public MigrationReport withRefusedSteps(int count) {
             return new MigrationReport(
                     id,
@@ -216,6 +244,7 @@ public interface Protocol {
                     detail,
                     tables,
                     work,
+                    unsavedWork,
                     estimate,
                     startedAtMillis,
                     elapsedMillis,

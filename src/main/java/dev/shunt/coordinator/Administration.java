@@ -1,7 +1,9 @@
 package dev.shunt.coordinator;
 
 import dev.shunt.admin.Json;
+import dev.shunt.admin.Milestone;
 import dev.shunt.admin.Protocol;
+import dev.shunt.admin.Vitals;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.value.SqlException;
@@ -9,28 +11,31 @@ import dev.shunt.value.SqlState;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Answers the command line. Each command first has the log confirm this coordinator, so no answer is stale. */
+/** Answers the command line. Each command but {@code vitals} first has the log confirm this coordinator, so no answer is stale. */
 final class Administration {
     private final Term term;
     private final Migrations migrations;
     private final Explanations explanations;
     private final Membership membership;
-    private final StatusReporter status;
+    private final Monitor monitor;
     private final Accounts accounts;
 
     Administration(
-            Term term, Migrations migrations, Explanations explanations, Membership membership, StatusReporter status) {
+            Term term, Migrations migrations, Explanations explanations, Membership membership, Monitor monitor) {
         this.term = term;
         this.migrations = migrations;
         this.explanations = explanations;
         this.membership = membership;
-        this.status = status;
+        this.monitor = monitor;
         this.accounts = new Accounts(term);
     }
 
     CompletableFuture<String> run(ToCoordinator.Command command) {
-        return term.confirm()
-                .thenComposeAsync(_ -> dispatch(command.name(), command.json()).thenApply(Json::write), term.loop());
+        // A confirmation is a flush on every seat, which is too much to pay for being watched.
+        CompletableFuture<Void> confirmed =
+                command.name().equals(Protocol.VITALS) ? CompletableFuture.completedFuture(null) : term.confirm();
+        return confirmed.thenComposeAsync(
+                _ -> dispatch(command.name(), command.json()).thenApply(Json::write), term.loop());
     }
 
     private CompletableFuture<?> dispatch(String name, String json) {
@@ -70,7 +75,14 @@ final class Administration {
             case Protocol.RESET_SOURCE ->
                 term.inBackground(() -> term.sources()
                         .reset(Json.read(json, Protocol.ResetSource.class).name()));
-            case Protocol.STATUS -> CompletableFuture.completedFuture(status.report());
+            case Protocol.STATUS -> CompletableFuture.completedFuture(monitor.status());
+            case Protocol.VITALS ->
+                CompletableFuture.completedFuture(monitor.vitals(Json.read(json, Vitals.Request.class)));
+            case Protocol.JOURNAL ->
+                CompletableFuture.completedFuture(new Milestone.Steps(term.ledger()
+                        .chronicle()
+                        .of(Json.read(json, Protocol.Watch.class).migration())));
+            case Protocol.PROSPECT -> explanations.prospect();
             case Protocol.HISTORY -> CompletableFuture.completedFuture(new Protocol.History(migrations.history()));
             case Protocol.PRIOR ->
                 CompletableFuture.completedFuture(new Protocol.Sources(

@@ -46,6 +46,9 @@ final class Checkpointer {
     private Duration workedAt = Duration.ZERO;
     private double pressureAfterEpoch;
     private Optional<FillProgress> progress = Optional.empty();
+    private Optional<Cut> lastCut = Optional.empty();
+
+    private record Cut(CheckpointId parent, Optional<FillProgress> progress) {}
 
     Checkpointer(Term term, Roster roster, Crew crew) {
         this.term = term;
@@ -68,6 +71,17 @@ final class Checkpointer {
         progress = Optional.of(progress.filter(more::isOfSameFills)
                 .map(earlier -> earlier.then(more))
                 .orElse(more));
+    }
+
+    /** What the fills have done beyond the checkpoint that is {@code recorded}, in the one being saved and since. */
+    Optional<FillProgress> progressSince(CheckpointId recorded) {
+        Optional<FillProgress> beingSaved =
+                lastCut.filter(cut -> cut.parent.equals(recorded)).flatMap(Cut::progress);
+        return progress.map(since -> beingSaved
+                        .filter(since::isOfSameFills)
+                        .map(earlier -> earlier.then(since))
+                        .orElse(since))
+                .or(() -> beingSaved);
     }
 
     /** The fullest node's share of the memory for unsaved changes. */
@@ -105,6 +119,7 @@ final class Checkpointer {
         // The ledger may already be in a successor's generation, whose files must not be forged.
         var id = new CheckpointId(after.generation(), parent.number() + 1);
         Optional<FillProgress> filled = progress;
+        lastCut = Optional.of(new Cut(parent, filled));
         saving = true;
         cutAt = term.loop().now();
         unsavedWork = 0;
@@ -131,8 +146,10 @@ final class Checkpointer {
             crew.fail("too few copies of a checkpoint were flushed");
             return;
         }
-        var step =
-                new Step.RecordCheckpoint(checkpoint, filled.map(fills -> fills.savedIn(saved.migrationBytesByNode())));
+        var step = new Step.RecordCheckpoint(
+                checkpoint,
+                filled.map(fills -> fills.savedIn(saved.migrationBytesByNode())),
+                term.loop().wallMillis());
         crew.record(step, () -> {
             LOG.debug("{} took {} ms", checkpoint, term.loop().since(cutAt).toMillis());
             roster.saved(checkpoint.id(), holders);

@@ -43,7 +43,7 @@ final class Coordinator {
     private final Layouts layouts;
     private final Migrations migrations;
     private final Retention retention;
-    private final LagMeter lag;
+    private final Monitor monitor;
     private final Administration administration;
 
     Coordinator(long number, Surroundings surroundings) {
@@ -58,9 +58,9 @@ final class Coordinator {
         reads = new ReadPoints(term, generations);
         var surveyor = new Surveyor(term, roster, pace.meter());
         var admissions = new Admissions(term, surveyor, surroundings.planner(), surroundings.background());
-        migrations = new Migrations(term, admissions);
+        migrations = new Migrations(term, admissions, generations);
         retention = new Retention(term);
-        lag = new LagMeter(term);
+        monitor = new Monitor(term, roster, generations, pace);
         seats = new SeatKeeper(term, roster);
         membership = new Membership(term, roster, replicas, generations);
         administration = new Administration(
@@ -68,7 +68,7 @@ final class Coordinator {
                 migrations,
                 new Explanations(term, admissions, surveyor, surroundings.background()),
                 membership,
-                new StatusReporter(term, roster, generations, lag));
+                monitor);
     }
 
     void start() {
@@ -125,7 +125,7 @@ final class Coordinator {
         membership.review();
         migrations.review();
         retention.review();
-        lag.review();
+        monitor.review();
         generations.review(reads.isWaitingForWrites());
         writes.review();
         reads.review();

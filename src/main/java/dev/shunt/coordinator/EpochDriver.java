@@ -98,6 +98,10 @@ final class EpochDriver {
         return caughtUp && checkpoints.isFresh();
     }
 
+    Optional<FillProgress> progressSince(Checkpoint recorded) {
+        return checkpoints.progressSince(recorded.id());
+    }
+
     void review(boolean urgent) {
         if (busy) {
             return;

@@ -56,6 +56,20 @@ final class Explanations {
         return CompletableFuture.supplyAsync(() -> new Outline(live).lineage(), background);
     }
 
+    CompletableFuture<Protocol.Prospect> prospect() {
+        Journal journal = term.state().journal();
+        GraphVersion live = journal.live();
+        Optional<Plan> plan = journal.running()
+                .filter(running -> !running.swapped())
+                .map(running -> running.migration().plan());
+        return CompletableFuture.supplyAsync(
+                () -> new Protocol.Prospect(
+                        new Outline(live).lineage(),
+                        plan.map(change -> new Outline(change.next()).lineage()),
+                        plan.map(change -> Comparison.of(live, change))),
+                background);
+    }
+
     private CompletableFuture<Impact> impact(Journal journal, PlanRequest request, Plan plan) {
         return CompletableFuture.supplyAsync(() -> Comparison.of(journal.live(), plan), background)
                 .thenCombine(admissions.secondsToRecompute(journal, request), Impact::withRecomputeSeconds);

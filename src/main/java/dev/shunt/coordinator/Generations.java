@@ -1,7 +1,9 @@
 package dev.shunt.coordinator;
 
+import dev.shunt.admin.Protocol.MigrationReport;
 import dev.shunt.ledger.Checkpoint;
 import dev.shunt.ledger.ClusterState;
+import dev.shunt.ledger.FillProgress;
 import dev.shunt.ledger.Generation;
 import dev.shunt.ledger.Step;
 import dev.shunt.protocol.ToWorker;
@@ -45,6 +47,14 @@ final class Generations {
         return running.isPresent()
                 && bestLeaders()
                         .equals(Optional.of(running.get().crew().generation().leaders()));
+    }
+
+    /** The running migration, with what this generation has done for it since the last checkpoint. */
+    Optional<MigrationReport> migration(ClusterState state) {
+        Optional<FillProgress> unsaved = running.flatMap(driver -> driver.progressSince(state.checkpoint()));
+        return state.journal()
+                .running()
+                .map(current -> current.report(term.loop().wallMillis(), unsaved));
     }
 
     void review(boolean urgent) {

@@ -20,7 +20,7 @@ final class LagMeter {
         this.term = term;
     }
 
-    void review() {
+    private void review() {
         CommitPoint committed = term.ledger().committed();
         if (marks.isEmpty() || !marks.getLast().end.covers(committed)) {
             boolean recent =

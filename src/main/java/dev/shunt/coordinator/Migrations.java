@@ -33,10 +33,12 @@ final class Migrations {
 
     private final Term term;
     private final Admissions admissions;
+    private final Generations generations;
     private final List<Watcher> watchers = new ArrayList<>();
     private boolean swapping;
 
-    Migrations(Term term, Admissions admissions) {
+    Migrations(Term term, Admissions admissions, Generations generations) {
+        this.generations = generations;
         this.term = term;
         this.admissions = admissions;
     }
@@ -213,9 +215,12 @@ final class Migrations {
     }
 
     private MigrationReport report(long migration) {
-        return history().stream()
+        return generations
+                .migration(term.state())
                 .filter(report -> report.id() == migration)
-                .findFirst()
+                .or(() -> history().stream()
+                        .filter(report -> report.id() == migration)
+                        .findFirst())
                 .orElseThrow(
                         () -> new SqlException(SqlState.INVALID_PARAMETER_VALUE, "there is no migration " + migration));
     }

@@ -35,6 +35,11 @@ final class Pace {
         return new FillPace(migration.pacing(), limits.fillRowsPerShard(), plainEpoch, now);
     }
 
+    /** What an epoch of writes has been taking. */
+    Duration plainEpoch() {
+        return plainEpoch;
+    }
+
     long epochRows() {
         return epochRows;
     }

@@ -52,9 +52,7 @@ final class StatusReporter {
                 state.generation().number(),
                 state.checkpoint().id().number(),
                 nodes,
-                state.journal()
-                        .running()
-                        .map(running -> running.report(term.loop().wallMillis())),
+                generations.migration(state),
                 state.published()
                         .freeze()
                         .map(freeze -> new CatchingUp(

@@ -45,6 +45,10 @@ final class Backlog {
         start = point.position();
     }
 
+    long totalRows() {
+        return endingAt(end()).totalRows;
+    }
+
     long bytes() {
         return endingAt(end()).totalBytes - beforeStart.totalBytes;
     }

@@ -1,6 +1,10 @@
 package dev.shunt.ledger;
 
+import dev.shunt.admin.Protocol.TableWork;
+import dev.shunt.planner.Plan;
 import dev.shunt.topology.NodeId;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -33,6 +37,20 @@ public record FillProgress(
 
     public FillProgress savedIn(Map<NodeId, Long> diskBytes) {
         return new FillProgress(migration, undoing, finished, rowsScannedByFill, rowsWrittenByStore, diskBytes);
+    }
+
+    List<TableWork> byTable(Plan plan) {
+        var work = new ArrayList<TableWork>();
+        plan.work()
+                .forEach((name, share) -> work.add(new TableWork(
+                        name,
+                        share.fills().stream()
+                                .mapToLong(fill -> rowsScannedByFill.getOrDefault(fill, 0L))
+                                .sum(),
+                        share.stores().stream()
+                                .mapToLong(store -> rowsWrittenByStore.getOrDefault(store.number(), 0L))
+                                .sum())));
+        return work;
     }
 
     /** On the fullest node. */

@@ -99,31 +99,29 @@ public record Journal(
         }
 
         public MigrationReport report(long nowMillis) {
-            return report(phase(), undoneBecause().orElse(""), nowMillis);
+            return report(nowMillis, Optional.empty());
         }
 
-        private MigrationReport report(Phase phase, String detail, long nowMillis) {
-            var work = new ArrayList<TableWork>();
-            migration
-                    .plan()
-                    .work()
-                    .forEach((name, share) -> work.add(new TableWork(
-                            name,
-                            share.fills().stream()
-                                    .mapToLong(
-                                            fill -> progress.rowsScannedByFill().getOrDefault(fill, 0L))
-                                    .sum(),
-                            share.stores().stream()
-                                    .mapToLong(store ->
-                                            progress.rowsWrittenByStore().getOrDefault(store.number(), 0L))
-                                    .sum())));
+        /** {@code unsaved} is what only the coordinator knows: how far the fills have come since the last checkpoint. */
+        public MigrationReport report(long nowMillis, Optional<FillProgress> unsaved) {
+            return report(
+                    phase(),
+                    undoneBecause().orElse(""),
+                    nowMillis,
+                    unsaved.filter(more -> progress.isOfSameFills(more) && !progress.finished())
+                            .map(more -> more.byTable(migration.plan()))
+                            .orElse(List.of()));
+        }
+
+        private MigrationReport report(Phase phase, String detail, long nowMillis, List<TableWork> unsaved) {
             return new MigrationReport(
                     migration.id(),
                     migration.author(),
                     phase,
                     detail,
                     migration.plan().tables(),
-                    work,
+                    progress.byTable(migration.plan()),
+                    unsaved,
                     migration.estimate(),
                     migration.startedAtMillis(),
                     heldAtMillis.orElse(nowMillis) - migration.startedAtMillis(),
@@ -313,7 +311,7 @@ public record Journal(
 
     private Journal end(Running current, Phase phase, String detail, long atMillis) {
         var longer = new ArrayList<>(history.subList(Math.max(0, history.size() + 1 - HISTORY_KEPT), history.size()));
-        longer.add(new Ended(current.migration.token(), current.report(phase, detail, atMillis)));
+        longer.add(new Ended(current.migration.token(), current.report(phase, detail, atMillis, List.of())));
         return new Journal(live, prior, reverted, Optional.empty(), longer, lastMigration, firstFreeNumber);
     }
 }

@@ -26,10 +26,11 @@ public final class Ledger implements LogApplier {
     /** The input of an epoch. The two are taken together, or a write to a new table could meet an older dataflow. */
     public record Work(Stretch writes, Journal journal) {}
 
-    record Saved(ClusterState state, Transactions.Saved transactions) {}
+    record Saved(ClusterState state, Transactions.Saved transactions, Chronicle chronicle) {}
 
     private final Leadership leadership;
     private volatile ClusterState state = ClusterState.EMPTY;
+    private Chronicle chronicle = Chronicle.EMPTY;
     private Transactions transactions = new Transactions(Transactions.EMPTY);
     private Set<Long> liveTables = Set.of();
 
@@ -39,6 +40,16 @@ public final class Ledger implements LogApplier {
 
     public ClusterState state() {
         return state;
+    }
+
+    /** It waits for an entry that is being applied, so that it is never behind {@link #state}. */
+    public synchronized Chronicle chronicle() {
+        return chronicle;
+    }
+
+    /** All that were ever written or deleted. */
+    public synchronized long committedRows() {
+        return transactions.backlog().totalRows();
     }
 
     public synchronized CommitPoint committed() {
@@ -81,11 +92,19 @@ public final class Ledger implements LogApplier {
 
     @Override
     public byte[] apply(long term, byte[] bytes) {
-        return Codec.encode(apply(term, Entry.decode(bytes)));
+        Entry entry = Entry.decode(bytes);
+        synchronized (this) {
+            ClusterState before = state;
+            Verdict verdict = apply(term, entry);
+            if (verdict.applied()) {
+                chronicle = chronicle.after(entry, before, state);
+            }
+            return Codec.encode(verdict);
+        }
     }
 
     /** The fence: a node that lost its lead and won it back must not act on what it decided before. */
-    private synchronized Verdict apply(long term, Entry entry) {
+    private Verdict apply(long term, Entry entry) {
         if (entry.term() != term) {
             state = state.journalled(state.journal().refused(1));
             return Verdict.VOID;
@@ -138,7 +157,7 @@ public final class Ledger implements LogApplier {
 
     @Override
     public synchronized Snapshot snapshot() {
-        var saved = new Saved(state, transactions.save());
+        var saved = new Saved(state, transactions.save(), chronicle);
         return output -> Codec.write(saved, output);
     }
 
@@ -146,6 +165,7 @@ public final class Ledger implements LogApplier {
     public synchronized void restore(InputStream snapshot) throws IOException {
         Saved saved = Codec.read(snapshot, Saved.class);
         state = saved.state;
+        chronicle = saved.chronicle;
         transactions = new Transactions(saved.transactions);
         liveTables = fingerprints(state);
     }

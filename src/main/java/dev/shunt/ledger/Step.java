@@ -26,7 +26,7 @@ public sealed interface Step {
 
     record StartGeneration(Generation generation, CheckpointId from) implements Step {}
 
-    record RecordCheckpoint(Checkpoint checkpoint, Optional<FillProgress> progress) implements Step {}
+    record RecordCheckpoint(Checkpoint checkpoint, Optional<FillProgress> progress, long atMillis) implements Step {}
 
     record Publish(Publication publication, long atMillis) implements Step {}
 

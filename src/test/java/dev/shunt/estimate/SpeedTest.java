@@ -68,6 +68,7 @@ class SpeedTest {
                 "",
                 List.of(),
                 List.of(new Protocol.TableWork("v", rowsDone, rowsDone)),
+                List.of(),
                 estimate,
                 0,
                 1000L * seconds,

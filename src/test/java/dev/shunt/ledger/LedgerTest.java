@@ -3,6 +3,7 @@ package dev.shunt.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.Estimate;
+import dev.shunt.admin.Milestone;
 import dev.shunt.admin.PlanOptions;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.coordinator.CoordinatorService;
@@ -206,7 +207,8 @@ class LedgerTest {
                 TERM,
                 new Step.RecordCheckpoint(
                         new Checkpoint(ledger.state().nextCheckpoint(), CommitPoint.START),
-                        Optional.of(new FillProgress(2, true, true, Map.of(), Map.of(), Map.of()))));
+                        Optional.of(new FillProgress(2, true, true, Map.of(), Map.of(), Map.of())),
+                        0));
         assertThat(apply(TERM, new Step.Swap(2, 0)).applied()).isTrue();
         assertThat(ledger.state().journal().live().sources())
                 .isEqualTo(before.live().sources());
@@ -240,7 +242,7 @@ class LedgerTest {
         apply(
                 TERM,
                 new Step.RecordCheckpoint(
-                        new Checkpoint(ledger.state().nextCheckpoint(), CommitPoint.START), Optional.of(saved)));
+                        new Checkpoint(ledger.state().nextCheckpoint(), CommitPoint.START), Optional.of(saved), 0));
 
         assertThat(ledger.state().journal().reservedDiskBytes(new NodeId(0))).isEqualTo(RESERVED_BYTES - 300);
         assertThat(ledger.state().journal().reservedDiskBytes(new NodeId(1))).isEqualTo(RESERVED_BYTES);
@@ -249,6 +251,42 @@ class LedgerTest {
         assertThat(ledger.state().journal().reservedDiskBytes(new NodeId(1))).isZero();
         assertThat(ledger.state().journal().history().getLast().report().diskBytes())
                 .isEqualTo(300);
+    }
+
+    @Test
+    void theChronicleFollowsAMigrationThroughAFailoverAndASnapshot() throws IOException {
+        startGeneration();
+        migrate(ORDERS, 1);
+        begin(ORDERS + TOTALS);
+        for (long rows : List.of(10L, 20L)) {
+            var saved = FillProgress.none(2).savedIn(Map.of(new NodeId(0), rows));
+            var checkpoint = new Checkpoint(ledger.state().nextCheckpoint(), CommitPoint.START);
+            apply(TERM, new Step.RecordCheckpoint(checkpoint, Optional.of(saved), rows));
+        }
+        apply(TERM, new Step.Swap(2, 25));
+        restart();
+        startGeneration();
+        Publication replayed = ledger.state().published();
+        apply(
+                TERM,
+                new Step.Publish(
+                        new Publication(
+                                new EpochId(2, 1),
+                                replayed.point(),
+                                replayed.version(),
+                                List.of(),
+                                Optional.empty(),
+                                Optional.empty(),
+                                Optional.empty()),
+                        30));
+        apply(TERM, new Step.RollBack(2, "it was cancelled", 40));
+
+        assertThat(ledger.chronicle().of(2))
+                .containsExactly(
+                        new Milestone(Milestone.Kind.BEGAN, 0, TERM, 1, 0),
+                        new Milestone(Milestone.Kind.SAVED, 20, TERM, 2, 0),
+                        new Milestone(Milestone.Kind.RESUMED, 30, TERM, 1, 0),
+                        new Milestone(Milestone.Kind.ROLLED_BACK, 40, TERM, 1, 0));
     }
 
     private Verdict publish(EpochId epoch, long point) {
@@ -272,12 +310,8 @@ class LedgerTest {
                 new Step.RecordCheckpoint(
                         new Checkpoint(id, CommitPoint.START),
                         Optional.of(new FillProgress(
-                                ledger.state().journal().lastMigration(),
-                                false,
-                                filled,
-                                Map.of(),
-                                Map.of(),
-                                Map.of()))));
+                                ledger.state().journal().lastMigration(), false, filled, Map.of(), Map.of(), Map.of())),
+                        0));
     }
 
     private void startGeneration() {

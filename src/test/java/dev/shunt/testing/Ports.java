@@ -17,8 +17,8 @@ import java.util.stream.IntStream;
  * and lets go of it whenever it is killed. So each port is also a byte of one file, locked until this JVM exits.
  */
 public final class Ports {
-    /** A node listens on its own port and on one that is this much higher. */
-    private static final int TRANSPORT_OFFSET = 300;
+    /** A node listens on its own port, and on those that are once and twice this much higher. */
+    private static final int SPACING = 300;
 
     /** The kernel gives ports from 32768 on to outgoing connections. */
     private static final int LOWEST = 20_000;
@@ -31,25 +31,25 @@ public final class Ports {
 
     private Ports() {}
 
-    /** Reserves consecutive ports, with the transport port of each, and gives the first. */
+    /** Reserves consecutive ports, with the transport and console ports of each, and gives the first. */
     public static int reserve(int count) {
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
             int first = draw(count);
             if (lock(first, count)
                     && IntStream.range(first, first + count)
-                            .allMatch(port -> isFree(port) && isFree(port + TRANSPORT_OFFSET))) {
+                            .allMatch(port -> isFree(port) && isFree(port + SPACING) && isFree(port + 2 * SPACING))) {
                 return first;
             }
         }
         throw new IllegalStateException("No %d free ports from %d to %d".formatted(count, LOWEST, END));
     }
 
-    /** Only the lower half of each band is drawn from, so one lock covers a port and its transport port. */
+    /** Only the lowest third of each band is drawn from, so one lock covers all of a node's ports. */
     private static int draw(int count) {
-        int bandWidth = 2 * TRANSPORT_OFFSET;
+        int bandWidth = 3 * SPACING;
         var random = ThreadLocalRandom.current();
         int band = random.nextInt((END - LOWEST) / bandWidth);
-        return LOWEST + band * bandWidth + random.nextInt(TRANSPORT_OFFSET - count + 1);
+        return LOWEST + band * bandWidth + random.nextInt(SPACING - count + 1);
     }
 
     private static boolean lock(int first, int count) {

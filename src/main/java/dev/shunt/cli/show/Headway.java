@@ -40,23 +40,14 @@ record Headway(MigrationReport report, long countedAtMillis) {
     Share whole() {
         Estimate estimate = report.estimate();
         return new Share(
-                "Migration " + report.id(),
-                report.work().stream()
-                        .mapToLong(work -> work.rowsRead() + work.rowsWritten())
-                        .sum(),
-                estimate.rowsRead() + estimate.rowsWritten());
+                "Migration " + report.id(), report.rowsDone(_ -> true), estimate.rowsRead() + estimate.rowsWritten());
     }
 
     /** The largest first, and those that seem to be done last. */
     List<Share> views() {
         return report.estimate().tables().stream()
                 .map(table -> new Share(
-                        table.name(),
-                        report.work().stream()
-                                .filter(work -> work.name().equals(table.name()))
-                                .mapToLong(work -> work.rowsRead() + work.rowsWritten())
-                                .sum(),
-                        table.rowsRead() + table.rowsWritten()))
+                        table.name(), report.rowsDone(table.name()::equals), table.rowsRead() + table.rowsWritten()))
                 .filter(share -> share.expected > 0)
                 .sorted(Comparator.comparing((Share share) -> share.rows >= share.expected)
                         .thenComparingLong(share -> -share.expected))
