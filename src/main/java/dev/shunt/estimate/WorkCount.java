@@ -136,7 +136,7 @@ final class WorkCount {
                     store.id(),
                     supply,
                     Steps.FILTER + Steps.FEED * fed.size() / rows,
-                    Writes.of(store, feed, fed, rows, observed.shape().shardCount())
+                    Writes.of(store, feed, fed, rows, observed.shape().shardCount(), contents.heldEntries(store.id()))
                             .dividedBy(rows * sharers(store, feed, feeds)),
                     feed.fill().isPresent() && contents.isTable(feed.flow().source()));
             work.entryBytes = Math.max(work.entryBytes, Contents.entryBytes(store, fed));

@@ -37,8 +37,8 @@ record Writes(double entries, double spooled, double groups, double valueBytes, 
     /** The engine goes by their bytes, and this holds for a key and one amount. */
     private static final int TALLIES_FOR_A_ROW = 4;
 
-    /** {@code given} is what the feed gives for {@code sourceRows} rows. */
-    static Writes of(Store store, Feed feed, Sample given, double sourceRows, int shards) {
+    /** {@code given} is what the feed gives for {@code sourceRows} rows. The store starts with {@code heldEntries}. */
+    static Writes of(Store store, Feed feed, Sample given, double sourceRows, int shards, double heldEntries) {
         if (!(store instanceof Store.Groups groups)) {
             return asChanges(given.size());
         }
@@ -49,7 +49,10 @@ record Writes(double entries, double spooled, double groups, double valueBytes, 
             return asChanges(0);
         }
         var keys = new KeyCounts(fed, groups.keyColumns());
-        double count = keys.distinct();
+        // A sample seldom meets one of very many groups twice. But only the first accumulator makes new ones.
+        boolean addsGroups = heldEntries == 0
+                || feed.accumulators().contains(groups.accumulators().getFirst().id());
+        double count = addsGroups ? keys.distinct() : Math.min(keys.distinct(), heldEntries);
         double epochs = Math.ceil(sourceRows / (ROWS_OF_AN_EPOCH * shards));
         Map<Integer, Double> values = valuesOfExtremes(groups, feed, fed);
         double overflowing = values.values().stream()

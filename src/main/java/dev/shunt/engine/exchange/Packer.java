@@ -17,6 +17,9 @@ public final class Packer {
 
     private static final int FIRST_BUFFER_BYTES = 512;
 
+    /** Once one parcel has filled up, the next will likely do so too. */
+    private static final int FULL_BUFFER_BYTES = 128 << 10;
+
     private final Destination[] destinations;
     private final List<Parcel> parcels = new ArrayList<>();
     private final ByteWriter scratch = new ByteWriter();
@@ -28,10 +31,7 @@ public final class Packer {
     public void add(StoreNode store, int inlet, List<Tally> tallies) {
         for (Tally tally : tallies) {
             if (!tally.isEmpty()) {
-                scratch.reset();
-                scratch.writeBytes(tally.key());
-                tally.writeTo(scratch);
-                add(inlet, store.store(), scratch, tally.key().length);
+                add(inlet, store.store(), Section.spell(tally, scratch), tally.key().length);
             }
         }
     }
@@ -42,7 +42,7 @@ public final class Packer {
         int length = byWholeKey ? keyLength : Keys.lengthOf(tally.array(), store.partitionWidth());
         int shard = Partitioner.shardOf(tally.array(), length, destinations.length);
         if (destinations[shard] == null) {
-            destinations[shard] = new Destination();
+            destinations[shard] = new Destination(parcels.isEmpty() ? FIRST_BUFFER_BYTES : FULL_BUFFER_BYTES);
         }
         destinations[shard].add(inlet, tally, keyLength);
         if (destinations[shard].writer.size() >= PARCEL_BYTES) {
@@ -67,10 +67,14 @@ public final class Packer {
     }
 
     private static final class Destination {
-        private final ByteWriter writer = new ByteWriter(FIRST_BUFFER_BYTES);
+        private final ByteWriter writer;
         private int inlet = -1;
         private int sectionStart;
         private int tallies;
+
+        Destination(int capacity) {
+            writer = new ByteWriter(capacity);
+        }
 
         void add(int next, ByteWriter tally, int keyLength) {
             if (next != inlet) {
@@ -81,10 +85,7 @@ public final class Packer {
                 writer.writeInt(0);
                 sectionStart = writer.size();
             }
-            writer.writeVarLong(keyLength);
-            writer.writeBytes(tally.array(), 0, keyLength);
-            writer.writeVarLong(tally.size() - (long) keyLength);
-            writer.writeBytes(tally.array(), keyLength, tally.size() - keyLength);
+            Section.write(writer, tally, keyLength);
             tallies++;
         }
 

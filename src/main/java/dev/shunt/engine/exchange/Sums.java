@@ -4,6 +4,7 @@ import dev.shunt.engine.row.KeyMap;
 import dev.shunt.engine.store.Operator;
 import dev.shunt.engine.store.Tally;
 import dev.shunt.value.ByteReader;
+import dev.shunt.value.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -37,6 +38,16 @@ public final class Sums {
             rows += sum.addFrom(reader);
         }
         return rows;
+    }
+
+    /** All the sums, packed as in a {@link Section}. */
+    public byte[] pack() {
+        var packed = new ByteWriter();
+        var scratch = new ByteWriter();
+        for (Tally tally : tallies()) {
+            Section.write(packed, Section.spell(tally, scratch), tally.key().length);
+        }
+        return packed.toByteArray();
     }
 
     public int entries() {

@@ -7,6 +7,7 @@ import dev.shunt.engine.program.FillInlet;
 import dev.shunt.engine.program.StoreNode;
 import dev.shunt.engine.store.Tally;
 import java.util.List;
+import java.util.Optional;
 
 /** Finds the tallies that a level's stores apply now: those that arrived, less what is spooled, and what is drained. */
 record Intake(Shard shard, FillScans fills, Inbox inbox, boolean fillingAbove) {
@@ -30,7 +31,7 @@ record Intake(Shard shard, FillScans fills, Inbox inbox, boolean fillingAbove) {
             arrived.forEach(sums::add);
             return;
         }
-        spool.append(arrived);
+        spool.append(arrived, scanning ? Optional.of(store.operator()) : Optional.empty());
         if (!scanning) {
             long freeBytes =
                     tooMany ? 0 : arrived.stream().mapToLong(Section::length).sum();

@@ -4,13 +4,16 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.exchange.Section;
 import dev.shunt.engine.exchange.Sums;
 import dev.shunt.engine.row.Keys;
+import dev.shunt.engine.store.Operator;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StateReader;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The tallies that one fill has sent to one shard's groups, and that are not applied yet.
@@ -29,6 +32,9 @@ final class Spool {
 
     /** Fewer tallies are applied at once, unless others are waiting. */
     private static final int FEWEST_TALLIES = 8;
+
+    /** Once so much of a piece has been added up, the rest is only if that halved it. */
+    private static final int BYTES_JUDGED = 64 << 10;
 
     /** What writing a group and passing it on counts for in a fill's budget. */
     private static final int ROWS_FOR_A_GROUP = 3;
@@ -56,7 +62,8 @@ final class Spool {
         return spaces.spool(store, fill).isEmpty();
     }
 
-    void append(List<Section> sections) {
+    /** {@code condenser} is present if the tallies are going to stay, and should be added up where that pays. */
+    void append(List<Section> sections, Optional<Operator> condenser) {
         if (sections.isEmpty()) {
             return;
         }
@@ -67,20 +74,39 @@ final class Spool {
                 space,
                 APPENDS.clone(),
                 ByteBuffer.allocate(Long.BYTES).putLong(appends + 1).array());
-        ByteWriter[] chunks = sort(sections);
+        byte[][] chunks = sort(sections);
+        condenser.ifPresent(operator -> condense(chunks, operator));
         for (int bucket = 0; bucket < BUCKETS; bucket++) {
-            if (chunks[bucket] != null) {
+            if (chunks[bucket].length > 0) {
                 byte[] key = ByteBuffer.allocate(1 + Long.BYTES)
                         .put((byte) bucket)
                         .putLong(appends)
                         .array();
-                state.put(space, key, chunks[bucket].toByteArray());
+                state.put(space, key, chunks[bucket]);
             }
         }
     }
 
-    private static ByteWriter[] sort(List<Section> sections) {
+    /**
+     * A sender meets each of very many groups too seldom to add its rows up, but a receiver gets those of all senders for
+     * only its own groups. What is not saved here is written to every replica, and compacted there.
+     */
+    private static void condense(byte[][] chunks, Operator operator) {
+        long before = 0;
+        long after = 0;
+        for (int bucket = 0; bucket < BUCKETS && (before < BYTES_JUDGED || 2 * after < before); bucket++) {
+            var sums = new Sums(operator, 0);
+            sums.add(chunks[bucket]);
+            before += chunks[bucket].length;
+            chunks[bucket] = sums.pack();
+            after += chunks[bucket].length;
+        }
+    }
+
+    private static byte[][] sort(List<Section> sections) {
+        int expectedBytes = (int) (sections.stream().mapToLong(Section::length).sum() * 5 / 4 / BUCKETS);
         ByteWriter[] chunks = new ByteWriter[BUCKETS];
+        Arrays.setAll(chunks, _ -> new ByteWriter(expectedBytes));
         for (Section section : sections) {
             ByteReader reader = section.reader();
             while (reader.hasRemaining()) {
@@ -90,13 +116,10 @@ final class Spool {
                 int bucket = (Keys.hash(section.bytes(), reader.position(), keyLength) >>> 24) % BUCKETS;
                 reader.skip(keyLength);
                 reader.skip(reader.readVarInt());
-                if (chunks[bucket] == null) {
-                    chunks[bucket] = new ByteWriter();
-                }
                 chunks[bucket].writeBytes(section.bytes(), start, reader.position() - start);
             }
         }
-        return chunks;
+        return Arrays.stream(chunks).map(ByteWriter::toByteArray).toArray(byte[][]::new);
     }
 
     /**

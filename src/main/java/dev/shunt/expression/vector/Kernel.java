@@ -1,6 +1,8 @@
 package dev.shunt.expression.vector;
 
 import dev.shunt.expression.Expression.Call;
+import dev.shunt.expression.Expression.Constant;
+import dev.shunt.value.CalendarUnit;
 import dev.shunt.value.Type;
 import dev.shunt.value.vector.Batch;
 import dev.shunt.value.vector.Vector;
@@ -33,7 +35,16 @@ interface Kernel {
                         ? binary((left, right, size) ->
                                 NumberKernels.calculate(call.function(), type.kind(), left, right, size))
                         : null;
-            case CAST -> unary((value, size) -> NumberKernels.cast(value, type, size));
+            case CAST ->
+                type.kind().number()
+                        ? unary((value, size) -> NumberKernels.cast(value, type, size))
+                        : unary((value, size) -> TimeKernels.cast(value, type.kind(), size));
+            case DATE_TRUNC ->
+                call.argument(0) instanceof Constant(String name, Type _)
+                        ? CalendarUnit.named(name)
+                                .map(unit -> unary((value, size) -> TimeKernels.truncate(unit, value, size)))
+                                .orElse(null)
+                        : null;
             case EXACT_NUMERIC -> unary((value, size) -> NumberKernels.cast(value, Type.NUMERIC, size));
             default -> null;
         };
@@ -44,8 +55,9 @@ interface Kernel {
         return binary((left, right, size) -> NumberKernels.compare(outcomes, left, right, size));
     }
 
+    /** Takes the last argument. */
     private static Kernel unary(Unary kernel) {
-        return (arguments, batch) -> arguments.getFirst().evaluate(batch) instanceof Vector.Longs value
+        return (arguments, batch) -> arguments.getLast().evaluate(batch) instanceof Vector.Longs value
                 ? kernel.apply(value, batch.size())
                 : null;
     }

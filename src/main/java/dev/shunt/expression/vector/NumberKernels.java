@@ -1,7 +1,6 @@
 package dev.shunt.expression.vector;
 
 import dev.shunt.expression.Function;
-import dev.shunt.value.Gregorian;
 import dev.shunt.value.LongForm;
 import dev.shunt.value.Numerics;
 import dev.shunt.value.Type;
@@ -74,13 +73,6 @@ final class NumberKernels {
 
     static Vector cast(Longs value, Type type, int size) {
         LongForm from = value.form();
-        if (from == LongForm.TIMESTAMP && type.kind() == Type.Kind.DATE) {
-            var days = new long[size];
-            for (int row = 0; row < size; row++) {
-                days[row] = Math.floorDiv(value.values()[row], Gregorian.MICROS_PER_DAY);
-            }
-            return new Longs(LongForm.DATE, days, value.nulls());
-        }
         if (from == LongForm.INTEGER && type.kind().integral()) {
             return fits(value.values(), type.kind(), size) ? value : null;
         }

@@ -7,6 +7,7 @@ import dev.shunt.expression.Expression;
 import dev.shunt.expression.RandomExpressions;
 import dev.shunt.expression.SampleTable;
 import dev.shunt.value.ByteWriter;
+import dev.shunt.value.CalendarUnit;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.vector.Batch;
@@ -52,6 +53,10 @@ class VectorEvaluatorTest {
         for (String operator : List.of("+", "-", "*", "/", "%", "<", "<=", "=", "<>", ">", ">=")) {
             Stream.of("s ? s", "i ? j", "l ? i", "m ? n", "m ? 1.5", "m ? i", "(l::numeric * 3) ? m")
                     .forEach(operands -> expressions.add(operands.replace("?", operator)));
+        }
+        for (CalendarUnit unit : CalendarUnit.values()) {
+            expressions.add("date_trunc('%s', ts)".formatted(unit));
+            expressions.add("date_trunc('%s', d::timestamp)::date".formatted(unit));
         }
         expressions.forEach(sql -> compare(sql, 300));
     }
