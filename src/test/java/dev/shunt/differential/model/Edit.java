@@ -7,7 +7,10 @@ import java.util.stream.Stream;
 
 /** One kind of change to a graph. It may break a reader of the view, which PostgreSQL is asked to tell. */
 public sealed interface Edit permits HarmlessEdit, JoinEdit, RuleEdit, TableEdit, TrapEdit {
-    /** The system property {@code fuzz.edits}, a pattern for their names, spends a run on some of them. */
+    /**
+     * The system property {@code fuzz.edits}, a pattern for their names, spends a run on some of them. It must match one
+     * that fits any graph, such as ADD_VIEW, or drawing may not end.
+     */
     static List<Edit> all() {
         return Stream.of(
                         HarmlessEdit.values(),
