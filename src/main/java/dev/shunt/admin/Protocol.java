@@ -110,6 +110,18 @@ public interface Protocol {
     @Needs(Role.ADMIN)
     String RESET_SOURCE = "reset_source";
 
+    /** Takes a {@link Backup.Begin}, pins a point that covers all acknowledged writes, and gives {@link Backup.Begun}. */
+    @Needs(Role.ADMIN)
+    String BEGIN_BACKUP = "begin_backup";
+
+    /** Takes a {@link Backup.KeepSlots} and gives {@link Backup.Slots}. */
+    @Needs(Role.ADMIN)
+    String KEEP_SLOTS = "keep_slots";
+
+    /** Takes a {@link Backup.RestoreSources} and gives {@link SourceChanges}. */
+    @Needs(Role.ADMIN)
+    String RESTORE_SOURCES = "restore_sources";
+
     /** Takes {@code {}} and gives a {@link UserList}. */
     @Needs(Role.ADMIN)
     String USERS = "users";

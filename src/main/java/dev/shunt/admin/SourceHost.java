@@ -18,4 +18,10 @@ public interface SourceHost {
 
     /** Blocks until the log has the change. */
     Protocol.SourceChanges reset(String name);
+
+    /** Blocks until the servers have done it. */
+    Backup.Slots keepSlots(Backup.KeepSlots request);
+
+    /** Blocks until the log has the change. */
+    Protocol.SourceChanges restore(Backup.RestoreSources request);
 }

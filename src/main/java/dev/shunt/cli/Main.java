@@ -53,6 +53,8 @@ public final class Main {
                     CredentialsCommand.class,
                     AddNodeCommand.class,
                     DrainCommand.class,
+                    BackupCommand.class,
+                    RestoreCommand.class,
                     ResetSourceCommand.class),
             new Topic("More", DemoCommand.class, BenchCommand.class, CompletionCommand.class));
 

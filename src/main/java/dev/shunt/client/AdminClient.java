@@ -1,5 +1,6 @@
 package dev.shunt.client;
 
+import dev.shunt.admin.Backup;
 import dev.shunt.admin.Inspection;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.Lineage;
@@ -167,6 +168,40 @@ public final class AdminClient implements AutoCloseable {
         return call(Protocol.RESET_SOURCE, new Protocol.ResetSource(name), Protocol.SourceChanges.class, PLANNING);
     }
 
+    public Backup.Begun beginBackup(Backup.Begin request) {
+        return call(Protocol.BEGIN_BACKUP, request, Backup.Begun.class, PLANNING);
+    }
+
+    public Backup.Slots keepSlots(Backup.KeepSlots request) {
+        return call(Protocol.KEEP_SLOTS, request, Backup.Slots.class, PLANNING);
+    }
+
+    public Protocol.SourceChanges restoreSources(Backup.RestoreSources request) {
+        return call(Protocol.RESTORE_SOURCES, request, Protocol.SourceChanges.class, PLANNING);
+    }
+
+    public List<Protocol.User> users() {
+        return call(Protocol.USERS, Map.of(), Protocol.UserList.class, QUICK).users();
+    }
+
+    public void changeUser(Protocol.ChangeUser request) {
+        call(Protocol.CHANGE_USER, request, Protocol.Changed.class, QUICK);
+    }
+
+    /** A connection for SQL, to the given address or else the next that lets us in. It is the caller's to close. */
+    public Connection open(String address) throws SQLException {
+        ClusterUrl candidates = url.startingWith(address);
+        for (int index = 0; ; index++) {
+            try {
+                return candidates.connect(index, LOGIN_TIMEOUT);
+            } catch (SQLException failure) {
+                if (!isPassing(failure) || index == candidates.addresses().size() - 1) {
+                    throw failure;
+                }
+            }
+        }
+    }
+
     public Protocol.AddReply addNode(Protocol.NewNode request) {
         return call(Protocol.ADD_NODE, request, Protocol.AddReply.class, QUICK);
     }
@@ -275,7 +310,7 @@ public final class AdminClient implements AutoCloseable {
     }
 
     /** Trouble with the connection, the node's resources or the cluster, and not with the request or the login. */
-    private static boolean isPassing(SQLException failure) {
+    public static boolean isPassing(SQLException failure) {
         String state = Objects.requireNonNullElse(failure.getSQLState(), "08");
         return (state.startsWith("08") && !state.equals("08004") && !isDistrust(failure))
                 || state.startsWith("53")

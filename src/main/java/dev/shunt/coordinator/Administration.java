@@ -1,5 +1,6 @@
 package dev.shunt.coordinator;
 
+import dev.shunt.admin.Backup;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.Milestone;
 import dev.shunt.admin.Protocol;
@@ -83,6 +84,10 @@ final class Administration {
                         .chronicle()
                         .of(Json.read(json, Protocol.Watch.class).migration())));
             case Protocol.PROSPECT -> explanations.prospect();
+            case Protocol.KEEP_SLOTS ->
+                term.inBackground(() -> term.sources().keepSlots(Json.read(json, Backup.KeepSlots.class)));
+            case Protocol.RESTORE_SOURCES ->
+                term.inBackground(() -> term.sources().restore(Json.read(json, Backup.RestoreSources.class)));
             case Protocol.HISTORY -> CompletableFuture.completedFuture(new Protocol.History(migrations.history()));
             case Protocol.PRIOR ->
                 CompletableFuture.completedFuture(new Protocol.Sources(

@@ -1,6 +1,7 @@
 package dev.shunt.coordinator;
 
 import dev.shunt.admin.SourceHost;
+import dev.shunt.database.CommitPoint;
 import dev.shunt.ledger.Ledger;
 import dev.shunt.log.ReplicatedLog;
 import dev.shunt.loop.EventLoop;
@@ -11,6 +12,8 @@ import dev.shunt.protocol.WriteResult;
 import dev.shunt.security.Users;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.transport.Transport;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -99,6 +102,14 @@ final class Coordinator {
     CompletableFuture<ToCoordinator.Sources> sources(long version) {
         return CompletableFuture.completedFuture(
                 new ToCoordinator.Sources(layouts.graph(version).sources()));
+    }
+
+    CompletableFuture<ToCoordinator.Bookmarks> bookmarksAt(CommitPoint point) {
+        return CompletableFuture.completedFuture(term.ledger()
+                .bookmarksAt(point)
+                .map(ToCoordinator.Bookmarks::new)
+                .orElseThrow(
+                        () -> new SqlException(SqlState.SERIALIZATION_FAILURE, "a checkpoint has passed the point")));
     }
 
     CompletableFuture<Users> users() {

@@ -60,6 +60,9 @@ public final class CoordinatorService implements Ledger.Leadership {
                 ToCoordinator.SOURCES,
                 (_, request) -> loop.submit(() -> current().sources(request.version())));
         transport.serve(
+                ToCoordinator.BOOKMARKS,
+                (_, point) -> loop.submit(() -> current().bookmarksAt(point)));
+        transport.serve(
                 ToCoordinator.USERS, (_, _) -> loop.submit(() -> current().users()));
         transport.serve(
                 ToCoordinator.ADMINISTER,

@@ -13,6 +13,9 @@ public interface Database {
     /** Pins a point that covers every write acknowledged before this call, on any node. */
     Snapshot flushedSnapshot();
 
+    /** Pins a backup's point again. It has only the tables, and of those only the rows in the part with this handle. */
+    Snapshot backupPart(String handle);
+
     /**
      * Returns once a majority has flushed the write, waiting first if the cluster is behind. Throws
      * SERIALIZATION_FAILURE if the cluster was not reached and nothing was committed, and OUTCOME_UNKNOWN if that is

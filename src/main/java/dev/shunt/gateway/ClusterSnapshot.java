@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -34,15 +35,27 @@ final class ClusterSnapshot implements Snapshot {
     private final List<NodeId> leaders;
     private final LayoutCache.Version version;
     private final Pins pins;
+    private final IntPredicate isRead;
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    ClusterSnapshot(Transport transport, ToCoordinator.Frontier frontier, LayoutCache.Version version, Pins pins) {
+    /** {@code isRead} picks the shards that scans see. */
+    ClusterSnapshot(
+            Transport transport,
+            ToCoordinator.Frontier frontier,
+            LayoutCache.Version version,
+            Pins pins,
+            IntPredicate isRead) {
+        this.isRead = isRead;
         this.transport = transport;
         this.version = version;
         this.pins = pins;
         publication = frontier.publication();
         leaders = frontier.leaders();
         pins.pin(publication.epoch());
+    }
+
+    ToCoordinator.Frontier frontier() {
+        return new ToCoordinator.Frontier(publication, leaders);
     }
 
     ToCoordinator.FetchLayout layout() {
@@ -89,6 +102,7 @@ final class ClusterSnapshot implements Snapshot {
         Dataflow stores = Dataflow.readBy(flow.source(), this::store);
         var requests = new TreeMap<NodeId, ToWorker.OpenScan>();
         shardsOf(flow.source(), keyPrefix)
+                .filter(isRead)
                 .mapToObj(ShardId::new)
                 .collect(Collectors.groupingBy(shard -> leaders.get(shard.number())))
                 .forEach((node, shards) ->

@@ -1,6 +1,9 @@
 package dev.shunt.gateway;
 
+import dev.shunt.admin.Backup;
 import dev.shunt.admin.Inspection;
+import dev.shunt.admin.Json;
+import dev.shunt.admin.Protocol;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
 import dev.shunt.database.Snapshot;
@@ -33,6 +36,7 @@ public final class Gateway implements Database, Worker.Readers {
     private final LayoutCache layouts;
     private final WriteSender writes;
     private final Inspector inspector;
+    private final BackupPoints backups;
     private final UserCache users;
     private final long maxWriteBytes;
 
@@ -43,6 +47,7 @@ public final class Gateway implements Database, Worker.Readers {
         layouts = new LayoutCache(coordinator);
         writes = new WriteSender(incarnation, coordinator);
         inspector = new Inspector(() -> pin(new FindFrontier(CommitPoint.START, true)), coordinator, spill);
+        backups = new BackupPoints(() -> pin(new FindFrontier(CommitPoint.START, true)), coordinator);
         users = new UserCache(coordinator);
     }
 
@@ -78,6 +83,14 @@ public final class Gateway implements Database, Worker.Readers {
     }
 
     @Override
+    public Snapshot backupPart(String handle) {
+        var part = BackupPoints.Part.of(handle);
+        LayoutCache.Version version =
+                layouts.get(ToCoordinator.FetchLayout.of(part.frontier().publication()));
+        return new ClusterSnapshot(transport, part.frontier(), version.tablesOnly(), pins, part.shards()::contains);
+    }
+
+    @Override
     public Outcome commit(Write write) {
         Outcome outcome = writes.send(write);
         if (outcome instanceof Outcome.Committed(CommitPoint point)
@@ -96,6 +109,9 @@ public final class Gateway implements Database, Worker.Readers {
 
     @Override
     public String administer(String command, String request) {
+        if (command.equals(Protocol.BEGIN_BACKUP)) {
+            return Json.write(backups.begin(Json.read(request, Backup.Begin.class)));
+        }
         if (Inspection.COMMANDS.contains(command)) {
             return inspector.run(command, request);
         }
@@ -109,7 +125,7 @@ public final class Gateway implements Database, Worker.Readers {
         try {
             Frontier frontier = coordinator.ask(ToCoordinator.FRONTIER, request);
             LayoutCache.Version version = layouts.get(ToCoordinator.FetchLayout.of(frontier.publication()));
-            return new ClusterSnapshot(transport, frontier, version, pins);
+            return new ClusterSnapshot(transport, frontier, version, pins, _ -> true);
         } finally {
             pins.endAsking(floor);
         }

@@ -7,6 +7,7 @@ import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.FetchLayout;
 import dev.shunt.transport.Codec;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +15,13 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The newest version of the graph that this node has fetched. */
 final class LayoutCache {
-    record Version(FetchLayout name, Catalog catalog, Map<StoreId, Store> stores) {}
+    record Version(FetchLayout name, Catalog catalog, Map<StoreId, Store> stores) {
+        Version tablesOnly() {
+            var relations = new LinkedHashMap<>(catalog.relations());
+            relations.keySet().retainAll(catalog.tables().keySet());
+            return new Version(name, new Catalog(catalog.tables(), relations), stores);
+        }
+    }
 
     private final CoordinatorLink coordinator;
     private final AtomicBoolean prefetching = new AtomicBoolean();

@@ -83,7 +83,14 @@ public final class Ledger implements LogApplier {
 
     /** As of {@link #committed}. */
     public synchronized List<Bookmark> bookmarks() {
-        return transactions.bookmarks();
+        return transactions.bookmarksAt(committed());
+    }
+
+    /** Empty if a checkpoint has passed the point, or this node has not reached it. */
+    public synchronized Optional<List<Bookmark>> bookmarksAt(CommitPoint point) {
+        return point.covers(state.checkpoint().point()) && committed().covers(point)
+                ? Optional.of(transactions.bookmarksAt(point))
+                : Optional.empty();
     }
 
     public synchronized List<WritePart.Id> unfinishedWrites() {
@@ -145,7 +152,7 @@ public final class Ledger implements LogApplier {
             liveTables = fingerprints(next.get());
         }
         state = next.get();
-        transactions.backlog().trimTo(state.checkpoint().point());
+        transactions.trimTo(state.checkpoint().point());
         return Verdict.APPLIED;
     }
 

@@ -1,6 +1,7 @@
 package dev.shunt.ledger;
 
 import dev.shunt.database.Bookmark;
+import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.WritePart;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 
 /** Decides each transaction once, and puts those that commit into the backlog, whole. */
 final class Transactions {
@@ -23,7 +23,7 @@ final class Transactions {
             List<RecentKeys.Written> recentKeys,
             List<Outcomes.Gateway> outcomes,
             List<Staged> staged,
-            List<Bookmark> bookmarks) {}
+            List<Bookmarks.Move> bookmarks) {}
 
     static final Saved EMPTY = new Saved(Backlog.EMPTY, List.of(), List.of(), List.of(), List.of());
 
@@ -31,22 +31,28 @@ final class Transactions {
     private final RecentKeys recentKeys;
     private final Outcomes outcomes;
     private final Map<WritePart.Id, Staged> staged = new LinkedHashMap<>();
-    private final Map<String, Bookmark> bookmarks = new TreeMap<>();
+    private final Bookmarks bookmarks;
 
     Transactions(Saved saved) {
         backlog = new Backlog(saved.backlog);
         recentKeys = new RecentKeys(saved.recentKeys);
         outcomes = new Outcomes(saved.outcomes);
         saved.staged.forEach(partial -> staged.put(partial.transaction, partial));
-        saved.bookmarks.forEach(bookmark -> bookmarks.put(bookmark.name(), bookmark));
+        bookmarks = new Bookmarks(saved.bookmarks);
     }
 
     Saved save() {
-        return new Saved(backlog.save(), recentKeys.save(), outcomes.save(), List.copyOf(staged.values()), bookmarks());
+        return new Saved(
+                backlog.save(), recentKeys.save(), outcomes.save(), List.copyOf(staged.values()), bookmarks.save());
     }
 
-    List<Bookmark> bookmarks() {
-        return List.copyOf(bookmarks.values());
+    List<Bookmark> bookmarksAt(CommitPoint point) {
+        return bookmarks.at(point);
+    }
+
+    void trimTo(CommitPoint point) {
+        backlog.trimTo(point);
+        bookmarks.forgetBefore(point);
     }
 
     Backlog backlog() {
@@ -96,23 +102,17 @@ final class Transactions {
             return new Outcome.StaleCatalog();
         }
         if (recentKeys.conflictsWith(conditions)
-                || !conditions.bookmark().map(this::isNext).orElse(true)) {
+                || !conditions.bookmark().map(bookmarks::isNext).orElse(true)) {
             return new Outcome.Conflict();
         }
-        conditions.bookmark().ifPresent(bookmark -> bookmarks.put(bookmark.name(), bookmark));
-        if (conditions.bookmark().isPresent() && blocks.getFirst().rows() == 0) {
-            // A source that only notes its position must not cost an idle cluster an epoch.
-            return new Outcome.Committed(backlog.end());
+        // A source that only notes its position must not cost an idle cluster an epoch.
+        if (conditions.bookmark().isEmpty() || blocks.getFirst().rows() > 0) {
+            for (int i = 0; i < blocks.size(); i++) {
+                backlog.add(blocks.get(i), i == blocks.size() - 1);
+                recentKeys.add(backlog.end(), blocks.get(i));
+            }
         }
-        for (int i = 0; i < blocks.size(); i++) {
-            backlog.add(blocks.get(i), i == blocks.size() - 1);
-            recentKeys.add(backlog.end(), blocks.get(i));
-        }
+        conditions.bookmark().ifPresent(bookmark -> bookmarks.move(backlog.end(), bookmark));
         return new Outcome.Committed(backlog.end());
-    }
-
-    private boolean isNext(Bookmark bookmark) {
-        Bookmark last = bookmarks.get(bookmark.name());
-        return bookmark.version() == (last == null ? 0 : last.version()) + 1;
     }
 }

@@ -1,6 +1,7 @@
 package dev.shunt.protocol;
 
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.database.Bookmark;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
@@ -18,6 +19,8 @@ public interface ToCoordinator {
     Endpoint<FetchLayout, byte[]> LAYOUT = new Endpoint<>("layout", FetchLayout.class, byte[].class);
 
     Endpoint<FetchLayout, Sources> SOURCES = new Endpoint<>("sources", FetchLayout.class, Sources.class);
+
+    Endpoint<CommitPoint, Bookmarks> BOOKMARKS = new Endpoint<>("bookmarks", CommitPoint.class, Bookmarks.class);
 
     Endpoint<Void, Users> USERS = new Endpoint<>("users", Void.class, Users.class);
 
@@ -40,6 +43,9 @@ public interface ToCoordinator {
 
     /** The SQL of the version itself, never of a held one. */
     record Sources(List<SourceFile> files) {}
+
+    /** As they stood at the point that was asked for. */
+    record Bookmarks(List<Bookmark> all) {}
 
     record Command(String name, String json) {}
 

@@ -34,6 +34,12 @@ public record GuardedDatabase(Database database, Login login) implements Databas
     }
 
     @Override
+    public Snapshot backupPart(String handle) {
+        login.require(Role.ADMIN, "a backup");
+        return database.backupPart(handle);
+    }
+
+    @Override
     public Outcome commit(Write write) {
         login.require(Role.WRITE, "writing");
         return database.commit(write);

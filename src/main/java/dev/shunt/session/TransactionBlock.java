@@ -1,5 +1,6 @@
 package dev.shunt.session;
 
+import dev.shunt.admin.Backup;
 import dev.shunt.session.syntax.Command;
 import dev.shunt.session.syntax.Command.Assignment;
 import dev.shunt.session.transaction.Isolation;
@@ -109,6 +110,7 @@ final class TransactionBlock {
                 case READ_ONLY ->
                     transaction.setModes(
                             transaction.isolation(), value.map(Setting::isOn).orElse(settings.defaultReadOnly()));
+                case Backup.PART_SETTING -> transaction.confineTo(value.orElse(""));
                 default -> settings.set(assignment.setting(), value, local);
             }
         }

@@ -1,21 +1,29 @@
 package dev.shunt.sources;
 
+import dev.shunt.admin.Backup;
+import dev.shunt.admin.Json;
 import dev.shunt.admin.Protocol.DeclareSources;
 import dev.shunt.admin.Protocol.SourceChanges;
 import dev.shunt.admin.SourceHost;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus;
 import dev.shunt.database.Bookmark;
+import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
+import dev.shunt.database.Snapshot;
+import dev.shunt.sources.kafka.KafkaReader;
+import dev.shunt.sources.postgres.KeptSlots;
 import dev.shunt.sources.postgres.PostgresReader;
 import dev.shunt.sources.sink.Register;
 import dev.shunt.sources.sink.SourceRecord;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -88,6 +96,42 @@ public final class Sources implements SourceHost {
                 .postgres()
                 .flatMap(server -> PostgresReader.release(server, before))
                 .ifPresent(changes::add);
+        return new SourceChanges(changes);
+    }
+
+    @Override
+    public Backup.Slots keepSlots(Backup.KeepSlots request) {
+        var copies = new TreeMap<String, String>();
+        for (String name : register.names()) {
+            register.read(name)
+                    .record()
+                    .filter(record -> record.spec().kind() == SourceSpec.Kind.POSTGRES)
+                    .ifPresent(record -> copies.putAll(KeptSlots.keep(name, record, request)));
+        }
+        return new Backup.Slots(copies);
+    }
+
+    @Override
+    public SourceChanges restore(Backup.RestoreSources request) {
+        var numbers = new HashMap<Integer, Integer>();
+        try (Snapshot snapshot = database.snapshot(CommitPoint.START)) {
+            snapshot.catalog()
+                    .tables()
+                    .forEach((name, table) -> Optional.ofNullable(
+                                    request.tables().get(name))
+                            .ifPresent(former ->
+                                    numbers.put(former, table.store().id().number())));
+        }
+        var changes = new ArrayList<String>();
+        request.sources().forEach((name, text) -> {
+            SourceRecord saved = Json.read(text, SourceRecord.class);
+            SourceRecord restored = switch (saved.spec().kind()) {
+                case POSTGRES -> KeptSlots.restore(name, saved, numbers, request.slots());
+                case KAFKA -> KafkaReader.restore(saved, numbers);
+            };
+            register.update(name, record -> record.or(() -> Optional.of(restored)));
+            changes.add("Restored source %s.".formatted(name));
+        });
         return new SourceChanges(changes);
     }
 

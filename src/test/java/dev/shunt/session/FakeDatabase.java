@@ -264,4 +264,9 @@ public final class FakeDatabase implements Database {
             return all;
         }
     }
+
+    @Override
+    public Snapshot backupPart(String handle) {
+        throw new UnsupportedOperationException();
+    }
 }

@@ -1,5 +1,6 @@
 package dev.shunt.simulation;
 
+import dev.shunt.admin.Backup;
 import dev.shunt.admin.Protocol;
 import dev.shunt.admin.SourceHost;
 import dev.shunt.admin.SourceStatus;
@@ -25,6 +26,16 @@ final class NoSources implements SourceHost {
 
     @Override
     public Protocol.SourceChanges reset(String name) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Backup.Slots keepSlots(Backup.KeepSlots request) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Protocol.SourceChanges restore(Backup.RestoreSources request) {
         throw new UnsupportedOperationException();
     }
 }

@@ -1,5 +1,7 @@
 package dev.shunt.sources;
 
+import dev.shunt.testing.Repeater;
+
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 

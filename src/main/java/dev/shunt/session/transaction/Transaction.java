@@ -61,6 +61,15 @@ public final class Transaction {
         readOnly = newReadOnly;
     }
 
+    /** Until it ends, the transaction reads this part of a backup and writes nothing. */
+    public void confineTo(String backupPart) {
+        if (!isUntouched()) {
+            throw new SqlException(SqlState.TRANSACTION_ACTIVE, "a backup's part must be set before any query");
+        }
+        setModes(Isolation.REPEATABLE_READ, true);
+        held = cancellation.interruptibly(() -> database.backupPart(backupPart));
+    }
+
     /** Whether discarding it would lose nothing that a statement has done. */
     public boolean isUntouched() {
         return held == null && buffer.isEmpty();

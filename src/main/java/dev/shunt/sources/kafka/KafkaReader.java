@@ -6,6 +6,7 @@ import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.Sink;
+import dev.shunt.sources.sink.SourceRecord;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
 import java.time.Duration;
@@ -68,6 +69,11 @@ public final class KafkaReader {
         } finally {
             close(consumer);
         }
+    }
+
+    /** A record from a backup, for a cluster in which its tables have other ids. */
+    public static SourceRecord restore(SourceRecord saved, Map<Integer, Integer> ids) {
+        return saved.translate(Offsets.class, offsets -> new Offsets(Target.renumber(offsets.tables(), ids)));
     }
 
     /** The client throws if it is closed by an interrupted thread. */

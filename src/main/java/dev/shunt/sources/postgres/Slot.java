@@ -42,6 +42,17 @@ record Slot(Server server, String name) {
         }
     }
 
+    /** The copy has the place that this slot has been confirmed up to. False if there is nothing to copy. */
+    boolean copyTo(String copy) throws SQLException {
+        String exists = "SELECT 1 FROM pg_replication_slots WHERE slot_name = ?";
+        return !server.query(exists, copy).isEmpty()
+                || !server.query(
+                                "SELECT pg_copy_logical_replication_slot(slot_name, ?::name) FROM pg_replication_slots WHERE slot_name = ?",
+                                copy,
+                                name)
+                        .isEmpty();
+    }
+
     void drop() throws SQLException {
         evict();
         server.query("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ?", name);

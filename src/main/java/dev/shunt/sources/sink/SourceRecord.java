@@ -3,6 +3,7 @@ package dev.shunt.sources.sink;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.SourceSpec;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /**
  * All that the log knows of a source. The declaration shares a bookmark with the position, so changing it fences a
@@ -38,6 +39,18 @@ public record SourceRecord(
 
     public SourceRecord reset() {
         return new SourceRecord(revision + 1, spec, removed, Optional.empty(), true, 0, 0);
+    }
+
+    /** The same, with its position put in other terms. */
+    public <P> SourceRecord translate(Class<P> type, UnaryOperator<P> translation) {
+        return new SourceRecord(
+                revision,
+                spec,
+                removed,
+                positionAs(type).map(translation).map(Json::write),
+                wasReset,
+                changes,
+                rejected);
     }
 
     SourceRecord advance(Object next, long moreChanges, long moreRejected) {

@@ -11,6 +11,8 @@ import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.ValueText;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** A table that a source writes. Rows are in the order of its columns. What does not fit is {@link Unreadable}. */
 public final class Target {
@@ -32,6 +34,13 @@ public final class Target {
     /** It outlasts changes to the columns. A table that is dropped and created again has another, and starts afresh. */
     public int id() {
         return table.store().id().number();
+    }
+
+    /** Files what was kept by {@link #id} in another cluster under the ids here. Tables that are not here are left out. */
+    public static <T> Map<Integer, T> renumber(Map<Integer, T> byFormerId, Map<Integer, Integer> ids) {
+        return byFormerId.entrySet().stream()
+                .filter(entry -> ids.containsKey(entry.getKey()))
+                .collect(Collectors.toMap(entry -> ids.get(entry.getKey()), Map.Entry::getValue));
     }
 
     public List<ColumnDefinition> columns() {

@@ -1,12 +1,12 @@
-package dev.shunt.sources;
+package dev.shunt.testing;
 
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Does a step over and over on a thread of its own. Closing it stops that, and throws whatever the step threw. */
-final class Repeater implements AutoCloseable {
-    interface Step {
+public final class Repeater implements AutoCloseable {
+    public interface Step {
         void run(long round) throws Exception;
     }
 
@@ -14,7 +14,7 @@ final class Repeater implements AutoCloseable {
     private final FutureTask<Void> task;
     private volatile boolean stopped;
 
-    Repeater(Step step) {
+    public Repeater(Step step) {
         task = new FutureTask<>(() -> {
             for (; !stopped; rounds.incrementAndGet()) {
                 step.run(rounds.get());
@@ -25,11 +25,11 @@ final class Repeater implements AutoCloseable {
         Thread.ofPlatform().daemon().start(task);
     }
 
-    long rounds() {
+    public long rounds() {
         return rounds.get();
     }
 
-    void stop() throws ExecutionException, InterruptedException {
+    public void stop() throws ExecutionException, InterruptedException {
         stopped = true;
         task.get();
     }

@@ -1,0 +1,45 @@
+package dev.shunt.admin;
+
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.security.Users;
+import java.util.List;
+import java.util.Map;
+
+/** The requests and replies with which a backup is taken and restored. Its rows travel by COPY. */
+public interface Backup {
+    /** Setting this to a part's handle makes the transaction read that part, and nothing else. */
+    String PART_SETTING = "backup_part";
+
+    record Begin(int partsPerNode) {}
+
+    /** The point stays pinned for a short while, and then for as long as a transaction reads one of the parts. */
+    record Begun(Contents contents, List<Part> parts) {}
+
+    /** Some of the shards that one node leads. Any node can read it, but that one does so without the network. */
+    record Part(int node, String handle) {}
+
+    /**
+     * All but the rows.
+     *
+     * @param tables each table's number in this cluster, by which the sources' positions know it
+     * @param hasFailingViews whether some row makes a view fail, so that no migration could fill that view
+     * @param sources each source's declaration and position at the point, in a form that only sources read
+     */
+    record Contents(
+            long point,
+            long version,
+            List<SourceFile> graph,
+            Map<String, Integer> tables,
+            boolean hasFailingViews,
+            Map<String, String> sources,
+            List<Users.Account> users) {}
+
+    /** Copies the slot of each PostgreSQL source under a name made from the backup's, or else drops those copies. */
+    record KeepSlots(String backup, boolean keep) {}
+
+    /** For the name of a source's slot, that of its copy. */
+    record Slots(Map<String, String> copies) {}
+
+    /** Sources that are there already are left alone. */
+    record RestoreSources(Map<String, String> sources, Map<String, Integer> tables, Slots slots) {}
+}

@@ -1,0 +1,179 @@
+package dev.shunt.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.shunt.admin.Json;
+import dev.shunt.admin.Protocol;
+import dev.shunt.topology.Format;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * A backup's files. Their checksums are written last, in the format of {@code sha256sum}, so a folder without them is
+ * unfinished. Files may be created from any thread.
+ */
+public final class BackupFolder {
+    private static final String CHECKSUMS = "SHA256SUMS";
+    private static final String MANIFEST = "manifest.json";
+    private static final String HISTORY = "history.json";
+    private static final Pattern CHECKSUM_LINE = Pattern.compile("([0-9a-f]{64})  (\\w[\\w.-]*)");
+
+    /** The part of a manifest that every release can read. */
+    private record Preamble(int format) {}
+
+    private final Path path;
+    private final Map<String, String> checksums = new ConcurrentSkipListMap<>();
+    private final Queue<Path> created = new ConcurrentLinkedQueue<>();
+
+    public BackupFolder(Path path) {
+        this.path = path;
+    }
+
+    /** It will hold every row and what proves the users' passwords, so only its owner may enter a new one. */
+    void claim() throws IOException {
+        if (!Files.exists(path)) {
+            Files.createDirectories(path.toAbsolutePath().getParent());
+            Files.createDirectory(
+                    path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        }
+        try (Stream<Path> files = Files.list(path)) {
+            if (files.findAny().isPresent()) {
+                throw new IOException(path + " is not empty. A backup needs a folder of its own.");
+            }
+        }
+    }
+
+    /** Closing the stream flushes the file to its disk, and notes its checksum. */
+    OutputStream create(String name) throws IOException {
+        var file = FileChannel.open(path.resolve(name), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+        created.add(path.resolve(name));
+        return new DigestOutputStream(Channels.newOutputStream(file), sha256()) {
+            @Override
+            public void close() throws IOException {
+                try (file) {
+                    file.force(true);
+                }
+                checksums.put(name, HexFormat.of().formatHex(getMessageDigest().digest()));
+            }
+        };
+    }
+
+    void finish(Manifest manifest, Protocol.History history) throws IOException {
+        write(HISTORY, Json.writeIndented(history));
+        write(MANIFEST, Json.writeIndented(manifest));
+        String unfinished = CHECKSUMS + ".next";
+        write(
+                unfinished,
+                checksums.entrySet().stream()
+                        .map(file -> file.getValue() + "  " + file.getKey())
+                        .collect(Collectors.joining("\n")));
+        syncFolder();
+        Files.move(path.resolve(unfinished), path.resolve(CHECKSUMS), StandardCopyOption.ATOMIC_MOVE);
+        syncFolder();
+    }
+
+    /** Deletes the files that this object has created, and no others. */
+    void discard() throws IOException {
+        for (Path file = created.poll(); file != null; file = created.poll()) {
+            Files.deleteIfExists(file);
+        }
+        checksums.clear();
+    }
+
+    /** Reads every file, and refuses a backup that is unfinished, damaged or of another format. */
+    public Manifest check() throws IOException {
+        readChecksums();
+        String json = new String(read(MANIFEST), UTF_8);
+        Optional<String> refusal =
+                Format.BACKUP.refusal("The backup in " + path, Json.read(json, Preamble.class).format);
+        if (refusal.isPresent()) {
+            throw new IOException(refusal.get());
+        }
+        Manifest manifest = Json.read(json, Manifest.class);
+        var files = new ConcurrentLinkedQueue<>(List.of(HISTORY));
+        manifest.pieces().forEach(piece -> files.add(piece.file()));
+        Callable<Void> checker = () -> {
+            for (String file = files.poll(); file != null; file = files.poll()) {
+                read(file);
+            }
+            return null;
+        };
+        Jobs.runAll(Collections.nCopies(Math.min(4, Runtime.getRuntime().availableProcessors()), checker));
+        return manifest;
+    }
+
+    /** Gives no byte of a file that does not match its checksum. */
+    byte[] read(String name) throws IOException {
+        if (!checksums.containsKey(name) || !Files.isRegularFile(path.resolve(name))) {
+            throw damaged(name + " is missing");
+        }
+        byte[] bytes = Files.readAllBytes(path.resolve(name));
+        if (!HexFormat.of().formatHex(sha256().digest(bytes)).equals(checksums.get(name))) {
+            throw damaged(name + " does not match its checksum");
+        }
+        return bytes;
+    }
+
+    private void readChecksums() throws IOException {
+        if (!Files.exists(path.resolve(CHECKSUMS))) {
+            throw new IOException(
+                    "%s has no %s, so it is no backup or one that was never finished.".formatted(path, CHECKSUMS));
+        }
+        for (String line : new String(Files.readAllBytes(path.resolve(CHECKSUMS)), UTF_8)
+                .lines()
+                .toList()) {
+            Matcher parts = CHECKSUM_LINE.matcher(line);
+            if (!parts.matches()) {
+                throw damaged(CHECKSUMS + " cannot be read");
+            }
+            checksums.put(parts.group(2), parts.group(1));
+        }
+    }
+
+    private void write(String name, String text) throws IOException {
+        try (OutputStream file = create(name)) {
+            file.write((text + "\n").getBytes(UTF_8));
+        }
+    }
+
+    private void syncFolder() throws IOException {
+        try (var folder = FileChannel.open(path, StandardOpenOption.READ)) {
+            folder.force(true);
+        }
+    }
+
+    private IOException damaged(String how) {
+        return new IOException("The backup in %s is damaged: %s.".formatted(path, how));
+    }
+
+    private static MessageDigest sha256() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("Every JDK has SHA-256", e);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package dev.shunt.backup;
+
+import com.github.luben.zstd.ZstdOutputStream;
+import dev.shunt.admin.Backup;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
+
+/** Copies one part of every table into files, in one transaction on a connection of its own. */
+final class PartReader implements AutoCloseable {
+    /** A restore holds a file in memory, and gives each to one job. */
+    private static final long PIECE_BYTES = 32 << 20;
+
+    private static final int BUFFER_BYTES = 128 << 10;
+    private static final Duration LONGEST_SILENCE = Duration.ofMinutes(2);
+
+    private final Connection connection;
+    private final BackupFolder folder;
+    private final int number;
+    private final LongConsumer progress;
+    private final List<Manifest.Piece> pieces = new ArrayList<>();
+
+    PartReader(Connection connection, BackupFolder folder, int number, LongConsumer progress) {
+        this.connection = connection;
+        this.folder = folder;
+        this.number = number;
+        this.progress = progress;
+    }
+
+    List<Manifest.Piece> read(Backup.Part part, Collection<String> tables) throws SQLException, IOException {
+        connection.setNetworkTimeout(Runnable::run, (int) LONGEST_SILENCE.toMillis());
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("BEGIN");
+            statement.execute("SET %s = '%s'".formatted(Backup.PART_SETTING, part.handle()));
+        }
+        for (String table : tables) {
+            CopyOut lines = connection
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyOut("COPY (SELECT * FROM %s) TO STDOUT".formatted(Jobs.quote(table)));
+            byte[] line = lines.readFromCopy();
+            while (line != null) {
+                line = writePiece(table, line, lines);
+            }
+        }
+        return pieces;
+    }
+
+    /** Gives the first line that is not in the piece, or null at the table's end. */
+    private byte[] writePiece(String table, byte[] first, CopyOut rest) throws SQLException, IOException {
+        String name = "rows-%03d-%06d.tsv.zst".formatted(number, pieces.size());
+        long rows = 0;
+        long bytes = 0;
+        byte[] line = first;
+        try (var file = new BufferedOutputStream(new ZstdOutputStream(folder.create(name), 1), BUFFER_BYTES)) {
+            for (; line != null && bytes < PIECE_BYTES; line = rest.readFromCopy()) {
+                file.write(line);
+                rows++;
+                bytes += line.length;
+            }
+        }
+        pieces.add(new Manifest.Piece(name, table, rows, bytes));
+        progress.accept(rows);
+        return line;
+    }
+
+    /** Closing in good order would wait for a node that may be frozen. */
+    @Override
+    public void close() throws SQLException {
+        connection.abort(Runnable::run);
+    }
+}

@@ -1,0 +1,105 @@
+package dev.shunt.backup;
+
+import com.github.luben.zstd.Zstd;
+import dev.shunt.client.AdminClient;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.function.LongConsumer;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
+
+/** Sends files of rows until none is left. COPY replaces rows by key, so a batch whose fate is unknown is sent again. */
+final class PieceLoader implements Callable<Void> {
+    /** With the largest row on top, this fits in a transaction on the smallest node. */
+    private static final int BATCH_BYTES = 2 << 20;
+
+    private static final int BATCH_ROWS = 30_000;
+    /** Longer than a node waits for a cluster that is behind. */
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+    private static final Duration PAUSE = Duration.ofMillis(250);
+
+    private final AdminClient cluster;
+    private final String address;
+    private final BackupFolder folder;
+    private final Queue<Manifest.Piece> waiting;
+    private final LongConsumer progress;
+    /** Null until it is needed, and after a failure. */
+    private Connection connection;
+
+    PieceLoader(
+            AdminClient cluster,
+            String address,
+            BackupFolder folder,
+            Queue<Manifest.Piece> waiting,
+            LongConsumer progress) {
+        this.cluster = cluster;
+        this.address = address;
+        this.folder = folder;
+        this.waiting = waiting;
+        this.progress = progress;
+    }
+
+    @Override
+    public Void call() throws IOException, SQLException, InterruptedException {
+        try {
+            for (Manifest.Piece piece = waiting.poll(); piece != null; piece = waiting.poll()) {
+                load(piece);
+            }
+            return null;
+        } finally {
+            disconnect();
+        }
+    }
+
+    private void load(Manifest.Piece piece) throws IOException, SQLException, InterruptedException {
+        byte[] text = Zstd.decompress(folder.read(piece.file()), Math.toIntExact(piece.bytes()));
+        int start = 0;
+        int rows = 0;
+        for (int end = 1; end <= text.length; end++) {
+            if (text[end - 1] == '\n' && (++rows == BATCH_ROWS || end - start >= BATCH_BYTES || end == text.length)) {
+                send(piece.table(), text, start, end);
+                progress.accept(rows);
+                start = end;
+                rows = 0;
+            }
+        }
+    }
+
+    private void send(String table, byte[] text, int start, int end) throws SQLException, InterruptedException {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        while (true) {
+            try {
+                CopyIn copy = connected().getCopyAPI().copyIn("COPY %s FROM STDIN".formatted(Jobs.quote(table)));
+                copy.writeToCopy(text, start, end - start);
+                copy.endCopy();
+                return;
+            } catch (SQLException failure) {
+                if (!Jobs.isPassing(failure) || System.nanoTime() - deadline > 0) {
+                    throw failure;
+                }
+                disconnect();
+                Thread.sleep(PAUSE);
+            }
+        }
+    }
+
+    private PGConnection connected() throws SQLException {
+        if (connection == null) {
+            connection = cluster.open(address);
+            connection.setNetworkTimeout(Runnable::run, (int) PATIENCE.toMillis());
+        }
+        return connection.unwrap(PGConnection.class);
+    }
+
+    private void disconnect() throws SQLException {
+        if (connection != null) {
+            connection.abort(Runnable::run);
+            connection = null;
+        }
+    }
+}

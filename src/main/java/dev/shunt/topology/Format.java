@@ -1,0 +1,43 @@
+package dev.shunt.topology;
+
+import java.util.Locale;
+import java.util.Optional;
+
+/**
+ * The version of each form in which bytes outlive a process or pass to another. A build reads only its own, and says so
+ * of any other. {@code FormatsTest} fails if a shape changes and its number does not.
+ */
+public enum Format {
+    /** A node's folder: the log, its snapshots, the replicas and their checkpoint files. Nodes also send these. */
+    DISK(3),
+    /** Messages between nodes. */
+    WIRE(2),
+    /** The JSON between the command line and a node. */
+    COMMANDS(1),
+    BACKUP(1);
+
+    private final int version;
+
+    Format(int version) {
+        this.version = version;
+    }
+
+    public int version() {
+        return version;
+    }
+
+    /** Why {@code what}, which is in the version that was found, cannot be read; empty if it can. */
+    public Optional<String> refusal(String what, int found) {
+        if (found == version) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                "%s is of %s release: it has %s format %d, and this one reads only %d. See Upgrades in docs/operations.md."
+                        .formatted(
+                                what,
+                                found < version ? "an older" : "a newer",
+                                name().toLowerCase(Locale.ROOT),
+                                found,
+                                version));
+    }
+}

@@ -1,0 +1,198 @@
+package dev.shunt.backup;
+
+import java.sql.Connection;
+import dev.shunt.testing.Repeater;
+import java.util.concurrent.CancellationException;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import dev.shunt.admin.Protocol;
+import dev.shunt.client.AdminClient;
+import dev.shunt.client.ClusterUrl;
+import dev.shunt.testing.LocalCluster;
+import dev.shunt.testing.Postgres;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static dev.shunt.testing.Eventually.eventually;
+
+/** Backs up three nodes with six shards, and restores into one node with three. */
+class BackupIT {
+    private static final int ACCOUNTS = 500;
+    private static final String TABLES = """
+            CREATE TABLE accounts (id INT PRIMARY KEY, balance BIGINT);
+            CREATE TABLE transfers (id BIGINT PRIMARY KEY, payer INT, payee INT);
+            CREATE TABLE "Odd ones" (id TEXT PRIMARY KEY, flag BOOLEAN, price NUMERIC, ratio DOUBLE PRECISION, day DATE,
+                seen TIMESTAMP, span INTERVAL%s);
+            CREATE TABLE bulk (id BIGINT PRIMARY KEY, note TEXT);
+            CREATE TABLE unused (id INT PRIMARY KEY);
+            """;
+    private static final String GRAPH = TABLES.formatted(", added INT DEFAULT 7") + """
+            CREATE MATERIALIZED VIEW bank AS SELECT sum(balance) AS money FROM accounts;
+            CREATE MATERIALIZED VIEW shares AS SELECT id, 100 / id AS share FROM unused;
+            """;
+    private static final String ODD_ONES = "SELECT * FROM \"Odd ones\" ORDER BY id";
+    private static final String BULK = "SELECT count(*), sum(id), min(note), max(note) FROM bulk";
+    /** Each transfer moves one coin and records itself, in one transaction, and they are numbered from 0. */
+    private static final String MISMATCHES = """
+            SELECT id FROM (SELECT id, balance FROM accounts UNION ALL SELECT payer, 1 FROM transfers
+                UNION ALL SELECT payee, -1 FROM transfers) entries GROUP BY id HAVING sum(balance) <> 0""";
+
+    @TempDir
+    private static Path shared;
+
+    @TempDir
+    private Path folder;
+
+    private static LocalCluster original;
+
+    @BeforeAll
+    static void start() throws SQLException {
+        original = LocalCluster.start(shared, 3);
+        original.apply(TABLES.formatted(""));
+        execute(original, """
+                INSERT INTO "Odd ones" VALUES (E'tab\\t, "é" \\\\ \\n\\r', true, -12.500, 0.1::float8 + 0.2, '0044-03-15 BC',
+                    '2024-03-01 01:02:03.000004', '1 year -2 days -00:00:03.5'), ('', NULL, NULL, 'NaN', NULL, NULL, NULL),
+                    ('\\N', false, 1e40, '-0', NULL, NULL, NULL), ('\\.', NULL, 0, '-Infinity', NULL, NULL, NULL)""");
+        execute(original, IntStream.range(0, ACCOUNTS).mapToObj("(%d, 0)"::formatted)
+                .collect(Collectors.joining(", ", "INSERT INTO accounts VALUES ", "")));
+        execute(original, "INSERT INTO bulk SELECT a.id * 1000 + b.id, 'note ' || b.id FROM accounts a, accounts b WHERE b.id < 300");
+        execute(original, "CREATE USER analyst PASSWORD 'open sesame' ROLE migrate");
+    }
+
+    @AfterAll
+    static void stop() {
+        original.close();
+    }
+
+    @Test
+    void aRestoredBackupEqualsTheOriginalAtItsPointThoughWritesAndAMigrationWentOn() throws Exception {
+        original.apply(GRAPH);
+        String exported = original.shunt("export").out();
+        long before;
+        long after;
+        try (Connection teller = original.connect(1);
+                var transfers = new Repeater(round -> transfer(teller, round))) {
+            original.apply(GRAPH + "CREATE MATERIALIZED VIEW notes AS SELECT note, count(*) AS n FROM bulk GROUP BY note;", "--hold");
+            eventually(() -> assertThat(transfers.rounds()).isGreaterThan(5));
+            before = transfers.rounds();
+            succeed(original.shunt("backup", backup()));
+            after = transfers.rounds();
+            succeed(original.shunt("cancel"));
+        }
+
+        try (LocalCluster restored = emptyCluster()) {
+            succeed(restored.shunt("restore", backup()));
+            List<String> numbers = query(restored, "SELECT count(*), max(id) + 1 FROM transfers").getFirst();
+            assertThat(Long.parseLong(numbers.getFirst())).isEqualTo(Long.parseLong(numbers.getLast())).isBetween(before, after + 1);
+            assertThat(query(restored, MISMATCHES)).isEmpty();
+            assertThat(query(restored, "SELECT money FROM bank")).containsExactly(List.of("0"));
+            for (String sql : List.of(ODD_ONES, BULK, "SHOW USERS")) {
+                assertThat(query(restored, sql)).isEqualTo(query(original, sql));
+            }
+            assertThat(restored.shunt("export").out()).isEqualTo(exported);
+
+            execute(restored, "DELETE FROM bulk WHERE id = 0");
+            LocalCluster.Result again = restored.shunt("restore", backup());
+            assertThat(again.exit()).isEqualTo(3);
+            assertThat(again.err()).contains("not empty");
+            assertThat(query(restored, "SELECT id FROM bulk WHERE id = 0")).isEmpty();
+        }
+    }
+
+    @Test
+    void aBackupThatIsDamagedUnfinishedOrOfAnotherFormatIsRefused() throws Exception {
+        succeed(original.shunt("backup", backup()));
+        assertThat(original.shunt("backup", backup()).err()).contains("is not empty");
+        var backup = new BackupFolder(Path.of(backup()));
+        Manifest whole = backup.check();
+
+        Path piece = Path.of(backup(), whole.pieces().getLast().file());
+        byte[] bytes = Files.readAllBytes(piece);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(piece, bytes);
+        assertThat(original.shunt("restore", backup()).err()).contains(piece.getFileName() + " does not match");
+        Files.delete(piece);
+        assertThatThrownBy(backup::check).hasMessageContaining("is missing");
+        Files.delete(Path.of(backup(), "SHA256SUMS"));
+        assertThatThrownBy(backup::check).hasMessageContaining("never finished");
+
+        var newer = new BackupFolder(folder.resolve("newer"));
+        newer.claim();
+        newer.finish(new Manifest(whole.format() + 1, "", 0, whole.contents(), whole.slots(), List.of()), new Protocol.History(List.of()));
+        assertThatThrownBy(newer::check).hasMessageContaining("of a newer release");
+    }
+
+    @Test
+    @Tag("long")
+    void aBackupStartsOverWhenANodeDiesAndAnInterruptedRestoreCarriesOnAlsoWithAFailingView() throws Exception {
+        original.apply(GRAPH);
+        execute(original, "INSERT INTO unused VALUES (0)");
+        var said = new ArrayList<String>();
+        try (var client = new AdminClient(ClusterUrl.parse(original.url()))) {
+            new BackupRun(client, new BackupFolder(Path.of(backup())), line -> {
+                        if (said.isEmpty()) {
+                            original.signal("KILL", 2);
+                        }
+                        said.add(line);
+                    })
+                    .take(2, false);
+        } finally {
+            original.up();
+            execute(original, "DELETE FROM unused WHERE id = 0");
+        }
+        assertThat(said).anyMatch(line -> line.startsWith("Starting over"));
+
+        try (LocalCluster restored = emptyCluster();
+                var client = new AdminClient(ClusterUrl.parse(restored.url()))) {
+            var interrupted = new RestoreRun(client, new BackupFolder(Path.of(backup())), line -> {
+                throw new CancellationException(line);
+            });
+            assertThatThrownBy(() -> interrupted.restore(1)).hasMessageStartingWith("Loading");
+            succeed(restored.shunt("restore", backup()));
+            assertThat(query(restored, BULK)).isEqualTo(query(original, BULK));
+            assertThatThrownBy(() -> query(restored, "SELECT * FROM shares")).hasMessageContaining("division by zero");
+        }
+    }
+
+    private static void transfer(Connection teller, long round) throws SQLException {
+        long payer = round % ACCOUNTS;
+        long payee = (7 * round + 1) % ACCOUNTS;
+        Postgres.execute(teller, """
+                BEGIN; UPDATE accounts SET balance = balance - 1 WHERE id = %d; UPDATE accounts SET balance = balance + 1 WHERE id = %d;
+                INSERT INTO transfers VALUES (%d, %d, %d); COMMIT""".formatted(payer, payee, round, payer, payee));
+    }
+
+    private String backup() {
+        return folder.resolve("backup").toString();
+    }
+
+    private LocalCluster emptyCluster() {
+        return LocalCluster.start(folder, 1, "--shards", "3", "--memory", "1g");
+    }
+
+    private static void succeed(LocalCluster.Result result) {
+        assertThat(result.exit()).as(result.out() + result.err()).isZero();
+    }
+
+    private static void execute(LocalCluster cluster, String sql) throws SQLException {
+        try (Connection connection = cluster.connect(0)) {
+            Postgres.execute(connection, sql);
+        }
+    }
+
+    private static List<List<String>> query(LocalCluster cluster, String sql) throws SQLException {
+        try (Connection connection = cluster.connect(0)) {
+            Postgres.execute(connection, "FLUSH");
+            return Postgres.query(connection, sql);
+        }
+    }
+}
