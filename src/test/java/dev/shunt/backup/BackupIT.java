@@ -1,28 +1,29 @@
 package dev.shunt.backup;
 
-import java.sql.Connection;
-import dev.shunt.testing.Repeater;
-import java.util.concurrent.CancellationException;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.sql.SQLException;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.io.TempDir;
+import static dev.shunt.testing.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.shunt.admin.Protocol;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Postgres;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static dev.shunt.testing.Eventually.eventually;
+import dev.shunt.testing.Repeater;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Backs up three nodes with six shards, and restores into one node with three. */
 class BackupIT {
@@ -62,9 +63,14 @@ class BackupIT {
                 INSERT INTO "Odd ones" VALUES (E'tab\\t, "é" \\\\ \\n\\r', true, -12.500, 0.1::float8 + 0.2, '0044-03-15 BC',
                     '2024-03-01 01:02:03.000004', '1 year -2 days -00:00:03.5'), ('', NULL, NULL, 'NaN', NULL, NULL, NULL),
                     ('\\N', false, 1e40, '-0', NULL, NULL, NULL), ('\\.', NULL, 0, '-Infinity', NULL, NULL, NULL)""");
-        execute(original, IntStream.range(0, ACCOUNTS).mapToObj("(%d, 0)"::formatted)
-                .collect(Collectors.joining(", ", "INSERT INTO accounts VALUES ", "")));
-        execute(original, "INSERT INTO bulk SELECT a.id * 1000 + b.id, 'note ' || b.id FROM accounts a, accounts b WHERE b.id < 300");
+        execute(
+                original,
+                IntStream.range(0, ACCOUNTS)
+                        .mapToObj("(%d, 0)"::formatted)
+                        .collect(Collectors.joining(", ", "INSERT INTO accounts VALUES ", "")));
+        execute(
+                original,
+                "INSERT INTO bulk SELECT a.id * 1000 + b.id, 'note ' || b.id FROM accounts a, accounts b WHERE b.id < 300");
         execute(original, "CREATE USER analyst PASSWORD 'open sesame' ROLE migrate");
     }
 
@@ -81,7 +87,9 @@ class BackupIT {
         long after;
         try (Connection teller = original.connect(1);
                 var transfers = new Repeater(round -> transfer(teller, round))) {
-            original.apply(GRAPH + "CREATE MATERIALIZED VIEW notes AS SELECT note, count(*) AS n FROM bulk GROUP BY note;", "--hold");
+            original.apply(
+                    GRAPH + "CREATE MATERIALIZED VIEW notes AS SELECT note, count(*) AS n FROM bulk GROUP BY note;",
+                    "--hold");
             eventually(() -> assertThat(transfers.rounds()).isGreaterThan(5));
             before = transfers.rounds();
             succeed(original.shunt("backup", backup()));
@@ -91,8 +99,11 @@ class BackupIT {
 
         try (LocalCluster restored = emptyCluster()) {
             succeed(restored.shunt("restore", backup()));
-            List<String> numbers = query(restored, "SELECT count(*), max(id) + 1 FROM transfers").getFirst();
-            assertThat(Long.parseLong(numbers.getFirst())).isEqualTo(Long.parseLong(numbers.getLast())).isBetween(before, after + 1);
+            List<String> numbers = query(restored, "SELECT count(*), max(id) + 1 FROM transfers")
+                    .getFirst();
+            assertThat(Long.parseLong(numbers.getFirst()))
+                    .isEqualTo(Long.parseLong(numbers.getLast()))
+                    .isBetween(before, after + 1);
             assertThat(query(restored, MISMATCHES)).isEmpty();
             assertThat(query(restored, "SELECT money FROM bank")).containsExactly(List.of("0"));
             for (String sql : List.of(ODD_ONES, BULK, "SHOW USERS")) {
@@ -127,7 +138,9 @@ class BackupIT {
 
         var newer = new BackupFolder(folder.resolve("newer"));
         newer.claim();
-        newer.finish(new Manifest(whole.format() + 1, "", 0, whole.contents(), whole.slots(), List.of()), new Protocol.History(List.of()));
+        newer.finish(
+                new Manifest(whole.format() + 1, "", 0, whole.contents(), whole.slots(), List.of()),
+                new Protocol.History(List.of()));
         assertThatThrownBy(newer::check).hasMessageContaining("of a newer release");
     }
 

@@ -1,10 +1,11 @@
 package dev.shunt.ledger;
 
-import java.util.List;
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.shunt.database.Bookmark;
 import dev.shunt.database.CommitPoint;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class BookmarksTest {
     private static final Bookmark FIRST = new Bookmark("feed", 1, "a");

@@ -1,20 +1,21 @@
 package dev.shunt.sources;
 
-import dev.shunt.testing.Repeater;
+import static dev.shunt.testing.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus.State;
-import org.apache.kafka.clients.producer.Producer;
-import org.apache.kafka.clients.producer.ProducerRecord;
+import dev.shunt.testing.LocalCluster;
+import dev.shunt.testing.Repeater;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import dev.shunt.admin.SourceSpec;
-import dev.shunt.testing.LocalCluster;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.shunt.testing.Eventually.eventually;
 
 /** Every change inserts a new row, so a source that has counted as many changes as there are rows had each just once. */
 @Tag("long")
@@ -38,7 +39,8 @@ class SourceBackupIT {
             broker.createTopic("scans", 2);
             upstream.execute("CREATE TABLE orders (id BIGINT PRIMARY KEY)");
             // This gives the tables other numbers than a restore will.
-            original.cluster.apply("CREATE TABLE earlier (id INT PRIMARY KEY); CREATE MATERIALIZED VIEW n AS SELECT count(*) AS n FROM earlier;");
+            original.cluster.apply(
+                    "CREATE TABLE earlier (id INT PRIMARY KEY); CREATE MATERIALIZED VIEW n AS SELECT count(*) AS n FROM earlier;");
             original.cluster.apply(GRAPH, "--allow-data-loss");
             original.declare(Map.of(
                     "orders", upstream.source(Optional.empty(), "orders"),
@@ -46,12 +48,17 @@ class SourceBackupIT {
             original.await("orders", State.STREAMING, "");
             var changes = new Repeater(round -> {
                 upstream.execute("INSERT INTO orders VALUES (" + round + ")");
-                producer.send(new ProducerRecord<>("scans", "{\"id\": " + round + "}")).get();
+                producer.send(new ProducerRecord<>("scans", "{\"id\": " + round + "}"))
+                        .get();
             });
             try (changes) {
                 eventually(() -> assertThat(original.status("scans").changes()).isGreaterThan(200));
-                assertThat(original.cluster.shunt("backup", withSlots, "--keep-slots").out()).contains("Kept slot");
-                assertThat(original.cluster.shunt("backup", withoutSlots).exit()).isZero();
+                assertThat(original.cluster
+                                .shunt("backup", withSlots, "--keep-slots")
+                                .out())
+                        .contains("Kept slot");
+                assertThat(original.cluster.shunt("backup", withoutSlots).exit())
+                        .isZero();
             }
 
             try (SourceRig restored = rig("restored", 1)) {
@@ -59,7 +66,8 @@ class SourceBackupIT {
                 awaitEachOnce(restored, changes.rounds());
             }
             try (SourceRig restored = rig("slotless", 1)) {
-                assertThat(restored.cluster.shunt("restore", withoutSlots).exit()).isZero();
+                assertThat(restored.cluster.shunt("restore", withoutSlots).exit())
+                        .isZero();
                 restored.await("orders", State.STOPPED, "reset-source");
                 restored.admin.resetSource("orders");
                 restored.awaitSame(upstream, "SELECT count(*) FROM orders");

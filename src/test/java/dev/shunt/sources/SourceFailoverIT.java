@@ -1,7 +1,5 @@
 package dev.shunt.sources;
 
-import dev.shunt.testing.Repeater;
-
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +7,7 @@ import dev.shunt.admin.SourceSpec.Format;
 import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Postgres;
+import dev.shunt.testing.Repeater;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
