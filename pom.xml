@@ -208,6 +208,18 @@
         </executions>
       </plugin>
       <plugin>
+        <!-- mvn -DskipTests package assembly:single makes the release, target/shunt-VERSION.tar.gz. -->
+        <artifactId>maven-assembly-plugin</artifactId>
+        <version>3.7.1</version>
+        <configuration>
+          <descriptors><descriptor>deploy/release.xml</descriptor></descriptors>
+          <finalName>shunt-${project.version}</finalName>
+          <appendAssemblyId>false</appendAssemblyId>
+          <attach>false</attach>
+          <tarLongFileMode>posix</tarLongFileMode>
+        </configuration>
+      </plugin>
+      <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>

@@ -1,18 +1,19 @@
 # Sourced by ./shunt and ./check: finds the tools that they need, and installs those that Debian has.
 
-is_jdk_25() {
+# is_java_25 FOLDER TOOL
+is_java_25() {
   local release
-  [[ -x $1/bin/javac && -r $1/release ]] || return 1
+  [[ -x $1/bin/$2 && -r $1/release ]] || return 1
   IFS= read -r -d '' release <"$1/release" || true
   [[ $release == *'JAVA_VERSION="25'* ]]
 }
 
-# Sets JAVA_HOME. The default java is often an older one.
-find_jdk() {
+# find_java TOOL: sets JAVA_HOME. The default java is often an older one.
+find_java() {
   local candidate
   for candidate in "${JAVA_HOME:-}" /usr/lib/jvm/* /opt/java/* "$HOME"/.sdkman/candidates/java/* \
     /Library/Java/JavaVirtualMachines/*/Contents/Home; do
-    if is_jdk_25 "$candidate"; then
+    if is_java_25 "$candidate" "$1"; then
       export JAVA_HOME=$candidate
       return 0
     fi
@@ -21,8 +22,16 @@ find_jdk() {
 }
 
 require_jdk() {
-  find_jdk || { install_package openjdk-25-jdk-headless && find_jdk; } || {
+  find_java javac || { install_package openjdk-25-jdk-headless && find_java javac; } || {
     echo "Shunt needs a JDK 25. Install one, and set JAVA_HOME to it." >&2
+    exit 1
+  }
+}
+
+# A release runs on servers, where nothing is to be installed unasked.
+require_runtime() {
+  find_java java || {
+    echo "Shunt needs Java 25. Install it, and set JAVA_HOME to it." >&2
     exit 1
   }
 }

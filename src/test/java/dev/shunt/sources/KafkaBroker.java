@@ -67,6 +67,12 @@ final class KafkaBroker implements AutoCloseable {
         }
     }
 
+    void deleteTopic(String name) throws ExecutionException, InterruptedException {
+        try (Admin admin = admin()) {
+            admin.deleteTopics(List.of(name)).all().get();
+        }
+    }
+
     /** As retention would. */
     void deleteRecordsBefore(String topic, long offset) throws ExecutionException, InterruptedException {
         try (Admin admin = admin()) {

@@ -24,6 +24,7 @@ class KafkaSourceIT {
     private static final String GRAPH = SourceRig.REJECTS + """
             CREATE TABLE plain (id INT PRIMARY KEY, name TEXT);
             CREATE TABLE captured (id INT PRIMARY KEY, name TEXT, price NUMERIC(8, 2));
+            CREATE TABLE reborn (id INT PRIMARY KEY);
             CREATE TABLE expiring (id INT PRIMARY KEY);
             CREATE TABLE narrow (id INT PRIMARY KEY, amount SMALLINT);
             """;
@@ -126,6 +127,25 @@ class KafkaSourceIT {
         rig.await("source", State.STOPPED, "no longer has the offsets");
         rig.admin.resetSource("source");
         rig.awaitRows("SELECT id FROM expiring ORDER BY id", "1", "3");
+    }
+
+    @Test
+    void aTopicThatWasCreatedAgainStopsTheSourceThoughItIsLongerThanThePosition() throws Exception {
+        broker.createTopic("reborn", 1);
+        send("reborn", null, "{\"id\": 1}");
+        follow("reborn", Format.JSON, Optional.empty());
+        rig.awaitRows("SELECT id FROM reborn", "1");
+        broker.deleteTopic("reborn");
+        broker.createTopic("reborn", 1);
+        try (Producer<String, String> later = broker.producer(Map.of())) {
+            later.send(new ProducerRecord<>("reborn", "{\"id\": 2}")).get();
+            later.send(new ProducerRecord<>("reborn", "{\"id\": 3}")).get();
+        }
+
+        rig.await("source", State.STOPPED, "deleted and created again");
+        rig.awaitRows("SELECT id FROM reborn", "1");
+        rig.admin.resetSource("source");
+        rig.awaitRows("SELECT id FROM reborn ORDER BY id", "1", "2", "3");
     }
 
     @Test

@@ -23,6 +23,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a PostgreSQL source makes of each kind of change and trouble, on one node. */
 class PostgresSourceIT {
@@ -35,6 +37,8 @@ class PostgresSourceIT {
             CREATE TABLE late (id INT PRIMARY KEY, amount INT);
             CREATE TABLE occupied (id INT PRIMARY KEY, amount INT);
             CREATE TABLE bulky (id INT PRIMARY KEY, body TEXT);
+            CREATE TABLE parted (id INT PRIMARY KEY);
+            CREATE TABLE huge (id INT PRIMARY KEY, body TEXT);
             CREATE TABLE guarded (id INT PRIMARY KEY);
             """;
     private static final String LARGE_TEXT = "(SELECT string_agg(md5(n::text), '') FROM generate_series(1, 400) n)";
@@ -177,6 +181,66 @@ class PostgresSourceIT {
     }
 
     @Test
+    void anEditOfThePublicationStopsTheSourceForGoodThoughItWasUndoneWhileNobodyLooked() {
+        followPartitions();
+        upstream.execute(
+                "CREATE TABLE other (id INT PRIMARY KEY); ALTER PUBLICATION everything ADD TABLE other;"
+                        + "CREATE TABLE third PARTITION OF parted FOR VALUES FROM (20) TO (30); INSERT INTO parted VALUES (21)");
+        upstream.execute("TRUNCATE parted; INSERT INTO parted VALUES (2), (22)");
+        rig.awaitRows("SELECT id FROM parted ORDER BY id", "2", "22");
+        // Each new place is reported after another look at the catalog, and none of the above was a gap.
+        for (int look = 0; look < 3; look++) {
+            String detail = rig.status("source").detail();
+            upstream.execute("INSERT INTO other VALUES (" + look + ")");
+            eventually(() -> assertThat(rig.status("source"))
+                    .matches(now ->
+                            now.state() == State.STREAMING && !now.detail().equals(detail)));
+        }
+
+        rig.declare(Map.of());
+        upstream.execute("ALTER PUBLICATION everything DROP TABLE parted");
+        upstream.execute("INSERT INTO parted VALUES (3)");
+        upstream.execute("ALTER PUBLICATION everything ADD TABLE parted");
+        for (int time = 0; time < 2; time++) {
+            rig.declare(Map.of());
+            rig.declare(Map.of("source", upstream.source(Optional.empty(), "parted")));
+            rig.await("source", State.STOPPED, "the publication was edited");
+        }
+        rig.admin.resetSource("source");
+        rig.awaitRows("SELECT id FROM parted ORDER BY id", "2", "3", "22");
+    }
+
+    @ParameterizedTest
+    @Tag("long")
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            ALTER PUBLICATION everything DROP TABLE parted | taken out of the publication
+            DROP TABLE parted | it was dropped
+            ALTER PUBLICATION everything SET TABLE parted WHERE (id > 5) | the publication was edited
+            ALTER PUBLICATION everything SET (publish = 'insert') | the publication was edited
+            TRUNCATE low | a partition was truncated
+            ALTER TABLE parted DETACH PARTITION low | a partition was detached
+            ALTER TABLE parted ATTACH PARTITION loose FOR VALUES FROM (90) TO (99) | a partition with rows was attached
+            """)
+    void aChangeThatTheStreamDoesNotTellOfStopsTheSource(String change, String status) {
+        followPartitions();
+        upstream.execute(change);
+        rig.await("source", State.STOPPED, status);
+    }
+
+    @Test
+    @Tag("long")
+    void oneHugeValueStopsTheSourceAndNotTheNodeInTheStreamAndInACopy() {
+        upstream.execute("CREATE TABLE huge (id INT PRIMARY KEY, body TEXT COMPRESSION lz4)");
+        follow("huge");
+        upstream.execute("INSERT INTO huge VALUES (1, 'small')");
+        upstream.execute("INSERT INTO huge VALUES (2, repeat(repeat('0123456789', 1000), 60000))");
+        rig.await("source", State.STOPPED, "the server sent a row of");
+        rig.awaitRows("SELECT id FROM huge", "1");
+        rig.admin.resetSource("source");
+        rig.await("source", State.STOPPED, "the server sent a row of");
+    }
+
+    @Test
     @Tag("long")
     void moreThanANodeCanHoldStopsTheSourceAndNotTheNode() {
         String insert = "INSERT INTO bulky SELECT n, repeat('0123456789', %d) FROM generate_series(1, %d) n";
@@ -229,6 +293,19 @@ class PostgresSourceIT {
                 """.formatted(
                         upstream.url(), Files.writeString(folder.resolve(file), password + "\n")));
         assertThat(rig.cluster.shunt("apply", graph.toString(), "--yes").out()).contains("source source.");
+    }
+
+    private void followPartitions() {
+        upstream.execute("""
+                CREATE TABLE parted (id INT PRIMARY KEY) PARTITION BY RANGE (id);
+                CREATE TABLE low PARTITION OF parted FOR VALUES FROM (0) TO (10);
+                CREATE TABLE high PARTITION OF parted FOR VALUES FROM (10) TO (20);
+                CREATE TABLE loose (id INT PRIMARY KEY);
+                INSERT INTO parted VALUES (1), (11); INSERT INTO loose VALUES (91);
+                DROP PUBLICATION everything;
+                CREATE PUBLICATION everything FOR TABLE parted WITH (publish_via_partition_root)""");
+        rig.query("DELETE FROM parted RETURNING id");
+        follow("parted");
     }
 
     private void follow(String... tables) {

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Properties;
+import java.util.function.Function;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -13,11 +15,24 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
-/** Makes a source's client, from the operator's file of properties and the settings that exactness depends on. */
+/** Makes a source's clients, from the operator's file of properties and the settings that exactness depends on. */
 final class Consumers {
     private Consumers() {}
 
     static Consumer<byte[], byte[]> open(SourceSpec.Kafka spec, String source) {
+        return connect(
+                spec,
+                source,
+                properties ->
+                        new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer()));
+    }
+
+    /** A consumer does not tell a topic's id. */
+    static Admin openAdmin(SourceSpec.Kafka spec, String source) {
+        return connect(spec, source, Admin::create);
+    }
+
+    private static <C> C connect(SourceSpec.Kafka spec, String source, Function<Properties, C> client) {
         var properties = new Properties();
         properties.put(ConsumerConfig.CLIENT_ID_CONFIG, "shunt-" + source);
         properties.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 10_000);
@@ -31,7 +46,7 @@ final class Consumers {
         // If the broker has deleted records that we have not read, that must be an error and not a jump.
         properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
         try {
-            return new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+            return client.apply(properties);
         } catch (KafkaException e) {
             Throwable cause = e;
             while (cause.getCause() != null) {

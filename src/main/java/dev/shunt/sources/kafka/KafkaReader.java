@@ -33,31 +33,34 @@ public final class KafkaReader {
     private static final Duration TICK = Duration.ofSeconds(1);
 
     /** {@code next} moves on with each record that the sink takes. */
-    private record Topic(Target target, RecordDecoder decoder, Map<Integer, Long> next) {}
+    private record Topic(Target target, String id, RecordDecoder decoder, Map<Integer, Long> next) {}
 
     private final Consumer<byte[], byte[]> consumer;
+    private final TopicIds ids;
     private final Sink sink;
     private final Map<String, Topic> topics = new HashMap<>();
     private List<TopicPartition> assigned = List.of();
     private Offsets committed;
 
-    private KafkaReader(SourceSpec.Kafka spec, Consumer<byte[], byte[]> consumer, Sink sink) {
+    private KafkaReader(SourceSpec.Kafka spec, Consumer<byte[], byte[]> consumer, TopicIds ids, Sink sink) {
+        this.ids = ids;
         this.consumer = consumer;
         this.sink = sink;
         committed = sink.record().positionAs(Offsets.class).orElse(Offsets.NONE);
         sink.record().spec().tables().forEach((table, topic) -> {
             Target target = sink.target(table);
+            Offsets.Topic read =
+                    committed.of(target, topic).orElseGet(() -> new Offsets.Topic(topic, ids.of(topic), Map.of()));
             topics.put(
-                    topic,
-                    new Topic(target, new RecordDecoder(spec, target), new HashMap<>(committed.of(target, topic))));
+                    topic, new Topic(target, read.id(), new RecordDecoder(spec, target), new HashMap<>(read.next())));
         });
     }
 
     /** Ends only by throwing. */
     public static void run(SourceSpec.Kafka spec, Sink sink) {
         Consumer<byte[], byte[]> consumer = Consumers.open(spec, sink.name());
-        try {
-            new KafkaReader(spec, consumer, sink).follow();
+        try (var ids = new TopicIds(Consumers.openAdmin(spec, sink.name()))) {
+            new KafkaReader(spec, consumer, ids, sink).follow();
         } catch (OffsetOutOfRangeException e) {
             throw Halt.stopped(("Kafka no longer has the offsets %s, so records may be lost;"
                             + " shunt reset-source reads what is left")
@@ -101,6 +104,7 @@ public final class KafkaReader {
 
     /** The client learns of new partitions when it refreshes its metadata. */
     private void assignPartitions() {
+        requireSameTopics();
         var partitions = new ArrayList<TopicPartition>();
         for (String topic : topics.keySet()) {
             int count = consumer.partitionsFor(topic, PATIENCE).size();
@@ -116,11 +120,19 @@ public final class KafkaReader {
         }
         assigned = partitions;
         consumer.assign(partitions);
-        Map<TopicPartition, Long> beginnings = consumer.beginningOffsets(partitions, PATIENCE);
+        // A new topic is read from what is left of it. All of a partition that comes later is owed, from offset 0.
+        List<TopicPartition> unread = partitions.stream()
+                .filter(partition -> next(partition).isEmpty())
+                .toList();
+        consumer.beginningOffsets(unread, PATIENCE)
+                .forEach((partition, offset) -> next(partition).put(partition.partition(), offset));
         for (TopicPartition partition : partitions) {
-            consumer.seek(
-                    partition, next(partition).computeIfAbsent(partition.partition(), _ -> beginnings.get(partition)));
+            consumer.seek(partition, next(partition).computeIfAbsent(partition.partition(), _ -> 0L));
         }
+    }
+
+    private void requireSameTopics() {
+        topics.forEach((name, topic) -> ids.require(name, topic.id));
     }
 
     private boolean poll() {
@@ -180,10 +192,12 @@ public final class KafkaReader {
 
     private void commit() {
         var tables = new TreeMap<Integer, Offsets.Topic>();
-        topics.forEach(
-                (name, topic) -> tables.put(topic.target.id(), new Offsets.Topic(name, new TreeMap<>(topic.next))));
+        topics.forEach((name, topic) ->
+                tables.put(topic.target.id(), new Offsets.Topic(name, topic.id, new TreeMap<>(topic.next))));
         var offsets = new Offsets(tables);
         if (!offsets.equals(committed)) {
+            // The consumer goes on into a new topic of the same name without a word.
+            requireSameTopics();
             sink.commit(offsets);
             committed = offsets;
         }

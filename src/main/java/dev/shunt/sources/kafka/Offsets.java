@@ -8,13 +8,13 @@ import java.util.Optional;
 record Offsets(Map<Integer, Topic> tables) {
     static final Offsets NONE = new Offsets(Map.of());
 
-    /** {@code next} has, by partition, the first offset that is yet to be read. */
-    record Topic(String name, Map<Integer, Long> next) {}
+    /**
+     * @param id Kafka's own, which a topic that is deleted and created again does not keep
+     * @param next by partition, the first offset that is yet to be read
+     */
+    record Topic(String name, String id, Map<Integer, Long> next) {}
 
-    Map<Integer, Long> of(Target table, String topic) {
-        return Optional.ofNullable(tables.get(table.id()))
-                .filter(found -> found.name.equals(topic))
-                .map(Topic::next)
-                .orElse(Map.of());
+    Optional<Topic> of(Target table, String topic) {
+        return Optional.ofNullable(tables.get(table.id())).filter(found -> found.name.equals(topic));
     }
 }

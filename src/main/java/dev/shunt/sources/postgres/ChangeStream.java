@@ -23,6 +23,8 @@ final class ChangeStream {
     private final Server server;
     private final Sink sink;
     private final Changes changes;
+    private final List<Origin> origins;
+    private final GapWatch gaps;
     private final String caveat;
     private Position position;
     private long lastTickAt = System.nanoTime();
@@ -32,12 +34,15 @@ final class ChangeStream {
         this.sink = sink;
         this.position = position;
         changes = new Changes(sink, position, origins);
+        this.origins = origins;
+        gaps = new GapWatch(server, origins);
         caveat = caveat(position, origins);
     }
 
     void follow() throws SQLException {
         Connection connection = server.connectToReplicate();
         try {
+            MessageLimit.impose(connection, sink.maxRecordBytes());
             PGReplicationStream stream = open(connection);
             while (true) {
                 step(stream);
@@ -76,13 +81,7 @@ final class ChangeStream {
     }
 
     private void step(PGReplicationStream stream) throws SQLException {
-        ByteBuffer message = stream.readPending();
-        boolean idle = message == null;
-        if (idle) {
-            changes.heardOf(stream.getLastReceiveLSN().asLong());
-        } else {
-            apply(message);
-        }
+        boolean idle = !take(stream);
         boolean tick = System.nanoTime() - lastTickAt > TICK.toNanos();
         // A position alone is worth committing now and then, or the server would keep the log of all its other tables.
         boolean worthCommitting = sink.hasPending() ? idle || sink.isDue() : tick;
@@ -94,6 +93,7 @@ final class ChangeStream {
             LockSupport.parkNanos(IDLE_PAUSE.toNanos());
         }
         if (tick) {
+            lookForGaps();
             lastTickAt = System.nanoTime();
             sink.report(
                     position.isConsistent() ? State.STREAMING : State.COPYING,
@@ -102,9 +102,29 @@ final class ChangeStream {
         }
     }
 
-    private void apply(ByteBuffer message) {
+    /** New partitions are noted with the next commit, and a gap at once. */
+    private void lookForGaps() throws SQLException {
+        position = gaps.review(position);
+        if (position.hasGaps()) {
+            commit();
+            GapWatch.requireNone(position, origins);
+        }
+    }
+
+    /** False if no message was waiting. */
+    private boolean take(PGReplicationStream stream) throws SQLException {
         try {
-            changes.apply(Message.decode(message));
+            ByteBuffer bytes = stream.readPending();
+            if (bytes == null) {
+                changes.heardOf(stream.getLastReceiveLSN().asLong());
+                return false;
+            }
+            Message message = Message.decode(bytes);
+            changes.apply(message);
+            if (message instanceof Message.Truncate(List<Long> oids)) {
+                position = gaps.truncated(position, oids, changes.transaction());
+            }
+            return true;
         } catch (Halt halt) {
             if (halt.state() == State.STOPPED) {
                 commit();

@@ -23,6 +23,7 @@ final class Changes {
     private final List<Origin> origins;
     private final Map<Long, Table> tables = new HashMap<>();
     private long commitLsn;
+    private long transaction;
     private int changeNumber;
     private boolean inTransaction;
     private long appliedUpTo;
@@ -36,6 +37,11 @@ final class Changes {
 
     boolean inTransaction() {
         return inTransaction;
+    }
+
+    /** The server's number for the one that began last. */
+    long transaction() {
+        return transaction;
     }
 
     /** The sink has every transaction that committed before this. */
@@ -52,7 +58,8 @@ final class Changes {
 
     void apply(Message message) {
         switch (message) {
-            case Message.Begin(long lsn) -> {
+            case Message.Begin(long lsn, long id) -> {
+                transaction = id;
                 commitLsn = lsn;
                 changeNumber = 0;
                 inTransaction = true;

@@ -47,10 +47,14 @@ final class Copier {
         sink.commit(position);
         sink.report(State.COPYING, "waiting for the server's open transactions to end", Optional.empty());
         try (Connection connection = server.connectToCopy()) {
+            MessageLimit.impose(connection, sink.maxRecordBytes());
             long lsn = beginSnapshot(connection);
             for (Origin origin : unfinished) {
                 copy(origin, connection, lsn);
-                position = position.copied(origin.target(), new Copy(origin.oid(), origin.columns(), Optional.of(lsn)));
+                position = position.copied(
+                        origin.target(),
+                        new Copy(
+                                origin.oid(), origin.columns(), Optional.of(lsn), origin.coverage(), Optional.empty()));
                 sink.commit(position);
             }
         }

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /** A message of pgoutput's protocol, version 1. Transactions come whole, in the order of their commits. */
 sealed interface Message {
-    record Begin(long commitLsn) implements Message {}
+    record Begin(long commitLsn, long transaction) implements Message {}
 
     record Commit(long endLsn) implements Message {}
 
@@ -34,7 +34,10 @@ sealed interface Message {
     static Message decode(ByteBuffer input) {
         byte type = input.get();
         return switch (type) {
-            case 'B' -> new Begin(input.getLong());
+            case 'B' ->
+                new Begin(
+                        input.getLong(),
+                        Integer.toUnsignedLong(skip(input, Long.BYTES).getInt()));
             case 'C' -> new Commit(skip(input, Byte.BYTES + Long.BYTES).getLong());
             case 'R' -> relation(input);
             case 'I' -> new Insert(oid(input), tuple(input));

@@ -12,8 +12,9 @@ import java.util.stream.Collectors;
  *
  * @param columns those that the target has too
  * @param select gives those columns of the rows that the publication covers
+ * @param coverage as it was before any snapshot of this run
  */
-record Origin(Target target, long oid, List<String> columns, String select) {
+record Origin(Target target, long oid, List<String> columns, String select, Coverage coverage) {
     /** Row filters and column lists came with PostgreSQL 15, hence the detour through JSON. */
     private static final String TABLE = """
             SELECT c.oid, format('%s%I.%I', CASE c.relkind WHEN 'p' THEN '' ELSE 'ONLY ' END, schemaname, tablename),
@@ -49,7 +50,9 @@ record Origin(Target target, long oid, List<String> columns, String select) {
         List<String> columns = sharedColumns(server.query(COLUMNS, table[3], table[0]), name, target);
         String select = "SELECT %s FROM %s WHERE %s"
                 .formatted(columns.stream().map(Server::quote).collect(Collectors.joining(", ")), table[1], table[2]);
-        return new Origin(target, Long.parseLong(table[0]), columns, select);
+        long oid = Long.parseLong(table[0]);
+        return new Origin(
+                target, oid, columns, select, Coverage.NONE.read(server, oid).coverage());
     }
 
     private static void requireSameKey(Server server, String oid, String name, Target target) throws SQLException {

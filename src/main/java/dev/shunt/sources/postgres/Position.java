@@ -21,9 +21,18 @@ record Position(String slot, long lsn, Map<Integer, Copy> tables) {
      * @param oid the table's identity on the server
      * @param columns those that were taken from the server
      * @param lsn once the copy is whole: it holds the transactions that committed before this
+     * @param gap why the stream has not kept the copy right, if it has not
      */
-    record Copy(long oid, List<String> columns, Optional<Long> lsn) {
-        static final Copy UNFINISHED = new Copy(0, List.of(), Optional.empty());
+    record Copy(long oid, List<String> columns, Optional<Long> lsn, Coverage coverage, Optional<String> gap) {
+        static final Copy UNFINISHED = new Copy(0, List.of(), Optional.empty(), Coverage.NONE, Optional.empty());
+
+        Copy covering(Coverage next) {
+            return new Copy(oid, columns, lsn, next, gap);
+        }
+
+        Copy after(Coverage.Reading reading) {
+            return new Copy(oid, columns, lsn, reading.coverage(), coverage.gapBefore(reading));
+        }
     }
 
     /** The slot's name is partly random, so that neither another cluster nor a run from before a reset shares it. */
@@ -46,13 +55,21 @@ record Position(String slot, long lsn, Map<Integer, Copy> tables) {
 
     /** The stream need not begin before the first copy. */
     Position copied(Target table, Copy copy) {
+        return with(table, copy).at(hasCopies() ? lsn : copy.lsn.orElseThrow());
+    }
+
+    Position with(Target table, Copy copy) {
         var next = new TreeMap<>(tables);
         next.put(table.id(), copy);
-        return new Position(slot, hasCopies() ? lsn : copy.lsn.orElseThrow(), next);
+        return withTables(next);
     }
 
     Copy copyOf(Target table) {
         return tables.get(table.id());
+    }
+
+    boolean hasGaps() {
+        return tables.values().stream().anyMatch(copy -> copy.gap.isPresent());
     }
 
     boolean hasCopies() {

@@ -30,6 +30,7 @@ public final class PostgresReader {
                 origins.add(Origin.find(server, table.getValue(), sink.target(table.getKey())));
             }
             position = adopt(origins, position, sink);
+            GapWatch.requireNone(position, origins);
             // The slot's name is in the log before the slot exists, so that no crash can leave one behind unknown.
             sink.commit(position);
             new Slot(server, position.slot()).takeOver(position);

@@ -40,6 +40,10 @@ final class Server implements AutoCloseable {
         return spec.publication();
     }
 
+    boolean publishesSchemas() throws SQLException {
+        return control.getMetaData().getDatabaseMajorVersion() >= 15;
+    }
+
     Connection connectToCopy() throws SQLException {
         return connect(new Properties(), SLOW_SECONDS);
     }
@@ -101,6 +105,8 @@ final class Server implements AutoCloseable {
         spec.sslRootCert().ifPresent(file -> PGProperty.SSL_ROOT_CERT.set(properties, file));
         PGProperty.APPLICATION_NAME.set(properties, "shunt");
         PGProperty.BINARY_TRANSFER.set(properties, false);
+        // MessageLimit can work above TLS, but not above this.
+        PGProperty.GSS_ENC_MODE.set(properties, "disable");
         PGProperty.TCP_KEEP_ALIVE.set(properties, true);
         PGProperty.SOCKET_TIMEOUT.set(properties, timeoutSeconds);
         Connection connection = new Driver().connect("jdbc:" + spec.url(), properties);

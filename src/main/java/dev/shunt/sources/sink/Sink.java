@@ -47,6 +47,11 @@ public final class Sink implements AutoCloseable {
         write(record(), List.of());
     }
 
+    /** The most that a reader may take in as one record. It is copied a few times before it is found to be too large a row. */
+    public long maxRecordBytes() {
+        return database.maxWriteBytes() / 4;
+    }
+
     public String name() {
         return entry.name();
     }
