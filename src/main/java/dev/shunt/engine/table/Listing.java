@@ -11,15 +11,16 @@ import java.util.Arrays;
  * @param fence null for the last block, which covers all further keys
  * @param rows how many the block has; with none, there is no block
  * @param pending at least as many as there are pending changes
+ * @param filtered whether the block has a {@link KeyFilter}
  * @param greatest no key in the block or pending for it is greater, so new keys at a table's end need no reading
  */
 @SuppressWarnings("ArrayRecordComponent") // Listings are never compared.
-record Listing(byte[] fence, long number, int rows, int pending, byte[] greatest) {
+record Listing(byte[] fence, long number, int rows, int pending, boolean filtered, byte[] greatest) {
     /** All the directory's keys start with this. Storage takes a scan with no prefix to be long, and caches none of it. */
     static final byte[] PREFIX = {0};
 
     /** Stands in for the last block while there is none. */
-    static final Listing NONE = new Listing(null, 0, 0, 0, new byte[0]);
+    static final Listing NONE = new Listing(null, 0, 0, 0, false, new byte[0]);
 
     private static final byte[] LAST = {0, 1};
 
@@ -37,6 +38,7 @@ record Listing(byte[] fence, long number, int rows, int pending, byte[] greatest
                 in.readVarLong(),
                 in.readVarInt(),
                 in.readVarInt(),
+                in.readByte() != 0,
                 in.readBytes(in.remaining()));
     }
 
@@ -49,6 +51,7 @@ record Listing(byte[] fence, long number, int rows, int pending, byte[] greatest
         out.writeVarLong(number);
         out.writeVarLong(rows);
         out.writeVarLong(pending);
+        out.writeByte(filtered ? 1 : 0);
         out.writeBytes(greatest);
         return out.toByteArray();
     }

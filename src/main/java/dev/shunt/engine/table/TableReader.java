@@ -4,11 +4,9 @@ import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.storage.StateReader;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Reads one shard's rows of a table. For one thread. */
 public final class TableReader {
@@ -29,8 +27,7 @@ public final class TableReader {
 
     /** The rows of these keys, in their order, with null for those absent. */
     public byte[][] getAll(List<byte[]> keys) {
-        int[] order = IntStream.range(0, keys.size()).toArray();
-        IntArrays.quickSort(order, (first, second) -> Arrays.compareUnsigned(keys.get(first), keys.get(second)));
+        int[] order = KeyOrder.of(keys);
         List<byte[]> sorted = Arrays.stream(order).mapToObj(keys::get).toList();
         var rows = new byte[order.length][];
         for (Part part : divide(sorted)) {
@@ -45,12 +42,13 @@ public final class TableReader {
     /** The same for ascending keys that one listing covers. */
     byte[][] getAll(Listing listing, List<byte[]> keys) {
         var rows = new byte[keys.size()][];
+        byte[] filter = listing.filtered() ? state.get(spaces.filters(), listing.blockKey()) : null;
         for (int index = 0; index < rows.length && listing.mayHold(keys.get(index)); index++) {
             byte[] key = keys.get(index);
             byte[] pending = listing.pending() == 0 ? null : state.get(spaces.pending(), listing.pendingKey(key));
             if (pending != null) {
                 rows[index] = pending.length == 0 ? null : pending;
-            } else {
+            } else if (filter == null || KeyFilter.admits(filter, key)) {
                 Block block = block(listing);
                 int row = block.find(key, 0);
                 rows[index] = row < 0 ? null : block.row(row);

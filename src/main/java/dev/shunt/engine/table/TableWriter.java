@@ -8,7 +8,6 @@ import dev.shunt.value.vector.Vector;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -22,8 +21,6 @@ public final class TableWriter {
 
     /** Wide rows make blocks of fewer, as a read by key fetches the whole block. */
     private static final int BLOCK_BYTES = 48 << 10;
-
-    private static final Comparator<RowChange> BY_KEY = Comparator.comparing(RowChange::key, Arrays::compareUnsigned);
 
     private final ShardState state;
     private final TableReader reader;
@@ -39,7 +36,7 @@ public final class TableWriter {
     public int overwrite(List<RowChange> writes) {
         List<RowChange> latest = latest(writes);
         for (TableReader.Part part : reader.divide(keysOf(latest))) {
-            store(part.listing(), latest.subList(part.from(), part.until()));
+            store(part.listing(), latest.subList(part.from(), part.until()), false);
         }
         return latest.size();
     }
@@ -52,15 +49,17 @@ public final class TableWriter {
         for (TableReader.Part part : reader.divide(keys)) {
             byte[][] old = reader.getAll(part.listing(), keys.subList(part.from(), part.until()));
             var effective = new ArrayList<RowChange>(old.length);
+            boolean missed = false;
             for (int index = 0; index < old.length; index++) {
                 RowChange write = latest.get(part.from() + index);
+                missed |= old[index] == null && part.listing().mayHold(write.key());
                 if (!Arrays.equals(old[index], write.deletes() ? null : write.row())) {
                     effective.add(write);
                     observer.accept(write, old[index]);
                 }
             }
             if (!effective.isEmpty()) {
-                store(part.listing(), effective);
+                store(part.listing(), effective, missed);
                 changed += effective.size();
             }
         }
@@ -68,14 +67,12 @@ public final class TableWriter {
     }
 
     private static List<RowChange> latest(List<RowChange> writes) {
-        var sorted = new ArrayList<>(writes);
-        sorted.sort(BY_KEY);
-        var latest = new ArrayList<RowChange>(sorted.size());
-        for (int index = 0; index < sorted.size(); index++) {
-            if (index + 1 == sorted.size()
-                    || !Arrays.equals(
-                            sorted.get(index).key(), sorted.get(index + 1).key())) {
-                latest.add(sorted.get(index));
+        List<byte[]> keys = keysOf(writes);
+        int[] order = KeyOrder.of(keys);
+        var latest = new ArrayList<RowChange>(order.length);
+        for (int place = 0; place < order.length; place++) {
+            if (place + 1 == order.length || !Arrays.equals(keys.get(order[place]), keys.get(order[place + 1]))) {
+                latest.add(writes.get(order[place]));
             }
         }
         return latest;
@@ -85,19 +82,24 @@ public final class TableWriter {
         return changes.stream().map(RowChange::key).toList();
     }
 
-    private void store(Listing listing, List<RowChange> changes) {
+    /** {@code missed} if a key was sought in the block in vain, so that more are likely to be. */
+    private void store(Listing listing, List<RowChange> changes, boolean missed) {
         int pending = listing.pending() + changes.size();
         if (pending > listing.rows() / ROWS_FOR_A_CHANGE) {
             fold(listing, changes);
             return;
         }
         changes.forEach(change -> state.put(spaces.pending(), listing.pendingKey(change.key()), change.row()));
+        if (missed && !listing.filtered()) {
+            state.put(spaces.filters(), listing.blockKey(), KeyFilter.of(reader.block(listing)));
+        }
         byte[] last = changes.getLast().key();
         list(new Listing(
                 listing.fence(),
                 listing.number(),
                 listing.rows(),
                 pending,
+                missed || listing.filtered(),
                 listing.mayHold(last) ? listing.greatest() : last));
     }
 
@@ -109,6 +111,9 @@ public final class TableWriter {
         pending.forEach(change -> state.delete(spaces.pending(), listing.pendingKey(change.key())));
         if (listing.rows() > 0) {
             state.delete(spaces.blocks(), listing.blockKey());
+        }
+        if (listing.filtered()) {
+            state.delete(spaces.filters(), listing.blockKey());
         }
         if (segment.size() == 0) {
             state.delete(spaces.directory(), listing.position());
@@ -127,7 +132,8 @@ public final class TableWriter {
         for (int from = 0; from < size; from += rows) {
             int until = Math.min(size, from + rows);
             byte[] greatest = segment.key(until - 1);
-            var made = new Listing(until == size ? listing.fence() : greatest, number++, until - from, 0, greatest);
+            var made =
+                    new Listing(until == size ? listing.fence() : greatest, number++, until - from, 0, false, greatest);
             state.put(spaces.blocks(), made.blockKey(), segment.pack(from, until));
             list(made);
         }

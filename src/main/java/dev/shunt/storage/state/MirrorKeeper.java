@@ -26,6 +26,11 @@ final class MirrorKeeper {
     /** Keeps an unread mirror for a few dozen checkpoints at most. */
     private static final int MOST_MERGES_SAVED_UP = 30;
 
+    /** When room is scarce costs count several times, or a large layer that barely pays would keep out hot ones. */
+    private static final double SCARCE_SHARE = 0.75;
+
+    private static final int PRICE_WHEN_SCARCE = 4;
+
     private static final int LARGEST_BYTES = 16 << 20;
     private static final int LARGEST_VALUE_BYTES = 1 << 10;
     private static final int MOST_ENTRIES_LOADED_AT_ONCE = 500_000;
@@ -34,6 +39,7 @@ final class MirrorKeeper {
     private final MemoryBudget.Pool pool;
     private final Map<Integer, Demand> demands = new ConcurrentHashMap<>();
     private int loadAllowance;
+    private long price;
 
     MirrorKeeper(MemoryBudget.Pool pool) {
         this.pool = pool;
@@ -55,6 +61,7 @@ final class MirrorKeeper {
     Mirrors advance(View view, long epoch, DiskVersion disk) {
         Mirrors next = none();
         loadAllowance = MOST_ENTRIES_LOADED_AT_ONCE;
+        price = pool.share() > SCARCE_SHARE ? PRICE_WHEN_SCARCE : 1;
         try {
             demands.forEach((layer, demand) -> {
                 LayerImage image = view.images().get(layer.intValue());
@@ -78,7 +85,7 @@ final class MirrorKeeper {
         List<Run> sources = new ArrayList<>(image.runs());
         sources.subList(0, image.runsAfter(epoch)).clear();
         sources.add(old);
-        long cost = MERGE_COST_EACH_ENTRY * (old.size() + 1L);
+        long cost = price * MERGE_COST_EACH_ENTRY * (old.size() + 1L);
         demand.earned.accumulateAndGet(MOST_MERGES_SAVED_UP * cost, Math::min);
         // The pool holds both the old mirrors and the new ones just now.
         if (demand.earned.addAndGet(-cost) < 0 || old.heapBytes() > LARGEST_BYTES || pool.share() > 2) {
@@ -91,7 +98,7 @@ final class MirrorKeeper {
 
     /** Reads as much as the layer has earned. If that is not all of it, the next try waits for twice as much. */
     private Run load(int layer, Demand demand, DiskVersion disk) {
-        long affordable = Math.min(demand.earned.get() / LOAD_COST_EACH_ENTRY, loadAllowance);
+        long affordable = Math.min(demand.earned.get() / (price * LOAD_COST_EACH_ENTRY), loadAllowance);
         if (affordable <= demand.entriesNeeded) {
             return null;
         }

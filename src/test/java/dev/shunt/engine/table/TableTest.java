@@ -83,6 +83,20 @@ class TableTest {
     }
 
     @Test
+    void newKeysAmongOldOnesSeldomHaveABlockRead() {
+        write(LongStream.range(0, NUMBERS)
+                .mapToObj(id -> EngineRig.upsert(TABLE, 2 * id, "a"))
+                .toList());
+        long read = state.usage(SPACES.blocks()).read();
+
+        for (long id = 0; id < NUMBERS; id += 20) {
+            write(List.of(EngineRig.upsert(TABLE, 2 * id + 1, "a")));
+        }
+
+        assertThat(state.usage(SPACES.blocks()).read() - read).isLessThan(NUMBERS / 20 / 8);
+    }
+
+    @Test
     void scatteredUpdatesNeverLeaveMoreThanAnEighthLoose() {
         random.setSeed(1);
         write(LongStream.range(0, NUMBERS)

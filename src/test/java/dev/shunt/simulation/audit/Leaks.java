@@ -18,8 +18,8 @@ public final class Leaks {
     /** Those for the cursors and for the directory of overflow spaces. */
     private static final int ENGINE_SPACES = 2;
 
-    /** Its directory and its blocks. */
-    private static final int MORE_SPACES_OF_A_TABLE = 2;
+    /** Its directory, blocks and filters. */
+    private static final int MORE_SPACES_OF_A_TABLE = 3;
 
     private Leaks() {}
 
