@@ -9,7 +9,7 @@ import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.RowScan;
 import dev.shunt.engine.store.Layout;
 import dev.shunt.engine.store.TableLayout;
-import dev.shunt.storage.ShardState;
+import dev.shunt.storage.StateReader;
 import dev.shunt.topology.ShardId;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +21,7 @@ import java.util.function.LongUnaryOperator;
 /** Spends one shard's budget for one epoch on the fills, in the order in which it is asked to. */
 final class FillScans {
     private final ShardId shard;
-    private final ShardState state;
+    private final StateReader state;
     private final Spaces spaces;
     private final Cursors cursors;
     private final Outgoing outgoing;
@@ -29,7 +29,7 @@ final class FillScans {
     private final FillBudget allowed;
     private long budget;
 
-    FillScans(ShardId shard, ShardState state, Spaces spaces, Cursors cursors, Outgoing outgoing, FillBudget allowed) {
+    FillScans(ShardId shard, StateReader state, Spaces spaces, Cursors cursors, Outgoing outgoing, FillBudget allowed) {
         this.shard = shard;
         this.state = state;
         this.spaces = spaces;
@@ -93,21 +93,6 @@ final class FillScans {
                 fills.forEach(fill -> cursors.move(fill.id(), reached));
             }
         });
-    }
-
-    /** In the place of {@link #advance} and of feeding the changes, for a table's fills by {@link SnapshotFill}. */
-    void advanceBySnapshot(TableLayout table, FillNode fill, List<Change> changes) {
-        Cursor cursor = cursors.of(fill.id());
-        var snapshot = new SnapshotFill(state, table, fill, outgoing);
-        if (cursor.started()) {
-            snapshot.log(changes);
-        }
-        if (hasBudget()) {
-            long price = priceOf(List.of(fill));
-            cursors.move(fill.id(), snapshot.advance(cursor, Math.ceilDiv(budget, price), bulk(), changes.size()));
-            budget -= Math.min(budget, snapshot.charge() * price);
-            scanned.merge(fill.id(), snapshot.rowsRead(), Long::sum);
-        }
     }
 
     private Cursor giveUnit(List<FillNode> fills) {

@@ -12,7 +12,6 @@ import dev.shunt.engine.program.SourceNode;
 import dev.shunt.engine.program.SourceNode.Input;
 import dev.shunt.engine.program.StoreNode;
 import dev.shunt.engine.row.Change;
-import dev.shunt.engine.store.TableLayout;
 import dev.shunt.engine.store.Tally;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -105,12 +104,6 @@ public final class ShardEpoch {
 
     private void runSources(int level, boolean fillingAbove) {
         for (SourceNode source : program.levels().get(level).sources()) {
-            if (SnapshotFill.CHOSEN
-                    && source.input() instanceof Input.Stored stored
-                    && stored.layout() instanceof TableLayout table) {
-                runBySnapshot(source, table, changesOf(stored.store()));
-                continue;
-            }
             if (levelsWithChanges.get(level) || source.input() instanceof Input.Values) {
                 feedChanges(source);
             }
@@ -121,17 +114,6 @@ public final class ShardEpoch {
         applied.clear();
         changes.keySet()
                 .removeIf(store -> program.stores().get(store).readerLevels().length() <= level + 1);
-    }
-
-    private void runBySnapshot(SourceNode source, TableLayout table, List<Change> made) {
-        source.feeds().forEach(feed -> outgoing.feed(feed, made, Cursor.END));
-        for (SourceNode.FillNode fill : source.fills()) {
-            if (shard.cursors.of(fill.id()).finished()) {
-                fill.feeds().forEach(feed -> outgoing.feed(feed, made, Cursor.END));
-            } else {
-                fills.advanceBySnapshot(table, fill, made);
-            }
-        }
     }
 
     private void feedChanges(SourceNode source) {

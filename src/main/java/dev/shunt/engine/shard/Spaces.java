@@ -66,10 +66,6 @@ final class Spaces {
             establish(store, named, present);
             wanted.addAll(of(store));
             wanted.addAll(spools(store));
-            if (SnapshotFill.CHOSEN && store instanceof Store.Derived derived) {
-                derived.feeds()
-                        .forEach(feed -> feed.fill().ifPresent(fill -> wanted.addAll(SnapshotFill.spacesOf(fill))));
-            }
         }
         for (long entry : List.copyOf(directory.keySet())) {
             if (entry != LAST_NUMBER && !wanted.contains(directory.get(entry))) {

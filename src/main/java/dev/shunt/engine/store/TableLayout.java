@@ -7,7 +7,6 @@ import dev.shunt.engine.row.RowScan;
 import dev.shunt.engine.table.Segment;
 import dev.shunt.engine.table.Segments;
 import dev.shunt.engine.table.TableReader;
-import dev.shunt.engine.table.TableSpaces;
 import dev.shunt.storage.StateReader;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.vector.Batch;
@@ -51,10 +50,6 @@ public final class TableLayout implements EntryLayout {
     @Override
     public RowScan scan(StateReader state, RowScan.Range range) {
         return new TableScan(this, new TableReader(table, state).scan(range.prefix(), range.from()), range.limit());
-    }
-
-    public TableSpaces spaces() {
-        return TableSpaces.of(table.id());
     }
 
     /** For a reader that takes rows in batches, and in any order. */
