@@ -304,7 +304,12 @@ public interface Protocol {
             List<NodeStatus> nodes,
             Optional<MigrationReport> migration,
             Optional<CatchingUp> catchingUp,
-            List<SourceStatus> sources) {}
+            List<SourceStatus> sources) {
+        /** The lag of the views that are catching up, which stopped when their migration began. */
+        public double stoppedSeconds() {
+            return migration.map(running -> running.elapsedMillis() / 1000.0).orElse(0.0);
+        }
+    }
 
     /** The views that a rebuild has stopped at {@code point}. {@code secondsLeft} is 0 once the estimate has passed. */
     record CatchingUp(List<String> views, long point, double secondsLeft) {}

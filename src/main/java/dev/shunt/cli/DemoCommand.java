@@ -50,6 +50,7 @@ final class DemoCommand implements Callable<Integer>, Demo.Narrator {
                         Main.launcher(), Files.createTempDirectory("shunt-demo"), layout, Optional.empty());
                 var admin = new AdminClient(layout.url())) {
             say("While this runs, you can query it: psql " + layout.url());
+            say("And watch it: " + layout.consoleUrl(0) + " (while that node is down, " + layout.consoleUrl(1) + ")");
             new Demo(cluster, layout.url(), admin, workload, this).play(rate, seed);
             say("\nDone. The cluster and its data are being removed.");
         }

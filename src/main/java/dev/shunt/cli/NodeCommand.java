@@ -34,7 +34,8 @@ final class NodeCommand implements Callable<Integer> {
             required = true,
             split = ",",
             paramLabel = "ADDRESS:PORT",
-            description = "Every node's SQL port. Nodes talk to each other 300 ports above it.")
+            description =
+                    "Every node's SQL port. Nodes talk to each other 300 ports above it, and serve the console 600 above.")
     private List<String> peers;
 
     @Option(

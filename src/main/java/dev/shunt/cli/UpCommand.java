@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -54,10 +55,14 @@ final class UpCommand implements Callable<Integer> {
         LocalLayout now = local.layout().orElseThrow();
         Set<Integer> drained = local.drained(now);
         System.out.printf(
-                "Started %d of %d nodes.%s%n%s%n",
+                "Started %d of %d nodes.%s%nConsole: %s%n%s%n",
                 started,
                 now.nodes() - drained.size(),
                 drained.isEmpty() ? "" : " Drained: " + drained + ".",
+                now.consoleUrl(IntStream.range(0, now.nodes())
+                        .filter(node -> !drained.contains(node))
+                        .findFirst()
+                        .orElseThrow()),
                 now.url());
         return Exit.DONE;
     }

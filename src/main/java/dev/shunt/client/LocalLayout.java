@@ -1,6 +1,7 @@
 package dev.shunt.client;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.shunt.topology.Peer;
 import java.lang.management.ManagementFactory;
 import java.util.Optional;
 import java.util.UUID;
@@ -31,6 +32,11 @@ public record LocalLayout(String name, int founders, int nodes, int port, int sh
                 Optional.empty(),
                 IntStream.range(0, nodes).mapToObj(this::endpoint).toList(),
                 TlsOptions.forLocalCluster());
+    }
+
+    /** Every node serves the same one. */
+    public String consoleUrl(int node) {
+        return "http://127.0.0.1:" + Peer.consolePort(port + node);
     }
 
     String endpoint(int node) {

@@ -1,5 +1,6 @@
 package dev.shunt.node;
 
+import dev.shunt.console.Console;
 import dev.shunt.coordinator.CoordinatorService;
 import dev.shunt.gateway.Gateway;
 import dev.shunt.log.RatisLog;
@@ -11,6 +12,7 @@ import dev.shunt.security.Logins;
 import dev.shunt.security.tls.Credentials;
 import dev.shunt.sources.Sources;
 import dev.shunt.topology.ClusterShape;
+import dev.shunt.topology.Peer;
 import dev.shunt.topology.Standing;
 import dev.shunt.transport.NettyTransport;
 import dev.shunt.worker.Worker;
@@ -106,7 +108,19 @@ public final class Node {
                 settings.self(),
                 settings.listenAddress(),
                 settings.peer().sqlPort());
+        serveConsole(settings, new Console(settings.self(), gateway, logins, settings.credentials()));
         return removed;
+    }
+
+    /** A node is of use without its console, and whoever scrapes its metrics will notice. */
+    private static void serveConsole(NodeSettings settings, Console console) {
+        int port = Peer.consolePort(settings.peer().sqlPort());
+        try {
+            console.serve(new InetSocketAddress(settings.listenAddress(), port));
+            LOG.info("{} serves the console on {}:{}", settings.self(), settings.listenAddress(), port);
+        } catch (IOException e) {
+            LOG.error("{} has no console, metrics or health checks: {}", settings.self(), e.getMessage());
+        }
     }
 
     /** An address on the command line wins over the log's, so that a node can be moved by restarting the others. */

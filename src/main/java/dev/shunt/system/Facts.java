@@ -58,9 +58,7 @@ record Facts(Listing listing, Database database) {
 
     /** All that is not being rebuilt is published together, and so is equally fresh. */
     private Stream<Object[]> freshness(Status status) {
-        double stoppedSeconds = status.migration()
-                .map(running -> running.elapsedMillis() / 1000.0)
-                .orElse(0.0);
+        double stoppedSeconds = status.stoppedSeconds();
         return listing.names()
                 .map(name -> status.catchingUp()
                         .filter(frozen -> frozen.views().contains(name))

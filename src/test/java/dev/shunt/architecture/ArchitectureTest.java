@@ -46,7 +46,9 @@ class ArchitectureTest {
     @Test
     void eachLibraryStaysBehindOnePackage() {
         assertThat(usersOf("org.apache.ratis")).containsOnly("log");
-        assertThat(usersOf("io.netty")).containsOnly("transport");
+        assertThat(usersOf("io.netty")).containsOnly("transport", "console");
+        assertThat(usersOf("org.eclipse.elk")).containsOnly("console");
+        assertThat(usersOf("io.prometheus")).containsOnly("console");
         assertThat(usersOf("org.rocksdb")).containsOnly("storage");
         assertThat(usersOf("org.apache.kafka")).containsOnly("sources");
         assertThat(usersOf("org.bouncycastle")).containsOnly("security");

@@ -1,0 +1,79 @@
+package dev.shunt.console.api;
+
+import dev.shunt.admin.Json;
+import dev.shunt.admin.Protocol;
+import dev.shunt.console.access.Sessions;
+import dev.shunt.console.http.Refusal;
+import dev.shunt.console.http.Request;
+import dev.shunt.console.http.Status;
+import dev.shunt.database.Database;
+import dev.shunt.security.Login;
+import dev.shunt.security.Role;
+import dev.shunt.session.GuardedDatabase;
+import dev.shunt.topology.NodeId;
+import java.util.Map;
+
+/** Every call takes and gives a JSON object. */
+public final class Api {
+    /** Who the history says it was, on a node that has no logins. */
+    private static final String AUTHOR = "console";
+
+    record Password(String user, String password) {}
+
+    record Token(String token) {}
+
+    record Self(String user, Role role, boolean loggedIn, int node) {}
+
+    private final NodeId self;
+    private final Database database;
+    private final Sessions sessions;
+    private final Drawings drawings = new Drawings();
+    private final Reverts reverts = new Reverts(AUTHOR);
+
+    public Api(NodeId self, Database database, Sessions sessions) {
+        this.self = self;
+        this.database = database;
+        this.sessions = sessions;
+    }
+
+    public String call(String name, Request request) {
+        if (name.equals("login")) {
+            Password given = read(request, Password.class);
+            if (given.user == null || given.password == null) {
+                throw new Refusal(Status.BAD_REQUEST, "Send a user and a password.");
+            }
+            return Json.write(new Token(sessions.open(given.user, given.password, request.client())));
+        }
+        Login login = sessions.userOf(request);
+        login.require(Role.READ, "the console");
+        var cluster = new GuardedDatabase(database, login);
+        return switch (name) {
+            case Protocol.VITALS,
+                    Protocol.HISTORY,
+                    Protocol.JOURNAL,
+                    Protocol.PROSPECT,
+                    Protocol.SIZES,
+                    Protocol.CANCEL,
+                    Protocol.PROMOTE -> cluster.administer(name, Json.with(request.body(), "author", AUTHOR));
+            case "draw" -> Json.write(drawings.of(read(request, Sketch.class)));
+            case "plan_revert" -> Json.write(reverts.plan(cluster));
+            case "revert" -> Json.write(reverts.start(read(request, Token.class).token, cluster));
+            case "self" ->
+                Json.write(new Self(
+                        login.name(), login.role().orElse(Role.READ), login instanceof Login.Proved, self.number()));
+            case "logout" -> {
+                sessions.close(request);
+                yield Json.write(Map.of());
+            }
+            default -> throw new Refusal(Status.NOT_FOUND, "There is no such call.");
+        };
+    }
+
+    private static <T> T read(Request request, Class<T> type) {
+        T value = Json.read(request.body(), type);
+        if (value == null) {
+            throw new Refusal(Status.BAD_REQUEST, "Send a JSON object.");
+        }
+        return value;
+    }
+}

@@ -1,0 +1,2 @@
+/** What machines ask: Prometheus for metrics, and a load balancer whether to send clients here. */
+package dev.shunt.console.monitoring;

@@ -1,0 +1,86 @@
+// Chooses what the canvas draws. Hundreds of views cannot all be read at once, so each scope gets a layout of its own.
+import { hasEnded, progressOf } from '../model/progress.js';
+
+/** With more boxes than this, each has only one line. */
+const MOST_ROOMY_BOXES = 60;
+
+const ACTIONS = { create: 'new, ', alter: 'edited, ', drop: 'dropped, ' };
+
+export function scopesOf({ migration, relation }) {
+  return [
+    { name: 'all', title: 'Whole graph', usual: !migration },
+    migration && { name: 'migration', title: `Migration ${migration.id}`, usual: true },
+    relation && { name: 'near', title: 'Neighbours' },
+    relation && { name: 'lineage', title: 'Lineage' },
+  ].filter(Boolean);
+}
+
+/** Boxes, each after its inputs, and links between their positions. */
+export function sceneOf(cluster, focus, scope) {
+  const { graph } = cluster;
+  const lineage = lineageOf(graph, focus);
+  const names = namesIn(graph, focus, scope, lineage);
+  const relations = graph.relations.filter(({ name }) => names.has(name));
+  const positions = new Map(relations.map(({ name }, position) => [name, position]));
+  const changes = new Map(focus.migration?.tables.map((change) => [change.name, change]));
+  const roomy = relations.length <= MOST_ROOMY_BOXES;
+
+  const boxes = relations.map(({ name, view }) => ({
+    name,
+    ...look(cluster, focus.migration, changes.get(name), view),
+    ...(focus.column && lineage.has(name) && { caption: lineage.get(name).join(', '), wide: scope === 'lineage' }),
+    selected: name === focus.relation?.name,
+    faded: Boolean(lineage) && !lineage.has(name),
+  }));
+  const links = relations.flatMap(({ name, inputs }, to) => inputs
+    .filter((input) => positions.get(input) < to)
+    .map((input) => ({ from: positions.get(input), to, lit: Boolean(lineage?.has(input) && lineage.has(name)) })));
+  return { boxes, links, roomy };
+}
+
+/** For each relation that is above or below the selected one, or its column, the columns that make it so. */
+function lineageOf(graph, { relation, column }) {
+  if (!relation) return undefined;
+  const { name } = relation;
+  if (!column) return new Map([name, ...graph.above(name), ...graph.below(name)].map((other) => [other, []]));
+  const start = { relation: name, column };
+  const columns = Map.groupBy([start, ...graph.originsOf(start), ...graph.usesOf(start)], (each) => each.relation);
+  return new Map([...columns].map(([other, own]) => [other, own.map((each) => each.column)]));
+}
+
+function namesIn(graph, { migration, relation }, scope, lineage) {
+  switch (scope) {
+    case 'migration':
+      return around(graph, migration.tables);
+    case 'near':
+      return new Set([relation.name, ...relation.inputs, ...graph.readersOf(relation.name)]);
+    case 'lineage':
+      return new Set(lineage.keys());
+    default:
+      return new Set(graph.relations.map(({ name }) => name));
+  }
+}
+
+/** What changes and what that reads; and if there is room, the readers at which the change stops. */
+function around(graph, changes) {
+  const needed = changes.flatMap(({ name, reads_from }) => [name, ...reads_from, ...(graph.get(name)?.inputs ?? [])]);
+  const withReaders = new Set([...needed, ...changes.flatMap(({ name }) => graph.readersOf(name))]);
+  return withReaders.size <= MOST_ROOMY_BOXES ? withReaders : new Set(needed);
+}
+
+function look(cluster, migration, change, isView) {
+  if (!change) {
+    const kind = isView ? 'view' : 'table';
+    return { kind, caption: isView && migration ? 'untouched' : kind };
+  }
+  const { done, expected } = progressOf(migration, change.name);
+  const working = expected > 0 && !hasEnded(migration.phase);
+  const state = cluster.lagOf(change.name).stopped ? 'catching up' : change.class;
+  return {
+    kind: change.class,
+    edited: change.action !== 'downstream',
+    dropped: change.action === 'drop',
+    done: working ? done : undefined,
+    caption: (ACTIONS[change.action] ?? '') + (working ? `${state} ${Math.floor(100 * done)}%` : state),
+  };
+}

@@ -1,0 +1,138 @@
+import { Refused, call } from '../lib/api.js';
+import { Graph } from './graph.js';
+import { isAtRest } from './progress.js';
+
+const POLL_MILLIS = { resting: 2000, migrating: 400 };
+const SIZES_FRESH_MILLIS = 60_000;
+const INGEST_SAMPLES = 5;
+export const SAMPLES_KEPT_MILLIS = 15 * 60_000;
+
+/** Something that costs the cluster work, and so is fetched only when `key` says that it may have changed. */
+class Kept {
+  #key;
+  value;
+
+  async renew(key, fetch) {
+    if (key === this.#key) return false;
+    this.#key = key;
+    try {
+      const value = await fetch();
+      if (key === this.#key) this.value = value;
+      return true;
+    } catch (error) {
+      this.#key = undefined;
+      throw error;
+    }
+  }
+}
+
+/** What the page knows of the cluster. Only the vitals are polled, and only while the page can be seen. */
+export class Cluster {
+  vitals;
+  samples = [];
+  /** Why the last poll failed. */
+  trouble;
+  #graph = new Kept();
+  #history = new Kept();
+  #journal = new Kept();
+  #sizes = new Kept();
+  #changed;
+  #wake = () => {};
+
+  constructor(self, changed) {
+    this.self = self;
+    this.#changed = changed;
+  }
+
+  get isKnown() {
+    return Boolean(this.vitals && this.graph && this.#history.value);
+  }
+
+  get status() {
+    return this.vitals.status;
+  }
+
+  get graph() {
+    return this.#graph.value;
+  }
+
+  get mayMigrate() {
+    return ['migrate', 'admin'].includes(this.self.role);
+  }
+
+  /** Oldest first. */
+  get migrations() {
+    const running = this.status.migration;
+    return [...this.#history.value.migrations.filter(({ id }) => id !== running?.id), ...(running ? [running] : [])];
+  }
+
+  /** Rows a second. */
+  get ingest() {
+    const recent = this.samples.slice(-INGEST_SAMPLES);
+    return recent.length < 2 ? 0 : rate(recent[0], recent.at(-1));
+  }
+
+  lagOf(name) {
+    const { catching_up, migration, lag_seconds } = this.status;
+    const stopped = Boolean(catching_up?.views.includes(name));
+    return { stopped, seconds: stopped ? (migration?.elapsed_millis ?? 0) / 1000 : lag_seconds };
+  }
+
+  /** Undefined until it has been fetched. Sampling every store is work, so it waits until somebody wants a size. */
+  sizeOf(name) {
+    const key = `${this.status.live_version} ${Math.floor(Date.now() / SIZES_FRESH_MILLIS)}`;
+    this.#fetchAside(this.#sizes, key, () => call('sizes'));
+    return this.#sizes.value?.relations.find((size) => size.name === name);
+  }
+
+  journalOf({ id, phase }) {
+    const { generation, checkpoint } = this.status;
+    const key = [id, phase, generation, isAtRest(phase) || checkpoint].join();
+    this.#fetchAside(this.#journal, key, async () => ({ id, ...(await call('journal', { migration: id })) }));
+    return this.#journal.value?.id === id ? this.#journal.value.steps : [];
+  }
+
+  /** If it fails it is tried again at the next poll, which is also what reports trouble. */
+  #fetchAside(kept, key, fetch) {
+    kept.renew(key, fetch).then((renewed) => renewed && this.#changed(), () => {});
+  }
+
+  pollNow() {
+    this.#wake();
+  }
+
+  async watch() {
+    document.addEventListener('visibilitychange', () => this.pollNow());
+    for (;;) {
+      if (!document.hidden) await this.#poll();
+      const migrating = this.vitals?.status.migration && !isAtRest(this.status.migration.phase);
+      await new Promise((resolve) => {
+        this.#wake = resolve;
+        if (!document.hidden) setTimeout(resolve, migrating ? POLL_MILLIS.migrating : POLL_MILLIS.resting);
+      });
+    }
+  }
+
+  async #poll() {
+    try {
+      const vitals = await call('vitals', { since_millis: this.samples.at(-1)?.at_millis ?? 0 });
+      const { live_version, migration } = vitals.status;
+      await Promise.all([
+        this.#graph.renew([live_version, migration?.id].join(), async () => new Graph(await call('prospect'))),
+        this.#history.renew([vitals.last_migration, migration?.id, vitals.fenced_steps].join(), () => call('history')),
+      ]);
+      this.vitals = vitals;
+      this.samples = [...this.samples, ...vitals.samples]
+        .filter((sample) => sample.at_millis > vitals.at_millis - SAMPLES_KEPT_MILLIS);
+      this.trouble = undefined;
+    } catch (error) {
+      if (error instanceof Refused && error.needsLogin) location.reload();
+      this.trouble = error.message;
+    }
+    this.#changed();
+  }
+}
+
+/** Rows a second between two samples. */
+export const rate = (earlier, later) =>
+  (1000 * (later.committed_rows - earlier.committed_rows)) / (later.at_millis - earlier.at_millis);
