@@ -67,7 +67,7 @@ public final class TableData {
         sql.append(')');
     }
 
-    private void draw(long key, long version, StringBuilder out, BiFunction<ColumnRecipe, String, String> format) {
+    void draw(long key, long version, StringBuilder out, BiFunction<ColumnRecipe, String, String> format) {
         var lasting = new SplittableRandom(seed + key);
         var changing = new SplittableRandom(lasting.nextLong() + version);
         for (ColumnRecipe column : columns) {
