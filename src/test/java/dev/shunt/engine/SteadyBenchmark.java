@@ -2,8 +2,6 @@ package dev.shunt.engine;
 
 import dev.shunt.admin.PlanOptions;
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.RowChange;
-import dev.shunt.dataflow.Store;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
@@ -14,7 +12,6 @@ import dev.shunt.workload.Workload;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -64,12 +61,9 @@ final class SteadyBenchmark {
         long nanos = cpuNanos();
         ShardState.Usage before = rig.usage();
         long rows = 0;
-        var b = new java.util.HashMap<Store, ShardState.Usage>(); //TMP
-        if (Boolean.getBoolean("dump")) dataflow.stores().forEach(s -> b.put(s, rig.usage(s.id()))); //TMP
         for (int epoch = 0; epoch < EPOCHS_EACH_CHECKPOINT; epoch++) {
             rows += rig.write(dataflow, writes.traffic(writesEachEpoch)).rowsChanged();
         }
-        if (Boolean.getBoolean("dump")) for (Store s : dataflow.stores()) System.out.println("S " + s.id().number() + " " + s.getClass().getSimpleName() + " w=" + (rig.usage(s.id()).written() - b.get(s).written()) / 12 + " r=" + (rig.usage(s.id()).read() - b.get(s).read()) / 12 + " key=" + s.keyColumns().size() + (s instanceof Store.Derived d ? d.feeds().stream().map(f -> " <" + f.flow().columns().size() + " " + switch (f.flow().source()) { case dev.shunt.dataflow.Source.Joined j -> j.kind() + "(" + j.left().store().number() + ":" + j.left().columns().size() + "," + j.right().store().number() + ":" + j.right().columns().size() + ")"; case dev.shunt.dataflow.Source.Stored t -> "" + t.store().number(); default -> "?"; }).collect(java.util.stream.Collectors.joining()) : "")); //TMP
         System.out.printf(
                 "an epoch: %,d ms of CPU, %,d rows changed, %,d entries read, %,d written%n",
                 (cpuNanos() - nanos) / 1_000_000 / EPOCHS_EACH_CHECKPOINT,

@@ -27,8 +27,8 @@ final class JoinDelta {
     void run(List<Change> leftChanges, List<Change> rightChanges, Predicate<byte[]> wanted) {
         collect(join.left, leftChanges, wanted);
         collect(join.right, rightChanges, wanted);
-        findUntouched(join.left);
-        findUntouched(join.right);
+        findUntouched(join.left, join.right);
+        findUntouched(join.right, join.left);
         for (Touched key : touched.values()) {
             try (Bucket _ = key.left.untouched;
                     Bucket _ = key.right.untouched) {
@@ -58,27 +58,30 @@ final class JoinDelta {
         }
     }
 
-    /** A unique side that changed has no other row. Otherwise its one row is fetched, for all keys at once. */
-    private void findUntouched(Side side) {
-        List<Touched> fetched = new ArrayList<>();
+    /**
+     * A unique side that changed has no other row. Where the other side changed, the rows will be needed, and are
+     * fetched for all keys at once. The rest are read only if someone asks.
+     */
+    private void findUntouched(Side side, Side other) {
+        List<byte[]> keys = new ArrayList<>();
+        List<KeyDelta.Input> inputs = new ArrayList<>();
         for (Touched key : touched.values()) {
             KeyDelta.Input input = inputOf(key, side);
-            if (!side.unique) {
+            if (side.unique && !input.changes.isEmpty()) {
+                continue;
+            }
+            if (side.fetchable && !inputOf(key, other).changes.isEmpty()) {
+                keys.add(key.key);
+                inputs.add(input);
+            } else {
                 input.untouched = Bucket.untouchedBy(input.changes, side, state, key.key);
-            } else if (input.changes.isEmpty()) {
-                fetched.add(key);
             }
         }
-        if (fetched.isEmpty()) {
-            return;
-        }
-        byte[][] values =
-                side.layout.getAll(state, fetched.stream().map(key -> key.key).toList());
-        for (int index = 0; index < values.length; index++) {
-            Touched key = fetched.get(index);
-            Object[] row = values[index] == null ? null : side.row(side.layout.row(key.key, values[index]));
-            if (row != null) {
-                inputOf(key, side).untouched = Bucket.of(List.of(new Bucket.Copies(key.key, row, 1)));
+        if (!keys.isEmpty()) {
+            byte[][] entries = side.fetch(state, keys);
+            for (int index = 0; index < entries.length; index++) {
+                KeyDelta.Input input = inputs.get(index);
+                input.untouched = side.untouched(state, keys.get(index), entries[index], input.changes);
             }
         }
     }

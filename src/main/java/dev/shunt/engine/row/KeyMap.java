@@ -56,6 +56,11 @@ public final class KeyMap<V> {
         return null;
     }
 
+    /** In the order of the values, until the next is added. */
+    public List<byte[]> keys() {
+        return Arrays.asList(keys).subList(0, values.size());
+    }
+
     /** A live view, which must not be changed. */
     public List<V> values() {
         return values;

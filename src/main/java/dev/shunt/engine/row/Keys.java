@@ -26,6 +26,23 @@ public final class Keys {
         return reader.position();
     }
 
+    /** The same for any bound of a scan, or -1 if it does not start with so many whole columns. */
+    public static int lengthIfWhole(byte[] bound, int columns) {
+        ByteReader reader = new ByteReader(bound);
+        try {
+            for (int column = 0; column < columns; column++) {
+                if (!reader.hasRemaining()) {
+                    return -1;
+                }
+                KeyCodec.skip(reader);
+            }
+        } catch (IndexOutOfBoundsException | IllegalArgumentException cutShort) {
+            // Only what beyond() gives can end within a column.
+            return -1;
+        }
+        return reader.position();
+    }
+
     public static byte[] leading(byte[] key, int columns) {
         int length = lengthOf(key, columns);
         return length == key.length ? key : Arrays.copyOf(key, length);

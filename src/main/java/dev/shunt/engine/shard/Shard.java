@@ -8,6 +8,7 @@ import dev.shunt.engine.program.Program;
 import dev.shunt.engine.program.StoreNode;
 import dev.shunt.storage.ShardState;
 import dev.shunt.topology.ShardId;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** What the engine knows of a led shard between epochs. All of it can be read again from the state. */
 public final class Shard {
@@ -27,6 +29,7 @@ public final class Shard {
     final Checks checks;
 
     final Map<StoreId, Long> rowsWrittenByTable = new HashMap<>();
+    private final Int2LongOpenHashMap rowsBeyondEntries = new Int2LongOpenHashMap();
     private Program program;
 
     /** The spaces of each fork and of each store with a fill, by the store's number. */
@@ -96,11 +99,24 @@ public final class Shard {
         return levels;
     }
 
-    /** Since the state was opened: the rows written to a table, whose entries are blocks, and else the entries. */
+    /** Since the state was opened: the entries written, with each row of a table or an index counted as one. */
     public long written(Store store) {
         return store instanceof Store.Table
                 ? rowsWrittenByTable.getOrDefault(store.id(), 0L)
-                : state.usage(store.id().number()).written();
+                : written(store.id().number());
+    }
+
+    private long written(int space) {
+        return state.usage(space).written() + rowsBeyondEntries.get(space);
+    }
+
+    /** Runs what writes some rows to an index, where they may share entries. */
+    <T> T countingRows(Store.Index index, int rows, Supplier<T> write) {
+        int space = index.id().number();
+        long before = state.usage(space).written();
+        T result = write.get();
+        rowsBeyondEntries.addTo(space, rows - (state.usage(space).written() - before));
+        return result;
     }
 
     Spool spool(StoreNode store, FillInlet inlet) {
@@ -118,8 +134,7 @@ public final class Shard {
     /** The entries written to each migrating store since the state was opened. */
     Map<Integer, Long> migrationWrites() {
         Map<Integer, Long> written = new TreeMap<>();
-        migrating.forEach((store, owned) ->
-                owned.forEach(space -> written.merge(store, state.usage(space).written(), Long::sum)));
+        migrating.forEach((store, owned) -> owned.forEach(space -> written.merge(store, written(space), Long::sum)));
         return written;
     }
 }

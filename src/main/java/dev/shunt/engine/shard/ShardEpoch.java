@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** One shard going through the levels of one epoch. Its methods are called one at a time. */
 public final class ShardEpoch {
@@ -89,7 +90,13 @@ public final class ShardEpoch {
             applied.put(node.index(), tallies);
         }
         StoreId id = node.store().id();
-        publish(node, node.operator().apply(shard.state, tallies, extreme -> shard.spaces.overflow(id, extreme)));
+        Supplier<List<Change>> write =
+                () -> node.operator().apply(shard.state, tallies, extreme -> shard.spaces.overflow(id, extreme));
+        publish(
+                node,
+                node.store() instanceof Store.Index index
+                        ? shard.countingRows(index, tallies.size(), write)
+                        : write.get());
         if (node.store() instanceof Store.Check check) {
             shard.checks.refresh(check);
         }

@@ -11,7 +11,6 @@ final class EntryScan implements RowScan {
     private byte[] stoppedAt;
     private byte[] position;
     private Object[] row;
-    private long count;
 
     EntryScan(EntryLayout layout, StateReader.Entries entries, long limit) {
         this.layout = layout;
@@ -28,10 +27,8 @@ final class EntryScan implements RowScan {
                 return false;
             }
             entriesRead++;
-            byte[] value = entries.value();
-            row = layout.row(position, value);
+            row = layout.row(position, entries.value());
             if (row != null) {
-                count = layout.count(value);
                 return true;
             }
         }
@@ -50,7 +47,7 @@ final class EntryScan implements RowScan {
 
     @Override
     public long count() {
-        return count;
+        return 1;
     }
 
     @Override

@@ -2,11 +2,14 @@ package dev.shunt.engine.store;
 
 import dev.shunt.dataflow.Accumulator.Kind;
 import dev.shunt.dataflow.Store;
+import dev.shunt.engine.row.RowScan;
+import dev.shunt.storage.StateReader;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.KeyCodec;
 import java.util.BitSet;
+import java.util.List;
 
-final class GroupLayout implements SpaceLayout {
+final class GroupLayout implements EntryLayout {
     private final int space;
     private final int keyWidth;
     private final int[] ids;
@@ -29,9 +32,18 @@ final class GroupLayout implements SpaceLayout {
         return needed.contains(keyWidth + accumulator);
     }
 
-    @Override
-    public int space() {
+    int space() {
         return space;
+    }
+
+    @Override
+    public byte[][] getAll(StateReader state, List<byte[]> keys) {
+        return state.getAll(space, keys);
+    }
+
+    @Override
+    public RowScan scan(StateReader state, RowScan.Range range) {
+        return new EntryScan(this, state.scan(space, range.prefix(), range.from()), range.limit());
     }
 
     @Override

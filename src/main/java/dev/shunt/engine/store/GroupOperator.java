@@ -47,8 +47,7 @@ final class GroupOperator implements Operator {
 
     @Override
     public List<Change> apply(ShardState state, List<Tally> tallies, IntUnaryOperator overflowSpaces) {
-        byte[][] stored =
-                state.getAll(layout.space(), tallies.stream().map(Tally::key).toList());
+        byte[][] stored = state.getAll(layout.space(), Tally.keys(tallies));
         Batch batch = new Batch(state, overflowSpaces);
         for (int index = 0; index < stored.length; index++) {
             batch.apply((GroupTally) tallies.get(index), stored[index]);

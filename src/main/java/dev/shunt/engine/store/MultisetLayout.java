@@ -1,15 +1,21 @@
 package dev.shunt.engine.store;
 
+import dev.shunt.engine.row.RowScan;
+import dev.shunt.storage.StateReader;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCodec;
 import java.util.BitSet;
+import java.util.List;
 
-/** An index or a check. The key columns appear twice in an entry's key, as their ordered form loses a numeric's scale. */
-final class MultisetLayout implements SpaceLayout {
-    private final int space;
-    private final int keyWidth;
+/**
+ * An index or a check. Each key has a {@link KeyHead}, which holds its rows if they are few. A row's position is its key
+ * and then the exact row. The key columns appear in both, as their ordered form loses a numeric's scale.
+ */
+public final class MultisetLayout implements Layout {
+    final int space;
+    final int keyWidth;
     private final NeededColumns needed;
 
     MultisetLayout(int space, int keyWidth, BitSet columns) {
@@ -18,39 +24,32 @@ final class MultisetLayout implements SpaceLayout {
         this.needed = new NeededColumns(columns);
     }
 
-    void writeEntryKey(ByteWriter writer, Object[] row) {
+    void writePosition(ByteWriter writer, Object[] row) {
         for (int column = 0; column < keyWidth; column++) {
             KeyCodec.write(writer, row[column]);
         }
         RowCodec.writeRow(writer, row);
     }
 
-    @Override
-    public int space() {
-        return space;
+    /** Whether each value of the first {@code columns} key columns has one head. */
+    public boolean hasHeadsBy(int columns) {
+        return columns == keyWidth;
     }
 
-    @Override
-    public boolean isKeyedBy(int columns) {
-        return false;
+    /** What {@link KeyHead} reads for some keys, in their order. */
+    public byte[][] heads(StateReader state, List<byte[]> keys) {
+        return state.getAll(space, keys);
     }
 
-    @Override
-    public Object[] row(byte[] key, byte[] value) {
-        return count(value) > 0 ? row(key) : null;
-    }
-
-    Object[] row(byte[] key) {
-        ByteReader reader = new ByteReader(key);
-        for (int column = 0; column < keyWidth; column++) {
-            KeyCodec.skip(reader);
-        }
+    /** Decodes the row that follows the key in a position. */
+    public Object[] row(byte[] position, int keyLength) {
+        ByteReader reader = new ByteReader(position, keyLength);
         int width = reader.readVarInt();
         return needed.decodeInto(new Object[needed.width()], reader, width);
     }
 
     @Override
-    public long count(byte[] value) {
-        return Counts.of(value);
+    public RowScan scan(StateReader state, RowScan.Range range) {
+        return new MultisetScan(this, state, range);
     }
 }

@@ -35,8 +35,8 @@ final class RankingOperator implements Operator {
     @Override
     public List<Change> apply(ShardState state, List<Tally> tallies, IntUnaryOperator overflowSpaces) {
         int space = ranking.id().number();
-        tallies.sort(MultisetOperator.KEY_ORDER);
-        byte[][] stored = state.getAll(space, tallies.stream().map(Tally::key).toList());
+        tallies.sort(Tally.KEY_ORDER);
+        byte[][] stored = state.getAll(space, Tally.keys(tallies));
         List<Change> changes = new ArrayList<>();
         int index = 0;
         while (index < stored.length) {

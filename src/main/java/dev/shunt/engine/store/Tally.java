@@ -2,13 +2,26 @@ package dev.shunt.engine.store;
 
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 
 /** The sum of what an epoch's rows add to one entry of a store. */
 public abstract sealed class Tally permits RowTally, GroupTally {
+    static final Comparator<Tally> KEY_ORDER = (first, second) -> Arrays.compareUnsigned(first.key, second.key);
+
     private final byte[] key;
 
     Tally(byte[] key) {
         this.key = key;
+    }
+
+    static List<byte[]> keys(List<? extends Tally> tallies) {
+        byte[][] keys = new byte[tallies.size()][];
+        for (int index = 0; index < keys.length; index++) {
+            keys[index] = tallies.get(index).key();
+        }
+        return Arrays.asList(keys);
     }
 
     /** The entry's key, which starts with the store's partition columns. */

@@ -4,7 +4,8 @@
  *
  * <pre>
  * groups        group key                    -> the accumulators that are not empty, by id
- * index, check  key, exact row               -> count
+ * index, check  key                          -> its rows and their counts, while they are few
+ *               key, exact row               -> count, once they are many
  * ranking       partition, order, exact row  -> count
  * </pre>
  *
