@@ -1,6 +1,7 @@
 package dev.shunt.dataflow;
 
 import dev.shunt.expression.Expression;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -11,6 +12,13 @@ import java.util.function.UnaryOperator;
  *     takes back what another feed of the same store gave
  */
 public record Flow(Source source, Expression filter, List<Expression> columns, Expression copies) {
+
+    public List<Expression> expressions() {
+        var all = new ArrayList<>(columns);
+        all.add(filter);
+        all.add(copies);
+        return all;
+    }
 
     /** The same flow, from other stores of the same shapes. */
     public Flow over(UnaryOperator<StoreId> stores) {

@@ -17,21 +17,21 @@ import java.util.List;
 import java.util.Optional;
 
 /** Turns an expression into a tree of closures, each specialised to its types and constants. */
-enum ClosureCompiler {
-    STRICT,
-    LENIENT;
+record ClosureCompiler(boolean lenient, SharedCalls shared) {
+    static final ClosureCompiler STRICT = new ClosureCompiler(false, new SharedCalls(List.of()));
+    static final ClosureCompiler LENIENT = new ClosureCompiler(true, STRICT.shared);
 
     private static final Object[] NO_ROW = {};
 
     Evaluator compile(Expression expression) {
         return switch (expression) {
             case Constant constant -> new Fixed(constant.value());
-            case Column(int index, Type _) -> row -> row[index];
+            case Column(int index, Type _) -> new Operands.Slot(index);
             case Parameter parameter ->
                 _ -> {
                     throw new IllegalStateException("$" + (parameter.index() + 1) + " has not been bound");
                 };
-            case Call call -> compile(call);
+            case Call call -> shared.share(call, () -> compile(call));
         };
     }
 
@@ -43,7 +43,7 @@ enum ClosureCompiler {
         List<Expression> arguments = fused.map(FusedCall::arguments).orElse(call.arguments());
         var operands = new Operands(call, arguments.stream().map(this::compile).toList());
         Evaluator plain = fused.isPresent() ? fused.get().compile(operands) : operation(operands);
-        Evaluator evaluator = this == LENIENT && !LogicOperations.covers(call.function()) ? orNull(plain) : plain;
+        Evaluator evaluator = lenient && !LogicOperations.covers(call.function()) ? orNull(plain) : plain;
         return operands.evaluators().stream().allMatch(Fixed.class::isInstance) ? fold(evaluator) : evaluator;
     }
 
@@ -82,6 +82,12 @@ enum ClosureCompiler {
     }
 
     private static Evaluator orNull(Evaluator call) {
+        if (call instanceof Operands.UnaryCall unary) {
+            return new Operands.UnaryCall(unary.first(), unary.function(), true);
+        }
+        if (call instanceof Operands.BinaryCall binary) {
+            return new Operands.BinaryCall(binary.first(), binary.second(), binary.function(), true);
+        }
         return row -> {
             try {
                 return call.evaluate(row);

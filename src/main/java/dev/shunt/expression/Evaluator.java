@@ -4,6 +4,17 @@ package dev.shunt.expression;
 public interface Evaluator {
     Object evaluate(Object[] row);
 
+    /** The same as {@link #evaluate}. Testing for the commonest classes costs less than a call through the interface. */
+    static Object valueOf(Evaluator evaluator, Object[] row) {
+        if (evaluator instanceof Operands.Slot slot) {
+            return row[slot.index()];
+        }
+        if (evaluator instanceof Operands.Fixed fixed) {
+            return fixed.value();
+        }
+        return evaluator.evaluate(row);
+    }
+
     /** Whether a condition is TRUE, and not FALSE or NULL. */
     default boolean test(Object[] row) {
         return evaluate(row) instanceof Boolean truth && truth;

@@ -21,6 +21,47 @@ record Operands(Call call, List<Evaluator> evaluators) {
         }
     }
 
+    record Slot(int index) implements Evaluator {
+        @Override
+        public Object evaluate(Object[] row) {
+            return row[index];
+        }
+    }
+
+    /** A lenient call gives NULL if it fails. */
+    record UnaryCall(Evaluator first, Unary<Object> function, boolean lenient) implements Evaluator {
+        @Override
+        public Object evaluate(Object[] row) {
+            try {
+                Object a = Evaluator.valueOf(first, row);
+                return a == null ? null : function.apply(a);
+            } catch (SqlException failure) {
+                return nullIf(lenient, failure);
+            }
+        }
+    }
+
+    record BinaryCall(Evaluator first, Evaluator second, Binary<Object, Object> function, boolean lenient)
+            implements Evaluator {
+        @Override
+        public Object evaluate(Object[] row) {
+            try {
+                Object a = Evaluator.valueOf(first, row);
+                Object b = Evaluator.valueOf(second, row);
+                return a == null || b == null ? null : function.apply(a, b);
+            } catch (SqlException failure) {
+                return nullIf(lenient, failure);
+            }
+        }
+    }
+
+    private static Object nullIf(boolean lenient, SqlException failure) {
+        if (lenient) {
+            return null;
+        }
+        throw failure;
+    }
+
     interface Unary<A> {
         Object apply(A first);
     }
@@ -65,27 +106,11 @@ record Operands(Call call, List<Evaluator> evaluators) {
     }
 
     <A> Evaluator unary(Unary<A> function) {
-        Evaluator first = get(0);
-        return row -> {
-            Object a = first.evaluate(row);
-            return a == null ? null : function.apply((A) a);
-        };
+        return new UnaryCall(get(0), (Unary<Object>) function, false);
     }
 
     <A, B> Evaluator binary(Binary<A, B> function) {
-        Evaluator first = get(0);
-        Evaluator second = get(1);
-        if (second instanceof Fixed(Object b) && b != null) {
-            return row -> {
-                Object a = first.evaluate(row);
-                return a == null ? null : function.apply((A) a, (B) b);
-            };
-        }
-        return row -> {
-            Object a = first.evaluate(row);
-            Object b = second.evaluate(row);
-            return a == null || b == null ? null : function.apply((A) a, (B) b);
-        };
+        return new BinaryCall(get(0), get(1), (Binary<Object, Object>) function, false);
     }
 
     <A, B, C> Evaluator ternary(Ternary<A, B, C> function) {

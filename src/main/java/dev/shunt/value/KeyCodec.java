@@ -125,6 +125,18 @@ public final class KeyCodec {
         };
     }
 
+    /** Where the value that starts here ends. Most keys are ascending integers and dates, which need no reader. */
+    public static int end(byte[] key, int start) {
+        int at = key[start] == DATE ? start + 1 : start;
+        int tag = key[at];
+        if (tag >= SMALL_INTEGER && tag <= LAST_SMALL_INTEGER + Long.BYTES) {
+            return at + 1 + Math.max(0, tag - LAST_SMALL_INTEGER);
+        }
+        var in = new ByteReader(key, start);
+        skip(in);
+        return in.position();
+    }
+
     public static void skip(ByteReader in) {
         int first = in.readByte();
         int mask = first > Byte.MAX_VALUE ? INVERTED : 0;

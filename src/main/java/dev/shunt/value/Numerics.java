@@ -37,6 +37,14 @@ public final class Numerics {
     }
 
     public static BigDecimal trimScale(BigDecimal value) {
+        if (value.scale() > 0 && isCompact(value)) {
+            long digits = unscaled(value);
+            int scale = value.scale();
+            for (; scale > 0 && digits % 10 == 0; scale--) {
+                digits /= 10;
+            }
+            return scale == value.scale() ? value : BigDecimal.valueOf(digits, scale);
+        }
         BigDecimal stripped = value.scale() > 0 ? value.stripTrailingZeros() : value;
         return stripped.scale() < 0 ? stripped.setScale(0) : stripped;
     }

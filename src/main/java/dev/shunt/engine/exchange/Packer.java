@@ -31,16 +31,43 @@ public final class Packer {
     public void add(StoreNode store, int inlet, List<Tally> tallies) {
         for (Tally tally : tallies) {
             if (!tally.isEmpty()) {
-                add(inlet, store.store(), Section.spell(tally, scratch), tally.key().length);
+                add(shardOf(store.store(), tally.key(), tally.key().length), inlet, tally);
             }
         }
     }
 
+    /** Packs the tallies for other shards than one, and returns those for that one as they are. */
+    public List<Tally> addForOthers(int own, StoreNode store, List<Tally> tallies) {
+        List<Tally> kept = new ArrayList<>(tallies.size());
+        for (Tally tally : tallies) {
+            if (!tally.isEmpty()) {
+                int shard = shardOf(store.store(), tally.key(), tally.key().length);
+                if (shard == own) {
+                    kept.add(tally);
+                } else {
+                    add(shard, store.index(), tally);
+                }
+            }
+        }
+        return kept;
+    }
+
+    private void add(int shard, int inlet, Tally tally) {
+        add(shard, inlet, Section.spell(tally, scratch), tally.key().length);
+    }
+
     /** {@code tally} holds an entry's key, and after it the amounts. */
     public void add(int inlet, Store store, ByteWriter tally, int keyLength) {
+        add(shardOf(store, tally.array(), keyLength), inlet, tally, keyLength);
+    }
+
+    private int shardOf(Store store, byte[] key, int keyLength) {
         boolean byWholeKey = store instanceof Store.Groups groups && groups.partitionWidth() == groups.keyWidth();
-        int length = byWholeKey ? keyLength : Keys.lengthOf(tally.array(), store.partitionWidth());
-        int shard = Partitioner.shardOf(tally.array(), length, destinations.length);
+        int length = byWholeKey ? keyLength : Keys.lengthOf(key, store.partitionWidth());
+        return Partitioner.shardOf(key, length, destinations.length);
+    }
+
+    private void add(int shard, int inlet, ByteWriter tally, int keyLength) {
         if (destinations[shard] == null) {
             destinations[shard] = new Destination(parcels.isEmpty() ? FIRST_BUFFER_BYTES : FULL_BUFFER_BYTES);
         }

@@ -19,6 +19,11 @@ public final class Sums {
         this.sums = new KeyMap<>(expectedEntries);
     }
 
+    /** Takes over tallies that have distinct keys, before anything else is added. */
+    public void startWith(List<Tally> tallies) {
+        tallies.forEach(tally -> sums.putIfAbsent(tally.key(), tally));
+    }
+
     public void add(Section section) {
         add(section.bytes(), section.reader());
     }

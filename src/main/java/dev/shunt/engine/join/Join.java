@@ -35,15 +35,25 @@ public final class Join implements Layout {
         int width = left.width() + (kind.keepsRightColumns() ? right.width() : 0);
         // The side that can have many rows for a key is the better outer side, as only that can be scanned in pieces.
         boolean exchanged = kind == JoinKind.INNER && left.unique && !right.unique;
-        passes.add(new Pass(kind == JoinKind.FULL ? JoinKind.LEFT : kind, exchanged, condition, width));
+        passes.add(new Pass(kind == JoinKind.FULL ? JoinKind.LEFT : kind, exchanged, left, right, condition, width));
         if (kind == JoinKind.FULL) {
-            passes.add(new Pass(JoinKind.ANTI, true, condition, width));
+            passes.add(new Pass(JoinKind.ANTI, true, left, right, condition, width));
         }
     }
 
     /** Whether a row's position is its outer row's, and not its join key. */
     boolean splitsKeys() {
         return passes.size() == 1;
+    }
+
+    /** Whether a change of this side can give rows that depend on whether its key has others. */
+    boolean searches(Side side) {
+        for (Pass pass : passes) {
+            if (pass.kind() != JoinKind.INNER && side == (pass.exchanged() ? left : right)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The columns of the left store that the join reads. */
@@ -63,7 +73,7 @@ public final class Join implements Layout {
     /**
      * Finds the join's changes from its stores' changes, which the state must already hold.
      *
-     * @param wanted the join keys whose changes anyone will use
+     * @param wanted the join keys whose changes anyone will use, or null for all
      * @param reportsMoves whether to give rows that change only their position, which matters while a scan is under way
      */
     public void derive(
@@ -73,6 +83,7 @@ public final class Join implements Layout {
             Predicate<byte[]> wanted,
             boolean reportsMoves,
             Consumer<Change> output) {
-        new JoinDelta(this, state, reportsMoves, output).run(leftChanges, rightChanges, wanted);
+        new JoinDelta(this, state, reportsMoves, output, Math.max(leftChanges.size(), rightChanges.size()))
+                .run(leftChanges, rightChanges, wanted);
     }
 }

@@ -5,6 +5,7 @@ import dev.shunt.engine.row.KeyMap;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.storage.StateReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -15,9 +16,10 @@ final class JoinDelta {
     private final StateReader state;
     private final boolean reportsMoves;
     private final Consumer<Change> output;
-    private final KeyMap<Touched> touched = new KeyMap<>();
+    private final KeyMap<Touched> touched;
 
-    JoinDelta(Join join, StateReader state, boolean reportsMoves, Consumer<Change> output) {
+    JoinDelta(Join join, StateReader state, boolean reportsMoves, Consumer<Change> output, int changes) {
+        this.touched = new KeyMap<>(changes);
         this.reportsMoves = reportsMoves;
         this.join = join;
         this.state = state;
@@ -50,9 +52,10 @@ final class JoinDelta {
             if (change == null) {
                 continue;
             }
-            byte[] key = side.unique ? change.afterAt() : Keys.leading(change.afterAt(), join.keyWidth);
-            if (wanted.test(key)) {
-                inputOf(touched.computeIfAbsent(key, 0, key.length, Touched::new), side)
+            byte[] position = change.afterAt();
+            int length = side.unique ? position.length : Keys.lengthOf(position, join.keyWidth);
+            if (wanted == null || wanted.test(Arrays.copyOf(position, length))) {
+                inputOf(touched.computeIfAbsent(position, 0, length, Touched::new), side)
                         .add(change);
             }
         }
@@ -63,6 +66,7 @@ final class JoinDelta {
      * fetched for all keys at once. The rest are read only if someone asks.
      */
     private void findUntouched(Side side, Side other) {
+        boolean searched = join.searches(side);
         List<byte[]> keys = new ArrayList<>();
         List<KeyDelta.Input> inputs = new ArrayList<>();
         for (Touched key : touched.values()) {
@@ -70,19 +74,16 @@ final class JoinDelta {
             if (side.unique && !input.changes.isEmpty()) {
                 continue;
             }
-            if (side.fetchable && !inputOf(key, other).changes.isEmpty()) {
+            boolean needed = !inputOf(key, other).changes.isEmpty();
+            if (needed && side.fetchable) {
                 keys.add(key.key);
                 inputs.add(input);
-            } else {
+            } else if (needed || searched) {
                 input.untouched = Bucket.untouchedBy(input.changes, side, state, key.key);
             }
         }
         if (!keys.isEmpty()) {
-            byte[][] entries = side.fetch(state, keys);
-            for (int index = 0; index < entries.length; index++) {
-                KeyDelta.Input input = inputs.get(index);
-                input.untouched = side.untouched(state, keys.get(index), entries[index], input.changes);
-            }
+            side.fetchUntouched(state, keys, inputs);
         }
     }
 

@@ -2,7 +2,6 @@ package dev.shunt.engine.join;
 
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.expression.Evaluator;
-import java.util.Arrays;
 
 /**
  * Takes each row of the outer side through the rows of the inner side that have its key.
@@ -12,7 +11,7 @@ import java.util.Arrays;
  * @param condition null if equal keys suffice
  * @param width the number of columns in the result
  */
-record Pass(JoinKind kind, boolean exchanged, Evaluator condition, int width) {
+record Pass(JoinKind kind, boolean exchanged, Side left, Side right, Evaluator condition, int width) {
     boolean givesPairs() {
         return kind.keepsRightColumns();
     }
@@ -27,11 +26,9 @@ record Pass(JoinKind kind, boolean exchanged, Evaluator condition, int width) {
         if (outer == null || inner == null) {
             return null;
         }
-        Object[] left = exchanged ? inner : outer;
-        Object[] right = exchanged ? outer : inner;
-        Object[] row = new Object[left.length + right.length];
-        System.arraycopy(left, 0, row, 0, left.length);
-        System.arraycopy(right, 0, row, left.length, right.length);
+        Object[] row = new Object[left.width() + right.width()];
+        left.copy(exchanged ? inner : outer, row, 0);
+        right.copy(exchanged ? outer : inner, row, left.width());
         return condition == null || condition.test(row) ? row : null;
     }
 
@@ -40,11 +37,12 @@ record Pass(JoinKind kind, boolean exchanged, Evaluator condition, int width) {
     }
 
     Object[] alone(Object[] outer) {
-        if (!exchanged) {
-            return outer.length == width ? outer : Arrays.copyOf(outer, width);
-        }
         Object[] row = new Object[width];
-        System.arraycopy(outer, 0, row, width - outer.length, outer.length);
+        if (exchanged) {
+            right.copy(outer, row, left.width());
+        } else {
+            left.copy(outer, row, 0);
+        }
         return row;
     }
 }

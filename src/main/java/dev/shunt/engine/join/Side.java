@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiFunction;
 
 /** One side of a join: a store, filtered and projected. */
 final class Side {
@@ -27,8 +28,18 @@ final class Side {
 
     private final Projection projection;
 
+    /** A side that only picks columns is not projected: they are copied from the stored row into the joined one. */
+    private final boolean picksColumns;
+
+    private final int[] sources;
+
     Side(Source.Side side, Store store, int keyWidth) {
         this.projection = new Projection(side.filter(), side.columns(), Expression.ONE);
+        this.picksColumns = side.columns().stream().allMatch(Expression.Column.class::isInstance);
+        this.sources = new int[projection.width()];
+        Arrays.setAll(
+                sources,
+                column -> picksColumns ? ((Expression.Column) side.columns().get(column)).index() : column);
         if (store instanceof Store.Ranking) {
             throw new IllegalArgumentException("A rank depends on other rows: " + store.id());
         }
@@ -37,20 +48,27 @@ final class Side {
         this.fetchable = unique || (layout instanceof MultisetLayout index && index.hasHeadsBy(keyWidth));
     }
 
-    /** The entries of some join keys, on a side that is {@link #fetchable}. */
-    byte[][] fetch(StateReader state, List<byte[]> keys) {
-        return unique ? ((EntryLayout) layout).getAll(state, keys) : ((MultisetLayout) layout).heads(state, keys);
+    /** Reads the rows of some join keys at once, but for those that their changes put there. For a fetchable side. */
+    void fetchUntouched(StateReader state, List<byte[]> keys, List<KeyDelta.Input> inputs) {
+        if (layout instanceof EntryLayout entries) {
+            byte[][] values = entries.getAll(state, keys);
+            BiFunction<byte[], byte[], Object[]> decoder = entries.decoder();
+            for (int index = 0; index < values.length; index++) {
+                Object[] row = values[index] == null ? null : row(decoder.apply(keys.get(index), values[index]));
+                if (row != null) {
+                    inputs.get(index).untouched = Bucket.of(List.of(new Bucket.Copies(keys.get(index), row, 1)));
+                }
+            }
+            return;
+        }
+        byte[][] heads = ((MultisetLayout) layout).heads(state, keys);
+        for (int index = 0; index < heads.length; index++) {
+            KeyDelta.Input input = inputs.get(index);
+            input.untouched = untouched(state, keys.get(index), heads[index], input.changes);
+        }
     }
 
-    /** The rows of a fetched entry, but for those that the changes put there. */
-    Bucket untouched(StateReader state, byte[] key, byte[] entry, List<Change> changes) {
-        if (entry == null) {
-            return Bucket.EMPTY;
-        }
-        if (unique) {
-            Object[] row = row(((EntryLayout) layout).row(key, entry));
-            return row == null ? Bucket.EMPTY : Bucket.of(List.of(new Bucket.Copies(key, row, 1)));
-        }
+    private Bucket untouched(StateReader state, byte[] key, byte[] entry, List<Change> changes) {
         KeyHead head = new KeyHead(key, entry);
         if (head.isSpread()) {
             return Bucket.untouchedBy(changes, this, state, key);
@@ -86,9 +104,19 @@ final class Side {
         return projection.inputs();
     }
 
-    /** The side's row for a store's row, or null if that is absent or fails the filter. */
+    /** Null if the stored row is absent or fails the filter. Otherwise what {@link #copy} takes. */
     Object[] row(Object[] stored) {
-        return projection.weight(stored) == 0 ? null : projection.project(stored);
+        if (projection.weight(stored) == 0) {
+            return null;
+        }
+        return picksColumns ? stored : projection.project(stored);
+    }
+
+    /** Puts the side's columns into a joined row. */
+    void copy(Object[] row, Object[] joined, int start) {
+        for (int column = 0; column < sources.length; column++) {
+            joined[start + column] = row[sources[column]];
+        }
     }
 
     /** The side's change for a store's change, or null if it has none. */
@@ -98,9 +126,10 @@ final class Side {
             return null;
         }
         Object[] before = row(stored.before());
-        Object[] after = before != null && !stored.affects(projection.weightMask())
-                ? projection.projectAfter(stored, before)
-                : row(stored.after());
+        Object[] after = row(stored.after());
+        if (before == stored.before() && after == stored.after()) {
+            return stored;
+        }
         Change change = new Change(stored.beforeAt(), before, stored.afterAt(), after, stored.count());
         return change.isEmpty() && !(moved && after != null) ? null : change;
     }

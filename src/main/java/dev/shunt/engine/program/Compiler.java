@@ -16,6 +16,9 @@ import dev.shunt.engine.store.FedValues;
 import dev.shunt.engine.store.Layout;
 import dev.shunt.engine.store.Operator;
 import dev.shunt.engine.store.TableOperator;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
+import dev.shunt.expression.SharedCalls;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -71,10 +74,9 @@ final class Compiler {
     private SourceUse survey(Feed feed, StoreUse target) {
         Source source = feed.flow().source();
         SourceUse use = sources.computeIfAbsent(source, this::survey);
-        Projection projection = Projection.of(feed.flow());
-        use.feeds.add(new FeedUse(feed, target.index, inletOf(feed, target), projection));
+        use.feeds.add(new FeedUse(feed, target.index, inletOf(feed, target)));
         if (source instanceof Source.Stored(StoreId store)) {
-            use(store).needed.or(projection.inputs());
+            feed.flow().expressions().forEach(expression -> use(store).needed.or(Expressions.columns(expression)));
         }
         if (feed.fill().isPresent() && sourceOfFill.computeIfAbsent(feed.fill().getAsInt(), _ -> use) != use) {
             throw new IllegalArgumentException("Fill " + feed.fill().getAsInt() + " has two sources");
@@ -146,14 +148,18 @@ final class Compiler {
         List<FeedNode> live = new ArrayList<>();
         Map<Integer, FillNode> fills = new LinkedHashMap<>();
         BitSet scanned = new BitSet();
+        List<Expression> expressions = new ArrayList<>();
+        use.feeds.forEach(feedUse -> expressions.addAll(feedUse.feed().flow().expressions()));
+        SharedCalls shared = new SharedCalls(expressions);
         for (FeedUse feedUse : use.feeds) {
             Feed feed = feedUse.feed();
-            Projection projection = feedUse.projection();
+            Projection projection = Projection.of(feed.flow(), shared);
             StoreNode.Derived target = (StoreNode.Derived) nodes.get(feedUse.target());
             FeedNode node = new FeedNode(
                     target,
                     feedUse.inlet(),
                     projection.mask(),
+                    shared,
                     target.operator().feeder(feed, projection),
                     feed.fill().isPresent()
                                     && source instanceof Source.Stored(StoreId id)
@@ -213,5 +219,5 @@ final class Compiler {
         }
     }
 
-    private record FeedUse(Feed feed, int target, int inlet, Projection projection) {}
+    private record FeedUse(Feed feed, int target, int inlet) {}
 }

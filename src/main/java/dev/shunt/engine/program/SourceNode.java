@@ -5,6 +5,7 @@ import dev.shunt.engine.row.BatchProjection;
 import dev.shunt.engine.store.FedValues;
 import dev.shunt.engine.store.Feeder;
 import dev.shunt.engine.store.Layout;
+import dev.shunt.expression.SharedCalls;
 import java.util.List;
 import java.util.Optional;
 
@@ -33,10 +34,16 @@ public record SourceNode(Input input, List<FeedNode> feeds, List<FillNode> fills
      *
      * @param inlet the index of the target, or of one of its {@link FillInlet}s
      * @param mask the columns that the feed reads
+     * @param shared the calls that the source's feeds have in common. The feeder takes rows that are widened for them
      * @param batches present for a fill from a table
      */
     public record FeedNode(
-            StoreNode.Derived target, int inlet, long mask, Feeder feeder, Optional<BatchProjection> batches) {}
+            StoreNode.Derived target,
+            int inlet,
+            long mask,
+            SharedCalls shared,
+            Feeder feeder,
+            Optional<BatchProjection> batches) {}
 
     public record FillNode(int id, List<FeedNode> feeds) {}
 }

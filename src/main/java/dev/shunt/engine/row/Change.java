@@ -1,5 +1,7 @@
 package dev.shunt.engine.row;
 
+import dev.shunt.expression.SharedCalls;
+import java.math.BigDecimal;
 import java.util.Objects;
 
 /**
@@ -15,19 +17,37 @@ public final class Change {
     private final Object[] after;
     private final long count;
     private final long changedColumns;
+    private SharedCalls widenedFor;
+    private Change widened;
 
     /** {@code before} is null in an insert, and {@code after} in a delete. {@code count} is positive. */
     public Change(byte[] beforeAt, Object[] before, byte[] afterAt, Object[] after, long count) {
+        this(beforeAt, before, afterAt, after, count, difference(before, after));
+    }
+
+    private Change(byte[] beforeAt, Object[] before, byte[] afterAt, Object[] after, long count, long changedColumns) {
         this.beforeAt = beforeAt;
         this.before = before;
         this.afterAt = afterAt;
         this.after = after;
         this.count = count;
-        this.changedColumns = difference(before, after);
+        this.changedColumns = changedColumns;
     }
 
     public static Change at(byte[] position, Object[] before, Object[] after, long count) {
         return new Change(position, before, position, after, count);
+    }
+
+    /** The same change with room for its feeds' shared calls. All the feeds of its source get the same one. */
+    public Change widened(SharedCalls shared) {
+        if (shared.isEmpty()) {
+            return this;
+        }
+        if (widenedFor != shared) {
+            widened = new Change(beforeAt, shared.widen(before), afterAt, shared.widen(after), count, changedColumns);
+            widenedFor = shared;
+        }
+        return widened;
     }
 
     private static long difference(Object[] before, Object[] after) {
@@ -35,12 +55,25 @@ public final class Change {
             return before == null && after == null ? ColumnMask.NONE : ColumnMask.ALL;
         }
         long mask = ColumnMask.NONE;
-        for (int column = 0; column < before.length; column++) {
-            if (!Objects.equals(before[column], after[column])) {
+        // One may go on beyond the columns that are needed.
+        int width = Math.min(before.length, after.length);
+        for (int column = 0; column < width; column++) {
+            if (!same(before[column], after[column])) {
                 mask |= ColumnMask.of(column);
             }
         }
         return mask;
+    }
+
+    /** {@link Objects#equals}, with no virtual call for the classes that mostly change. */
+    public static boolean same(Object first, Object second) {
+        if (first == second) {
+            return true;
+        }
+        if (first instanceof Long integer) {
+            return integer.equals(second);
+        }
+        return first instanceof BigDecimal numeric ? numeric.equals(second) : Objects.equals(first, second);
     }
 
     public byte[] beforeAt() {

@@ -12,7 +12,7 @@ import java.util.function.Function;
 public final class KeyMap<V> {
     private static final int LEAST_CAPACITY = 8;
 
-    private final List<V> values = new ArrayList<>();
+    private final List<V> values;
     private byte[][] keys;
 
     /** Open addressing. A slot holds a hash in its upper half and an index plus one in its lower, or is zero. */
@@ -24,6 +24,7 @@ public final class KeyMap<V> {
 
     public KeyMap(int expectedSize) {
         keys = new byte[Math.max(LEAST_CAPACITY, 2 * Integer.highestOneBit(expectedSize))][];
+        values = new ArrayList<>(expectedSize);
         slots = new long[2 * keys.length];
     }
 

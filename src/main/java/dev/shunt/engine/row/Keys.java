@@ -19,11 +19,11 @@ public final class Keys {
 
     /** The number of bytes that the first {@code columns} columns take. */
     public static int lengthOf(byte[] key, int columns) {
-        ByteReader reader = new ByteReader(key);
+        int length = 0;
         for (int column = 0; column < columns; column++) {
-            KeyCodec.skip(reader);
+            length = KeyCodec.end(key, length);
         }
-        return reader.position();
+        return length;
     }
 
     /** The same for any bound of a scan, or -1 if it does not start with so many whole columns. */

@@ -4,8 +4,10 @@ import dev.shunt.dataflow.Flow;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
+import dev.shunt.expression.SharedCalls;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 
 /** A compiled filter and list of columns, which knows the input columns that each part reads. */
 public final class Projection {
@@ -18,8 +20,13 @@ public final class Projection {
     private final BitSet inputs;
 
     public Projection(Expression filter, List<Expression> columns, Expression copies) {
-        this.filter = filter.equals(Expression.TRUE) ? null : Evaluator.lenient(filter);
-        this.copies = copies.equals(Expression.ONE) ? null : Evaluator.lenient(copies);
+        this(filter, columns, copies, Evaluator::lenient);
+    }
+
+    private Projection(
+            Expression filter, List<Expression> columns, Expression copies, Function<Expression, Evaluator> compile) {
+        this.filter = filter.equals(Expression.TRUE) ? null : compile.apply(filter);
+        this.copies = copies.equals(Expression.ONE) ? null : compile.apply(copies);
         this.columns = new Evaluator[columns.size()];
         this.columnMasks = new long[columns.size()];
         this.inputs = new BitSet();
@@ -28,7 +35,7 @@ public final class Projection {
         this.weightMask = ColumnMask.reading(inputs);
         for (int column = 0; column < this.columns.length; column++) {
             BitSet read = Expressions.columns(columns.get(column));
-            this.columns[column] = Evaluator.lenient(columns.get(column));
+            this.columns[column] = compile.apply(columns.get(column));
             columnMasks[column] = ColumnMask.reading(read);
             inputs.or(read);
         }
@@ -37,6 +44,11 @@ public final class Projection {
 
     public static Projection of(Flow flow) {
         return new Projection(flow.filter(), flow.columns(), flow.copies());
+    }
+
+    /** One that takes only rows which {@code shared} has widened. */
+    public static Projection of(Flow flow, SharedCalls shared) {
+        return new Projection(flow.filter(), flow.columns(), flow.copies(), shared::lenient);
     }
 
     public int width() {
@@ -79,13 +91,13 @@ public final class Projection {
     }
 
     public Object column(int column, Object[] row) {
-        return columns[column].evaluate(row);
+        return Evaluator.valueOf(columns[column], row);
     }
 
     public Object[] project(Object[] row) {
         Object[] result = new Object[columns.length];
         for (int column = 0; column < result.length; column++) {
-            result[column] = columns[column].evaluate(row);
+            result[column] = column(column, row);
         }
         return result;
     }
@@ -95,7 +107,7 @@ public final class Projection {
         Object[] result = projectedBefore.clone();
         for (int column = 0; column < result.length; column++) {
             if (change.affects(columnMasks[column])) {
-                result[column] = columns[column].evaluate(change.after());
+                result[column] = column(column, change.after());
             }
         }
         return result;

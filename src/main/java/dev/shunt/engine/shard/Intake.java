@@ -10,13 +10,15 @@ import java.util.List;
 import java.util.Optional;
 
 /** Finds the tallies that a level's stores apply now: those that arrived, less what is spooled, and what is drained. */
-record Intake(Shard shard, FillScans fills, Inbox inbox, boolean fillingAbove) {
+record Intake(Shard shard, FillScans fills, Inbox inbox, Outgoing outgoing, boolean fillingAbove) {
     List<Tally> take(StoreNode.Derived store) {
         List<Section> direct = inbox.take(store.index());
+        List<Tally> kept = outgoing.takeKept(store);
         if (direct.isEmpty() && store.fillInlets().isEmpty()) {
-            return List.of();
+            return kept;
         }
-        Sums sums = new Sums(store.operator(), tallies(direct));
+        Sums sums = new Sums(store.operator(), kept.size() + tallies(direct));
+        sums.startWith(kept);
         direct.forEach(sums::add);
         store.fillInlets().forEach(inlet -> take(store, inlet, sums));
         return sums.tallies();

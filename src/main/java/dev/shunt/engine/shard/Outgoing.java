@@ -9,7 +9,10 @@ import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.KeyMap;
 import dev.shunt.engine.store.Feeder;
 import dev.shunt.engine.store.Tally;
+import dev.shunt.topology.ShardId;
 import dev.shunt.value.ByteWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -25,12 +28,23 @@ final class Outgoing {
 
     private final Program program;
     private final List<KeyMap<Tally>> talliesByInlet;
+
+    /** How many tallies each inlet had when it was last shipped, so that its table need not grow. */
+    private final int[] lastSizes;
+
+    private final ShardId own;
     private final int shardCount;
+
+    /** The tallies for this very shard, by their store's index. Most stores are spread as their sources are. */
+    private final Int2ObjectMap<List<Tally>> kept = new Int2ObjectOpenHashMap<>();
+
     private final Packer[] packersByLevel;
     private final BitSet levels = new BitSet();
     private final ByteWriter scratch = new ByteWriter();
 
-    Outgoing(Program program, int shardCount) {
+    Outgoing(Program program, ShardId own, int shardCount, int[] lastSizes) {
+        this.lastSizes = lastSizes;
+        this.own = own;
         this.shardCount = shardCount;
         this.packersByLevel = new Packer[program.levels().size()];
         this.program = program;
@@ -45,7 +59,7 @@ final class Outgoing {
             Change passed = cursor.finished() ? change : behind(change, cursor);
             if (passed != null && passed.affects(feed.mask())) {
                 tallies = tallies == null ? talliesOf(feed) : tallies;
-                feeder.add(passed, tallies, scratch);
+                feeder.add(passed.widened(feed.shared()), tallies, scratch);
                 if (tallies.values().size() >= MOST_TALLIES) {
                     pack(feed.target(), feed.inlet());
                     tallies = new KeyMap<>(MOST_TALLIES);
@@ -68,7 +82,7 @@ final class Outgoing {
 
     private KeyMap<Tally> talliesOf(FeedNode feed) {
         if (talliesByInlet.get(feed.inlet()) == null) {
-            talliesByInlet.set(feed.inlet(), new KeyMap<>());
+            talliesByInlet.set(feed.inlet(), new KeyMap<>(lastSizes[feed.inlet()]));
             levels.set(feed.target().level());
         }
         return talliesByInlet.get(feed.inlet());
@@ -99,9 +113,19 @@ final class Outgoing {
         return new BatchTallies(feed, packerFor(feed.target()));
     }
 
+    /** What shipping held back for a store. The tallies have distinct keys, and none is empty. */
+    List<Tally> takeKept(StoreNode store) {
+        List<Tally> tallies = kept.remove(store.index());
+        return tallies == null ? List.of() : tallies;
+    }
+
     List<Parcel> ship(int level) {
         for (StoreNode store : program.levels().get(level).stores()) {
-            pack(store, store.index());
+            KeyMap<Tally> tallies = talliesByInlet.set(store.index(), null);
+            if (tallies != null) {
+                lastSizes[store.index()] = tallies.values().size();
+                kept.put(store.index(), packerFor(store).addForOthers(own.number(), store, tallies.values()));
+            }
             if (store instanceof StoreNode.Derived derived) {
                 derived.fillInlets().forEach(inlet -> pack(store, inlet.index()));
             }

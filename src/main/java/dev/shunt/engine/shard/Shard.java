@@ -30,6 +30,7 @@ public final class Shard {
 
     final Map<StoreId, Long> rowsWrittenByTable = new HashMap<>();
     private final Int2LongOpenHashMap rowsBeyondEntries = new Int2LongOpenHashMap();
+    int[] lastTallies;
     private Program program;
 
     /** The spaces of each fork and of each store with a fill, by the store's number. */
@@ -74,6 +75,7 @@ public final class Shard {
             }
         }
         cursors.retain(next.fillLevels().keySet());
+        lastTallies = new int[next.inletCount()];
         program = next;
     }
 

@@ -44,7 +44,7 @@ public final class ShardEpoch {
     ShardEpoch(Shard shard, Program program, FillBudget budget) {
         this.shard = shard;
         this.program = program;
-        this.outgoing = new Outgoing(program, shard.shardCount);
+        this.outgoing = new Outgoing(program, shard.id, shard.shardCount, shard.lastTallies);
         this.fills = new FillScans(shard.id, shard.state, shard.spaces, shard.cursors, outgoing, budget);
         this.writtenBefore = shard.migrationWrites();
         this.unfilledLevels = shard.unfilledLevels();
@@ -72,7 +72,7 @@ public final class ShardEpoch {
 
     /** Any other level, given all that the shards sent to this one for it. */
     public void runLevel(int level, List<Parcel> parcels, boolean fillingAbove) {
-        Intake intake = new Intake(shard, fills, new Inbox(parcels), fillingAbove);
+        Intake intake = new Intake(shard, fills, new Inbox(parcels), outgoing, fillingAbove);
         for (StoreNode node : program.levels().get(level).stores()) {
             if (node instanceof StoreNode.Derived derived) {
                 apply(derived, intake.take(derived));
@@ -137,7 +137,14 @@ public final class ShardEpoch {
                         rowsChanged += batch.size();
                         feed(source, batch);
                     });
-                    joined.join().derive(shard.state, left, right, furthest::passed, isScanning(source), batcher);
+                    joined.join()
+                            .derive(
+                                    shard.state,
+                                    left,
+                                    right,
+                                    furthest.finished() ? null : furthest::passed,
+                                    isScanning(source),
+                                    batcher);
                     batcher.flush();
                 }
             }

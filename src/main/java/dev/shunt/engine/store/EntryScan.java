@@ -2,9 +2,10 @@ package dev.shunt.engine.store;
 
 import dev.shunt.engine.row.RowScan;
 import dev.shunt.storage.StateReader;
+import java.util.function.BiFunction;
 
 final class EntryScan implements RowScan {
-    private final EntryLayout layout;
+    private final BiFunction<byte[], byte[], Object[]> decoder;
     private final StateReader.Entries entries;
     private final long limit;
     private long entriesRead;
@@ -13,7 +14,7 @@ final class EntryScan implements RowScan {
     private Object[] row;
 
     EntryScan(EntryLayout layout, StateReader.Entries entries, long limit) {
-        this.layout = layout;
+        this.decoder = layout.decoder();
         this.entries = entries;
         this.limit = limit;
     }
@@ -27,7 +28,7 @@ final class EntryScan implements RowScan {
                 return false;
             }
             entriesRead++;
-            row = layout.row(position, entries.value());
+            row = decoder.apply(position, entries.value());
             if (row != null) {
                 return true;
             }

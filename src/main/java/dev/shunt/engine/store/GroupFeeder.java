@@ -77,11 +77,16 @@ final class GroupFeeder implements Feeder {
         if (copies == 0) {
             return;
         }
-        GroupTally tally = tallyOf(change.after(), tallies, scratch);
+        GroupTally tally = null;
         for (int index = 0; index < accumulators.length; index++) {
             if (change.affects(accumulatorMasks[index])) {
-                tally.add(accumulators[index], projection.column(keyWidth + index, change.before()), -copies);
-                tally.add(accumulators[index], projection.column(keyWidth + index, change.after()), copies);
+                Object before = projection.column(keyWidth + index, change.before());
+                Object after = projection.column(keyWidth + index, change.after());
+                if (!Change.same(before, after)) {
+                    tally = tally == null ? tallyOf(change.after(), tallies, scratch) : tally;
+                    tally.add(accumulators[index], before, -copies);
+                    tally.add(accumulators[index], after, copies);
+                }
             }
         }
     }

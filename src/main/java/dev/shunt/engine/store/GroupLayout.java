@@ -8,6 +8,7 @@ import dev.shunt.value.ByteReader;
 import dev.shunt.value.KeyCodec;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiFunction;
 
 final class GroupLayout implements EntryLayout {
     private final int space;
@@ -53,9 +54,16 @@ final class GroupLayout implements EntryLayout {
 
     @Override
     public Object[] row(byte[] key, byte[] value) {
+        return decoder().apply(key, value);
+    }
+
+    @Override
+    public BiFunction<byte[], byte[], Object[]> decoder() {
         GroupRecord record = newRecord();
-        record.open(value);
-        return record.hasRow() ? row(key, record) : null;
+        return (key, value) -> {
+            record.open(value);
+            return record.hasRow() ? row(key, record) : null;
+        };
     }
 
     Object[] row(byte[] key, GroupRecord record) {

@@ -26,6 +26,10 @@ final class GroupRecord {
     private final int[] fieldStart;
     private final int[] valueStart;
     private final int[] fieldEnd;
+
+    /** The value of each field of the INTEGER form. */
+    private final long[] integers;
+
     private byte[] bytes;
 
     GroupRecord(int[] ids, Kind[] kinds) {
@@ -35,6 +39,7 @@ final class GroupRecord {
         this.fieldStart = new int[ids.length];
         this.valueStart = new int[ids.length];
         this.fieldEnd = new int[ids.length];
+        this.integers = new long[ids.length];
     }
 
     static int[] ids(List<Accumulator> accumulators) {
@@ -60,14 +65,16 @@ final class GroupRecord {
             int form = (int) (tag & ((1 << FORM_BITS) - 1));
             int length = form == EXTREMES ? reader.readVarInt() : 0;
             int payload = reader.position();
+            long integer = 0;
             switch (form) {
-                case INTEGER -> reader.readVarLong();
+                case INTEGER -> integer = reader.readSignedVarLong();
                 case NUMERIC -> RowCodec.skip(reader);
                 default -> reader.skip(length);
             }
             int accumulator = positionOf((int) (tag >>> FORM_BITS), expected);
             if (accumulator != ABSENT) {
                 forms[accumulator] = form;
+                integers[accumulator] = integer;
                 fieldStart[accumulator] = start;
                 valueStart[accumulator] = payload;
                 fieldEnd[accumulator] = reader.position();
@@ -92,7 +99,7 @@ final class GroupRecord {
     }
 
     long integer(int accumulator) {
-        return fieldStart[accumulator] == ABSENT ? 0 : reader(accumulator).readSignedVarLong();
+        return fieldStart[accumulator] == ABSENT ? 0 : integers[accumulator];
     }
 
     /** A Long, unless the total is too large for one. */

@@ -4,6 +4,7 @@ import dev.shunt.dataflow.Accumulator.Kind;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.LongForm;
+import dev.shunt.value.Numerics;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.vector.Vector;
 import java.math.BigDecimal;
@@ -45,7 +46,7 @@ final class GroupTally extends Tally {
                 }
             }
             case NUMERIC_TOTAL ->
-                addNumeric(
+                addToNumericTotal(
                         accumulator,
                         value instanceof Long integer ? BigDecimal.valueOf(integer) : (BigDecimal) value,
                         copies);
@@ -67,14 +68,31 @@ final class GroupTally extends Tally {
         }
     }
 
+    private void addToNumericTotal(int accumulator, BigDecimal value, long copies) {
+        if (Math.abs(copies) == 1 && Numerics.isCompact(value) && LongForm.numeric(value.scale()) != null) {
+            addDigits(accumulator, copies * Numerics.unscaled(value), value.scale());
+        } else {
+            addNumeric(accumulator, value, copies);
+        }
+    }
+
+    /** Adds to a NUMERIC total, at the greater of the two scales if a long can hold that. */
     private void addDigits(int accumulator, long digits, int scale) {
         scales = scales == null ? new byte[kinds.length] : scales;
-        if (integers[accumulator] == 0 || (scales[accumulator] == scale && canAdd(integers[accumulator], digits))) {
-            scales[accumulator] = (byte) scale;
-            integers[accumulator] += digits;
-        } else {
-            addNumeric(accumulator, BigDecimal.valueOf(digits, scale), 1);
+        long held = integers[accumulator];
+        int heldScale = held == 0 ? scale : scales[accumulator];
+        int shift = Math.abs(scale - heldScale);
+        if (shift <= Numerics.COMPACT_DIGITS) {
+            long coarse = scale < heldScale ? digits : held;
+            long fine = scale < heldScale ? held : digits;
+            long factor = Numerics.powerOfTen(shift);
+            if (isExact(coarse, factor) && canAdd(coarse * factor, fine)) {
+                integers[accumulator] = coarse * factor + fine;
+                scales[accumulator] = (byte) Math.max(scale, heldScale);
+                return;
+            }
         }
+        addNumeric(accumulator, BigDecimal.valueOf(digits, scale), 1);
     }
 
     private static boolean isExact(long value, long copies) {

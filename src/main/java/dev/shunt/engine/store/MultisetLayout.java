@@ -41,6 +41,11 @@ public final class MultisetLayout implements Layout {
         return state.getAll(space, keys);
     }
 
+    /** Whether a row as it was fed, which may be null, can stand for the decoded one. */
+    boolean suffices(Object[] fed) {
+        return fed != null && fed.length >= needed.width();
+    }
+
     /** Decodes the row that follows the key in a position. */
     public Object[] row(byte[] position, int keyLength) {
         ByteReader reader = new ByteReader(position, keyLength);

@@ -53,7 +53,7 @@ final class MultisetOperator implements Operator {
         private byte[] key;
 
         /** A row that came or went, and waits for one to be paired with. */
-        private byte[] unpaired;
+        private RowTally unpaired;
 
         private long unpairedCopies;
 
@@ -90,7 +90,7 @@ final class MultisetOperator implements Operator {
                     KeyHead.writeRow(writer, position, key.length, position.length, after);
                     rows++;
                 }
-                report(position, before, after);
+                report(tally, before, after);
             }
             for (; hasRow; hasRow = head.next(), rows++) {
                 head.copyRow(writer);
@@ -118,7 +118,7 @@ final class MultisetOperator implements Operator {
                 long after = before + tally.count();
                 Counts.store(state, layout.space, tally.key(), after);
                 rows += (after == 0 ? 0 : 1) - (before == 0 ? 0 : 1);
-                report(tally.key(), before, after);
+                report(tally, before, after);
             }
             if (rows != head.spreadRows()) {
                 KeyHead.writeStart(writer, rows);
@@ -138,19 +138,19 @@ final class MultisetOperator implements Operator {
          * An update arrives as a delete and an insert. In the order of their bytes the two are mostly neighbours, so
          * they are paired again. Any pairing within one key is right; a good one lets the change stop sooner.
          */
-        private void report(byte[] position, long before, long after) {
+        private void report(RowTally tally, long before, long after) {
             long shown = Math.max(after, 0) - Math.max(before, 0);
             if (shown == 0) {
                 return;
             }
             if (unpaired != null && unpairedCopies == -shown) {
-                byte[] gone = shown < 0 ? position : unpaired;
-                byte[] come = shown < 0 ? unpaired : position;
-                changes.add(new Change(gone, row(gone), come, row(come), Math.abs(shown)));
+                RowTally gone = shown < 0 ? tally : unpaired;
+                RowTally come = shown < 0 ? unpaired : tally;
+                changes.add(new Change(gone.key(), row(gone), come.key(), row(come), Math.abs(shown)));
                 unpaired = null;
             } else {
                 reportUnpaired();
-                unpaired = position;
+                unpaired = tally;
                 unpairedCopies = shown;
             }
         }
@@ -159,14 +159,14 @@ final class MultisetOperator implements Operator {
             if (unpaired != null) {
                 changes.add(
                         unpairedCopies > 0
-                                ? Change.at(unpaired, null, row(unpaired), unpairedCopies)
-                                : Change.at(unpaired, row(unpaired), null, -unpairedCopies));
+                                ? Change.at(unpaired.key(), null, row(unpaired), unpairedCopies)
+                                : Change.at(unpaired.key(), row(unpaired), null, -unpairedCopies));
                 unpaired = null;
             }
         }
 
-        private Object[] row(byte[] position) {
-            return layout.row(position, key.length);
+        private Object[] row(RowTally tally) {
+            return layout.suffices(tally.row()) ? tally.row() : layout.row(tally.key(), key.length);
         }
     }
 }

@@ -56,6 +56,6 @@ record RowFeeder(Projection projection, BiConsumer<ByteWriter, Object[]> entryKe
     private void count(Object[] row, long copies, KeyMap<Tally> tallies, ByteWriter scratch) {
         scratch.reset();
         entryKey.accept(scratch, row);
-        ((RowTally) tallies.computeIfAbsent(scratch.array(), 0, scratch.size(), RowTally::new)).add(copies);
+        ((RowTally) tallies.computeIfAbsent(scratch.array(), 0, scratch.size(), RowTally::new)).add(row, copies);
     }
 }

@@ -7,6 +7,9 @@ import dev.shunt.value.ByteWriter;
 final class RowTally extends Tally {
     private long count;
 
+    /** The row, if it was fed on this shard, so that it need not be decoded again. */
+    private Object[] row;
+
     RowTally(byte[] key) {
         super(key);
     }
@@ -15,7 +18,13 @@ final class RowTally extends Tally {
         return count;
     }
 
-    void add(long copies) {
+    /** Null if only the key has it. */
+    Object[] row() {
+        return row;
+    }
+
+    void add(Object[] fed, long copies) {
+        row = fed;
         count += copies;
     }
 

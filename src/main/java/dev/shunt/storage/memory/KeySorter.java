@@ -1,25 +1,28 @@
 package dev.shunt.storage.memory;
 
+import dev.shunt.storage.run.Cursor;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /**
- * Sorts the addresses of entries with distinct keys. It skips the bytes that all keys share, packs the next four into a
+ * Sorts the addresses of entries with distinct keys. It skips the bytes that all keys share, packs the next few into a
  * long with the entry's position, sorts the longs, and does the same for each group of ties. So each key is visited a
  * few times, and not once for each comparison.
  */
 final class KeySorter {
-    private static final int DIGIT_BYTES = 4;
-    private static final int POSITION_BITS = 28;
     private static final int LENGTH_BITS = 3;
     private static final int FEW = 8;
 
     private final EntryPages pages;
     private final int[] addresses;
+    private final int positionBits;
+    private final int digitBytes;
 
     private KeySorter(EntryPages pages, int[] addresses) {
         this.pages = pages;
         this.addresses = addresses;
+        this.positionBits = Integer.SIZE - Integer.numberOfLeadingZeros(addresses.length);
+        this.digitBytes = (Long.SIZE - 1 - positionBits - LENGTH_BITS) / Byte.SIZE;
     }
 
     static void sort(EntryPages pages, int[] addresses) {
@@ -43,13 +46,13 @@ final class KeySorter {
             int depth = sharedBytes(from, to, known);
             for (int i = from; i < to; i++) {
                 unsorted[i] = addresses[i];
-                digits[i] = digit(addresses[i], depth) << POSITION_BITS | i;
+                digits[i] = digit(addresses[i], depth) << positionBits | i;
             }
             Arrays.sort(digits, from, to);
             for (int i = from; i < to; i++) {
-                addresses[i] = unsorted[(int) digits[i] & ((1 << POSITION_BITS) - 1)];
+                addresses[i] = unsorted[(int) digits[i] & ((1 << positionBits) - 1)];
             }
-            splitTies(digits, from, to, depth + DIGIT_BYTES, groups);
+            splitTies(digits, from, to, depth + digitBytes, groups);
         }
     }
 
@@ -57,7 +60,7 @@ final class KeySorter {
         int start = from;
         while (start < to) {
             int end = start + 1;
-            while (end < to && digits[end] >>> POSITION_BITS == digits[start] >>> POSITION_BITS) {
+            while (end < to && digits[end] >>> positionBits == digits[start] >>> positionBits) {
                 end++;
             }
             if (end - start <= FEW) {
@@ -91,11 +94,8 @@ final class KeySorter {
     private long digit(int address, int depth) {
         byte[] page = pages.page(address);
         int from = EntryPages.keyFrom(address) + depth;
-        int length = Math.min(DIGIT_BYTES, pages.keyLength(address) - depth);
-        long digit = 0;
-        for (int i = 0; i < DIGIT_BYTES; i++) {
-            digit = digit << Byte.SIZE | (i < length ? page[from + i] & 0xFF : 0);
-        }
+        int length = Math.min(digitBytes, pages.keyLength(address) - depth);
+        long digit = Cursor.leadingBytes(page, from, from + length) >>> (Long.SIZE - Byte.SIZE * digitBytes);
         return digit << LENGTH_BITS | length;
     }
 

@@ -1,5 +1,8 @@
 package dev.shunt.storage.run;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -7,12 +10,17 @@ import java.util.Arrays;
  * source, and is valid until the next step.
  */
 public abstract class Cursor implements AutoCloseable {
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
     private byte[] bytes;
     private int keyFrom;
     private int keyTo;
     private int valueFrom;
     private int valueTo;
     private boolean deleted;
+
+    /** The key's first eight bytes, padded with zeros. They decide most comparisons. */
+    private long keyStart;
 
     /** Steps to the next entry. Once this has returned false, it is not called again. */
     public abstract boolean next();
@@ -31,12 +39,27 @@ public abstract class Cursor implements AutoCloseable {
         this.valueFrom = keyTo;
         this.valueTo = valueTo;
         this.deleted = deleted;
+        this.keyStart = leadingBytes(bytes, keyFrom, keyTo);
     }
 
     /** Shows another cursor's entry, without the first {@code skipped} bytes of its value. */
     protected final void show(Cursor source, int skipped, boolean deleted) {
         show(source.bytes, source.keyFrom, source.keyTo, source.valueTo, deleted);
         valueFrom = source.valueFrom + skipped;
+    }
+
+    /** The first eight bytes of a part of an array, padded with zeros. Parts whose numbers differ are ordered by them. */
+    public static long leadingBytes(byte[] bytes, int from, int to) {
+        int length = to - from;
+        if (from + Long.BYTES <= bytes.length) {
+            long word = (long) LONG.get(bytes, from);
+            return length >= Long.BYTES ? word : word & ~(-1L >>> (Byte.SIZE * length));
+        }
+        long word = 0;
+        for (int index = 0; index < Long.BYTES; index++) {
+            word = word << Byte.SIZE | (index < length ? bytes[from + index] & 0xFF : 0);
+        }
+        return word;
     }
 
     public final boolean deleted() {
@@ -68,6 +91,12 @@ public abstract class Cursor implements AutoCloseable {
     }
 
     public final int compareKey(Cursor other) {
+        if (keyStart != other.keyStart) {
+            return Long.compareUnsigned(keyStart, other.keyStart);
+        }
+        if (keyLength() <= Long.BYTES && other.keyLength() <= Long.BYTES) {
+            return keyLength() - other.keyLength();
+        }
         return Arrays.compareUnsigned(bytes, keyFrom, keyTo, other.bytes, other.keyFrom, other.keyTo);
     }
 
