@@ -39,14 +39,15 @@ import java.util.stream.Stream;
  * Loads a workload into three shards on real storage in one JVM, builds its graph and applies its changes under
  * traffic. It prints CPU seconds, which a busy machine distorts less than it does time. The arguments are the
  * workload's folder, its rows, an empty folder, the size of a piece, and how many changes to apply. With
- * {@code -Dscatter=true} keys arrive in random order, and {@code -Dchanges} sets the writes of an epoch.
+ * {@code -Dscatter=true} keys arrive in random order, {@code -Dchanges} sets the writes of an epoch, and {@code -Dsteady}
+ * the epochs of steady traffic.
  */
 final class FillBenchmark {
     private static final PlanOptions OPTIONS = new PlanOptions(false, false, true, Optional.empty());
     private static final int SHARDS = 3;
     private static final int LOADED_EACH_EPOCH = 50_000;
     private static final int CHANGES_EACH_EPOCH = Integer.getInteger("changes", 2_000);
-    private static final int STEADY_EPOCHS = 100;
+    private static final int STEADY_EPOCHS = Integer.getInteger("steady", 100);
     private static final int POINT_READS = 20_000;
     private static final boolean SCATTER = Boolean.getBoolean("scatter");
 
