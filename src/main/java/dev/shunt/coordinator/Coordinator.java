@@ -42,6 +42,7 @@ final class Coordinator {
     private final Pace pace;
     private final Generations generations;
     private final WriteIntake writes;
+    private final LoadKeeper loads;
     private final ReadPoints reads;
     private final Layouts layouts;
     private final Migrations migrations;
@@ -58,6 +59,7 @@ final class Coordinator {
         layouts = new Layouts(term, surroundings.background());
         generations = new Generations(term, roster, pace);
         writes = new WriteIntake(term, roster, pace, generations);
+        loads = new LoadKeeper(term, roster);
         reads = new ReadPoints(term, generations);
         var surveyor = new Surveyor(term, roster, pace.meter());
         var admissions = new Admissions(term, surveyor, surroundings.planner(), surroundings.background());
@@ -89,6 +91,10 @@ final class Coordinator {
 
     CompletableFuture<WriteResult> write(WritePart part) {
         return writes.submit(part);
+    }
+
+    CompletableFuture<ToCoordinator.Routes> route(ToCoordinator.FindRoutes request) {
+        return loads.route(request);
     }
 
     CompletableFuture<ToCoordinator.Frontier> frontier(ToCoordinator.FindFrontier request) {
@@ -139,6 +145,7 @@ final class Coordinator {
         monitor.review();
         generations.review(reads.isWaitingForWrites());
         writes.review();
+        loads.review();
         reads.review();
     }
 }

@@ -51,6 +51,9 @@ public final class CoordinatorService implements Ledger.Leadership {
                         .orElseGet(() -> CompletableFuture.completedFuture(
                                 new WriteResult.NotTaken(WriteResult.Reason.NOT_COORDINATOR)))));
         transport.serve(
+                ToCoordinator.ROUTES,
+                (_, request) -> loop.submit(() -> current().route(request)));
+        transport.serve(
                 ToCoordinator.FRONTIER,
                 (_, request) -> loop.submit(() -> current().frontier(request)));
         transport.serve(

@@ -193,7 +193,12 @@ final class EpochDriver {
                 input -> crew.order(
                         ToWorker.RUN,
                         (node, fence) -> new ToWorker.RunEpoch(
-                                fence, epoch, input.dataflow(), input.changes().get(node), piece),
+                                fence,
+                                epoch,
+                                input.dataflow(),
+                                input.writes().get(node),
+                                work.writes().endsTransaction(),
+                                piece),
                         done));
     }
 

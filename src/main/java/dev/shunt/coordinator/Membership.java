@@ -138,11 +138,12 @@ final class Membership {
             return false;
         }
         ClusterShape next = term.shape().with(node, Standing.MEMBER);
-        return next.shards().stream().allMatch(shard -> {
-            List<NodeId> placed = term.state().placement().of(shard);
-            return (!placed.contains(node) || roster.holds(node, shard))
-                    && next.isDurable(roster.holders(shard, placed));
-        });
+        return term.ledger().filesAreDurableIn(next)
+                && next.shards().stream().allMatch(shard -> {
+                    List<NodeId> placed = term.state().placement().of(shard);
+                    return (!placed.contains(node) || roster.holds(node, shard))
+                            && next.isDurable(roster.holders(shard, placed));
+                });
     }
 
     /** What must still happen before the loss of this node would cost nothing. */
@@ -162,6 +163,9 @@ final class Membership {
         }
         if (term.state().generation().leaders().contains(node) || !generations.isServing()) {
             return Optional.of("other nodes to lead its shards");
+        }
+        if (!term.ledger().filesAreDurableIn(term.shape().with(node, Standing.REMOVED))) {
+            return Optional.of("a checkpoint to take in the loads whose files it holds");
         }
         SortedSet<NodeId> seats = term.log().seats();
         SortedSet<NodeId> caughtUp = term.log().seatsCaughtUp();

@@ -94,7 +94,8 @@ final class Prober {
                 state.published().version(),
                 retention,
                 assigned,
-                repairs);
+                repairs,
+                term.ledger().keptFiles());
     }
 
     /** The last replica is the least likely to be busy leading. */

@@ -1,5 +1,6 @@
 package dev.shunt.coordinator;
 
+import dev.shunt.ledger.Journal;
 import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.Report;
@@ -34,6 +35,9 @@ final class Roster {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
     private static final Duration GRACE_IN_FAILOVER = Duration.ofMillis(200);
+
+    /** Room for the log, a checkpoint and a compaction, all of which must go on for space ever to be freed. */
+    private static final long LEAST_FREE_DISK_BYTES = 256 << 20;
 
     private final Term term;
     private final Duration startedAt;
@@ -158,6 +162,14 @@ final class Roster {
                                     node -> !term.state().generation().leaders().contains(node))));
         }
         return usable;
+    }
+
+    /** Whether any node would be short of room after {@code moreBytes}. */
+    boolean isDiskFull(long moreBytes) {
+        Journal journal = term.state().journal();
+        return up.entrySet().stream()
+                .anyMatch(node -> node.getValue().pressure().freeDiskBytes()
+                        < LEAST_FREE_DISK_BYTES + journal.reservedDiskBytes(node.getKey()) + moreBytes);
     }
 
     double unsavedPressure() {

@@ -1,7 +1,7 @@
 package dev.shunt.coordinator;
 
-import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Step;
+import dev.shunt.protocol.Manifest;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
 import dev.shunt.protocol.WriteResult.Reason;
@@ -24,13 +24,15 @@ final class WriteIntake {
 
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
     private static final Duration ABANDON_AFTER = Duration.ofSeconds(20);
-    /** Room for the log, a checkpoint and a compaction, all of which must go on for space ever to be freed. */
-    private static final long LEAST_FREE_DISK_BYTES = 256 << 20;
 
     /** A transaction is admitted with its first piece, which reserves the room for all. */
     private record Waiting(WritePart part, boolean admitted, Duration since, CompletableFuture<WriteResult> result) {
         long reservation() {
             return admitted ? 0 : part.totalBytes();
+        }
+
+        long filedRows() {
+            return part.load().map(Manifest::rows).orElse(0L);
         }
     }
 
@@ -42,6 +44,7 @@ final class WriteIntake {
     private final Map<WritePart.Id, Duration> lastPieceAt = new HashMap<>();
     private int entriesInFlight;
     private long bytesInFlight;
+    private long filedRowsInFlight;
 
     WriteIntake(Term term, Roster roster, Pace pace, Generations generations) {
         this.generations = generations;
@@ -74,7 +77,8 @@ final class WriteIntake {
         }
         queue.removeIf(waiting -> !waiting.admitted
                 && term.loop().since(waiting.since).compareTo(LONGEST_WAIT) > 0
-                && waiting.result.complete(new WriteResult.NotTaken(isDiskFull() ? Reason.DISK_FULL : Reason.BEHIND)));
+                && waiting.result.complete(
+                        new WriteResult.NotTaken(roster.isDiskFull(0) ? Reason.DISK_FULL : Reason.BEHIND)));
         abandonStalled();
     }
 
@@ -94,12 +98,13 @@ final class WriteIntake {
     }
 
     private List<Waiting> nextBatch() {
-        boolean open =
-                term.ledger().unpublishedRows() < pace.unpublishedRows(!generations.isServing()) && !isDiskFull();
+        boolean open = term.ledger().unpublishedRows() < pace.unpublishedRows(!generations.isServing())
+                && !roster.isDiskFull(0);
         long held = term.ledger().heldBytes() + bytesInFlight;
+        long filedRows = 0;
         var batch = new ArrayList<Waiting>();
         for (long size = 0;
-                size < ENTRY_BYTES && !queue.isEmpty();
+                size < ENTRY_BYTES && !queue.isEmpty() && !isLoading(filedRows);
                 size += batch.getLast().part.size()) {
             Waiting next = queue.getFirst();
             if (!next.admitted
@@ -107,6 +112,7 @@ final class WriteIntake {
                 break;
             }
             held += next.reservation();
+            filedRows += next.filedRows();
             batch.add(queue.removeFirst());
         }
         return batch;
@@ -115,11 +121,14 @@ final class WriteIntake {
     private void append(List<Waiting> batch) {
         List<WritePart> parts = batch.stream().map(Waiting::part).toList();
         long bytes = batch.stream().mapToLong(Waiting::reservation).sum();
+        long filedRows = batch.stream().mapToLong(Waiting::filedRows).sum();
         entriesInFlight++;
+        filedRowsInFlight += filedRows;
         bytesInFlight += bytes;
         Runnable landed = () -> {
             entriesInFlight--;
             bytesInFlight -= bytes;
+            filedRowsInFlight -= filedRows;
         };
         term.await(
                 term.append(new Step.AcceptWrites(parts)),
@@ -143,7 +152,8 @@ final class WriteIntake {
 
     private void abandonStalled() {
         List<WritePart.Id> unfinished = term.ledger().unfinishedWrites();
-        lastPieceAt.keySet().retainAll(unfinished);
+        // Pieces are held back behind a load, and that time does not count against them.
+        lastPieceAt.keySet().retainAll(isLoading(0) ? List.of() : unfinished);
         for (WritePart.Id transaction : unfinished) {
             if (term.loop()
                             .since(lastPieceAt.computeIfAbsent(
@@ -156,10 +166,8 @@ final class WriteIntake {
         }
     }
 
-    private boolean isDiskFull() {
-        Journal journal = term.state().journal();
-        return roster.reports().entrySet().stream()
-                .anyMatch(node -> node.getValue().pressure().freeDiskBytes()
-                        < LEAST_FREE_DISK_BYTES + journal.reservedDiskBytes(node.getKey()));
+    /** A write that came in behind these rows would be acknowledged long before it could be seen. */
+    private boolean isLoading(long moreFiledRows) {
+        return term.ledger().unpublishedFiledRows() + filedRowsInFlight + moreFiledRows >= pace.unpublishedRows(false);
     }
 }

@@ -23,6 +23,9 @@ public interface Database {
      */
     Outcome commit(Write write);
 
+    /** For a write that is too large to be worth keeping in memory or sending through the log. */
+    Load beginLoad();
+
     /** The most bytes of keys and rows that one write may hold. */
     long maxWriteBytes();
 
@@ -37,5 +40,8 @@ public interface Database {
 
         /** A table was redefined since the rows were checked. Nothing was committed. */
         record StaleCatalog() implements Outcome {}
+
+        /** The load was abandoned, or too many of the nodes with its files have left. Nothing was committed. */
+        record LoadLost() implements Outcome {}
     }
 }

@@ -4,6 +4,7 @@ import dev.shunt.loop.Futures;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.Transport;
+import dev.shunt.transport.TransportException;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
@@ -29,6 +30,10 @@ final class CoordinatorLink {
         coordinator = Optional.of(node);
     }
 
+    boolean isInTouch() {
+        return coordinator.isPresent();
+    }
+
     /** One try. Empty means that nothing was sent, because no coordinator is in touch. */
     <Q, R> Optional<CompletableFuture<R>> attempt(Endpoint<Q, R> endpoint, Q request) {
         Optional<NodeId> target = coordinator;
@@ -38,6 +43,12 @@ final class CoordinatorLink {
                 coordinator = Optional.empty();
             }
         }));
+    }
+
+    /** One try, for a caller that need not know whether anything was sent. */
+    <Q, R> CompletableFuture<R> call(Endpoint<Q, R> endpoint, Q request) {
+        return attempt(endpoint, request)
+                .orElseGet(() -> CompletableFuture.failedFuture(new TransportException("no coordinator is in touch")));
     }
 
     /** For requests that may be repeated: tries through a failover. */

@@ -6,9 +6,12 @@ import dev.shunt.admin.Json;
 import dev.shunt.admin.Protocol;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
+import dev.shunt.database.Load;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
+import dev.shunt.load.Depot;
+import dev.shunt.loop.ThreadLoop;
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToCoordinator;
@@ -21,11 +24,11 @@ import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Transport;
 import dev.shunt.worker.Worker;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 
 /** Serves this node's client connections, each of which calls it on a thread of its own. */
 public final class Gateway implements Database, Worker.Readers {
-    /** A write this large takes seconds to compute, so its client waits for that and not those who read after it. */
-    private static final int ROWS_ACKNOWLEDGED_ONCE_VISIBLE = 200_000;
 
     /** The command line has other nodes to try, and should hear why this one cannot help. */
     private static final Duration COMMAND_PATIENCE = Duration.ofSeconds(1);
@@ -35,17 +38,19 @@ public final class Gateway implements Database, Worker.Readers {
     private final Pins pins = new Pins();
     private final LayoutCache layouts;
     private final WriteSender writes;
+    private final Loads loads;
     private final Inspector inspector;
     private final BackupPoints backups;
     private final UserCache users;
     private final long maxWriteBytes;
 
-    public Gateway(long incarnation, Transport transport, long maxWriteBytes, SpillSpace spill) {
+    public Gateway(long incarnation, Transport transport, Depot depot, long maxWriteBytes, SpillSpace spill) {
         this.transport = transport;
         this.maxWriteBytes = maxWriteBytes;
         coordinator = new CoordinatorLink(transport);
         layouts = new LayoutCache(coordinator);
         writes = new WriteSender(incarnation, coordinator);
+        loads = new Loads(new ThreadLoop("loads"), depot, coordinator, writes, maxWriteBytes);
         inspector = new Inspector(() -> pin(new FindFrontier(CommitPoint.START, true)), coordinator, spill);
         backups = new BackupPoints(() -> pin(new FindFrontier(CommitPoint.START, true)), coordinator);
         users = new UserCache(coordinator);
@@ -92,14 +97,17 @@ public final class Gateway implements Database, Worker.Readers {
 
     @Override
     public Outcome commit(Write write) {
-        Outcome outcome = writes.send(write);
-        if (outcome instanceof Outcome.Committed(CommitPoint point)
-                && write.changes().size() >= ROWS_ACKNOWLEDGED_ONCE_VISIBLE) {
-            coordinator
-                    .attempt(ToCoordinator.FRONTIER, new FindFrontier(point, false))
-                    .ifPresent(call -> call.handle((_, _) -> true).join());
-        }
-        return outcome;
+        return writes.send(write, Optional.empty());
+    }
+
+    @Override
+    public Load beginLoad() {
+        return loads.begin();
+    }
+
+    @Override
+    public List<Long> openLoads() {
+        return loads.open();
     }
 
     @Override

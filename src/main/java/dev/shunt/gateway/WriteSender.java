@@ -1,10 +1,13 @@
 package dev.shunt.gateway;
 
+import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.Manifest;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
@@ -13,6 +16,7 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +24,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
 
 /** Sends a transaction until its outcome is known. It keeps one id throughout, so it applies at most once. */
 final class WriteSender {
@@ -27,6 +32,11 @@ final class WriteSender {
     private static final int MOST_KEYS_READ = 800_000;
     /** A cluster that is merely behind gets longer than one that is out of reach: this is how it slows a bulk load. */
     private static final Duration PATIENCE_WHILE_BEHIND = Duration.ofMinutes(2);
+
+    /** A write this large takes seconds to compute, so its client waits for that and not those who read after it. */
+    private static final int ROWS_ACKNOWLEDGED_ONCE_VISIBLE = 200_000;
+
+    private static final Duration PATIENCE_UNTIL_VISIBLE = Duration.ofMinutes(10);
 
     private final long gateway;
     private final CoordinatorLink coordinator;
@@ -39,8 +49,37 @@ final class WriteSender {
         this.coordinator = coordinator;
     }
 
-    Outcome send(Write write) {
-        WritePart.Conditions conditions = conditions(write);
+    Outcome send(Write write, Optional<Manifest> load) {
+        Outcome outcome = deliver(write, conditions(write, load));
+        long rows = load.map(Manifest::rows).orElse(0L) + write.changes().size();
+        if (outcome instanceof Outcome.Committed(CommitPoint point) && rows >= ROWS_ACKNOWLEDGED_ONCE_VISIBLE) {
+            awaitVisible(point);
+        }
+        return outcome;
+    }
+
+    static void checkSize(RowChange change) {
+        if (change.key().length + change.row().length > Write.MAX_ROW_BYTES) {
+            throw new SqlException(SqlState.LIMIT_EXCEEDED, "a row may take at most " + Write.MAX_ROW_BYTES + " bytes");
+        }
+    }
+
+    /** If this ends early, the write is committed all the same, and the client must hear that. */
+    private void awaitVisible(CommitPoint point) {
+        long deadline = System.nanoTime() + PATIENCE_UNTIL_VISIBLE.toNanos();
+        do {
+            try {
+                var _ = coordinator.ask(ToCoordinator.FRONTIER, new ToCoordinator.FindFrontier(point, false));
+                return;
+            } catch (SqlException e) {
+                if (e.state() != SqlState.CLUSTER_UNAVAILABLE) {
+                    return;
+                }
+            }
+        } while (coordinator.isInTouch() && System.nanoTime() - deadline < 0);
+    }
+
+    private Outcome deliver(Write write, WritePart.Conditions conditions) {
         List<ChangeBlock> blocks = cut(write.changes());
         long sequence = begin();
         try {
@@ -50,33 +89,37 @@ final class WriteSender {
         }
     }
 
-    private WritePart.Conditions conditions(Write write) {
+    private WritePart.Conditions conditions(Write write, Optional<Manifest> load) {
         if (write.reads().size() > MOST_KEYS_READ) {
             throw new SqlException(
                     SqlState.LIMIT_EXCEEDED,
                     "a transaction may depend on at most " + MOST_KEYS_READ + " rows; split it");
         }
+        var tablesRead = new LinkedHashMap<StoreId, Long>();
+        write.reads()
+                .forEach(read -> tablesRead.merge(read.table(), read.readAt().position(), Math::min));
         return new WritePart.Conditions(
                 write.tables().stream()
                         .mapToLong(table -> fingerprints.computeIfAbsent(table, WritePart::fingerprint))
                         .toArray(),
-                write.reads().stream()
-                        .mapToLong(read -> WritePart.keyHash(read.table(), read.key()))
+                LongStream.concat(
+                                write.reads().stream().mapToLong(read -> WritePart.keyHash(read.table(), read.key())),
+                                tablesRead.keySet().stream().mapToLong(WritePart::anyKeyHash))
                         .toArray(),
-                write.reads().stream()
-                        .mapToLong(read -> read.readAt().position())
+                LongStream.concat(
+                                write.reads().stream()
+                                        .mapToLong(read -> read.readAt().position()),
+                                tablesRead.values().stream().mapToLong(Long::longValue))
                         .toArray(),
-                write.bookmark());
+                write.bookmark(),
+                load);
     }
 
     private static List<ChangeBlock> cut(List<RowChange> changes) {
         var blocks = new ArrayList<ChangeBlock>();
         var block = new ChangeBlock.Builder();
         for (RowChange change : changes) {
-            if (change.key().length + change.row().length > Write.MAX_ROW_BYTES) {
-                throw new SqlException(
-                        SqlState.LIMIT_EXCEEDED, "a row may take at most " + Write.MAX_ROW_BYTES + " bytes");
-            }
+            checkSize(change);
             if (block.size() >= PIECE_BYTES) {
                 blocks.add(block.build());
                 block = new ChangeBlock.Builder();

@@ -2,18 +2,28 @@ package dev.shunt.ledger;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.LoadFile;
+import dev.shunt.protocol.Portion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The committed writes that no checkpoint holds yet, in order. A commit point counts these pieces. */
 final class Backlog {
     /** The totals run from the start of the log, so that any stretch can be measured without walking it. */
-    record Piece(ChangeBlock changes, boolean endsTransaction, long totalRows, long totalBytes) {}
+    record Piece(Portion writes, boolean endsTransaction, long totalRows, long totalFiledRows, long totalBytes) {
+        /** The most that it brings to any one node. */
+        long epochBytes() {
+            return writes.changes().bytes().length
+                    + writes.files().stream().mapToLong(LoadFile::bytes).max().orElse(0);
+        }
+    }
 
     record Saved(long start, Piece beforeStart, List<Piece> pieces) {}
 
-    static final Saved EMPTY = new Saved(0, new Piece(new ChangeBlock(new byte[0], 0), true, 0, 0), List.of());
+    static final Saved EMPTY =
+            new Saved(0, new Piece(new Portion(ChangeBlock.EMPTY, List.of()), true, 0, 0, 0), List.of());
 
     private final List<Piece> pieces;
     private long start;
@@ -33,10 +43,17 @@ final class Backlog {
         return new CommitPoint(start + pieces.size());
     }
 
-    void add(ChangeBlock changes, boolean endsTransaction) {
+    void add(Portion writes, boolean endsTransaction) {
         Piece last = endingAt(end());
+        long filedRows = writes.files().stream().mapToLong(LoadFile::rows).sum();
         pieces.add(new Piece(
-                changes, endsTransaction, last.totalRows + changes.rows(), last.totalBytes + changes.bytes().length));
+                writes,
+                endsTransaction,
+                last.totalRows + writes.changes().rows() + filedRows,
+                last.totalFiledRows + filedRows,
+                last.totalBytes
+                        + writes.changes().bytes().length
+                        + (long) writes.files().size() * LoadFile.RECORD_BYTES));
     }
 
     void trimTo(CommitPoint point) {
@@ -58,26 +75,44 @@ final class Backlog {
         return endingAt(end()).totalRows - endingAt(new CommitPoint(Math.max(start, point.position()))).totalRows;
     }
 
+    /** The part of {@link #rowsAfter} that is in files. */
+    long filedRowsAfter(CommitPoint point) {
+        return endingAt(end()).totalFiledRows
+                - endingAt(new CommitPoint(Math.max(start, point.position()))).totalFiledRows;
+    }
+
     /** The pieces between two points, up to the first that reaches a limit; empty if they have been trimmed. */
     Optional<Stretch> between(CommitPoint from, CommitPoint to, long maxRows, long maxBytes) {
         if (from.position() < start) {
             return Optional.empty();
         }
         Piece first = endingAt(from);
+        List<Piece> ahead = pieces.subList((int) (from.position() - start), (int) (to.position() - start));
+        int count = 0;
+        int whole = 0;
         Piece last = first;
-        var blocks = new ArrayList<ChangeBlock>();
-        for (Piece piece : pieces.subList((int) (from.position() - start), (int) (to.position() - start))) {
-            if (last.totalRows - first.totalRows >= maxRows || last.totalBytes - first.totalBytes >= maxBytes) {
-                break;
-            }
-            blocks.add(piece.changes);
-            last = piece;
+        for (long bytes = 0; count < ahead.size() && last.totalRows - first.totalRows < maxRows && bytes < maxBytes; ) {
+            last = ahead.get(count++);
+            bytes += last.epochBytes();
+            whole = last.endsTransaction ? count : whole;
+        }
+        // What comes before a load is published first, and does not wait for the load's end.
+        if (whole > 0 && !last.writes.files().isEmpty()) {
+            count = whole;
+            last = ahead.get(count - 1);
         }
         return Optional.of(new Stretch(
-                blocks,
+                ahead.subList(0, count).stream().map(Piece::writes).toList(),
                 last.totalRows - first.totalRows,
-                new CommitPoint(from.position() + blocks.size()),
+                new CommitPoint(from.position() + count),
                 last.endsTransaction));
+    }
+
+    /** In the order in which they are applied. */
+    Stream<LoadFile> files() {
+        return endingAt(end()).totalFiledRows == beforeStart.totalFiledRows
+                ? Stream.empty()
+                : pieces.stream().flatMap(piece -> piece.writes.files().stream());
     }
 
     private Piece endingAt(CommitPoint point) {

@@ -4,6 +4,8 @@ import dev.shunt.database.Bookmark;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
 import dev.shunt.log.LogApplier;
+import dev.shunt.protocol.KeptFiles;
+import dev.shunt.protocol.LoadFile;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.security.Users;
 import dev.shunt.topology.ClusterShape;
@@ -72,6 +74,23 @@ public final class Ledger implements LogApplier {
         return rowsAfter(state.published().point());
     }
 
+    public synchronized long unpublishedFiledRows() {
+        return transactions.backlog().filedRowsAfter(state.published().point());
+    }
+
+    public synchronized List<Long> openLoads() {
+        return transactions.loads().save().open();
+    }
+
+    public synchronized KeptFiles keptFiles() {
+        return transactions.keptFiles();
+    }
+
+    /** Of the committed loads. Neither a commit nor a change of the nodes takes effect if it would make this false. */
+    public synchronized boolean filesAreDurableIn(ClusterShape shape) {
+        return transactions.backlog().files().allMatch(file -> file.isDurableIn(shape));
+    }
+
     public synchronized long rowsAfter(CommitPoint point) {
         return transactions.backlog().rowsAfter(point);
     }
@@ -123,13 +142,15 @@ public final class Ledger implements LogApplier {
                 new Verdict(
                         true,
                         parts.stream()
-                                .map(part -> transactions.accept(part, liveTables))
+                                .map(part -> transactions.accept(part, liveTables, this::isDurable))
                                 .toList());
             case Step.AbandonWrite(WritePart.Id transaction) -> {
                 transactions.abandon(transaction);
                 yield Verdict.APPLIED;
             }
-            case Step.Reshape(ClusterShape shape) -> moveTo(state.reshape(shape));
+            case Step.OpenLoad(long load) -> transactions.loads().open(load) ? Verdict.APPLIED : Verdict.VOID;
+            case Step.AbandonLoad(long load) -> transactions.loads().close(load) ? Verdict.APPLIED : Verdict.VOID;
+            case Step.Reshape(ClusterShape shape) -> moveTo(state.reshape(shape).filter(_ -> filesAreDurableIn(shape)));
             case Step.ChangeUsers(Users users) -> moveTo(state.change(users));
             case Step.Place(Placement placement) -> moveTo(Optional.of(state.placed(placement)));
             case Step.StartGeneration step -> moveTo(state.start(step));
@@ -142,6 +163,11 @@ public final class Ledger implements LogApplier {
             case Step.Release(long version) -> moveTo(journal.release(version).map(state::journalled));
             case Step.CountRefusals(int count) -> moveTo(Optional.of(state.journalled(journal.refused(count))));
         };
+    }
+
+    /** The gateway has checked this too, and that is enough for as long as the nodes have never changed. */
+    private boolean isDurable(LoadFile file) {
+        return state.shape().map(file::isDurableIn).orElse(true);
     }
 
     private Verdict moveTo(Optional<ClusterState> next) {

@@ -31,8 +31,12 @@ final class RecentKeys {
     void add(CommitPoint point, ChangeBlock changes) {
         var keys = LongBuffer.allocate(changes.rows());
         changes.forEach(change -> keys.put(WritePart.keyHash(change.table(), change.key())));
-        written.add(new Written(point.position(), keys.array()));
-        keyCount += changes.rows();
+        add(point, keys.array());
+    }
+
+    void add(CommitPoint point, long[] keys) {
+        written.add(new Written(point.position(), keys));
+        keyCount += keys.length;
         while (written.size() > 1 && (keyCount > KEYS_KEPT || written.size() > PIECES_KEPT)) {
             keyCount -= written.remove().keys.length;
         }

@@ -18,6 +18,11 @@ public sealed interface Step {
     /** Drops the pieces of a transaction whose gateway has stopped sending. */
     record AbandonWrite(WritePart.Id transaction) implements Step {}
 
+    /** Until it commits or is abandoned, nodes keep its files. */
+    record OpenLoad(long load) implements Step {}
+
+    record AbandonLoad(long load) implements Step {}
+
     record Reshape(ClusterShape shape) implements Step {}
 
     record ChangeUsers(Users users) implements Step {}

@@ -4,6 +4,10 @@ import dev.shunt.database.Bookmark;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.KeptFiles;
+import dev.shunt.protocol.LoadFile;
+import dev.shunt.protocol.Manifest;
+import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
 import java.util.ArrayList;
@@ -13,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Decides each transaction once, and puts those that commit into the backlog, whole. */
 final class Transactions {
@@ -23,13 +29,14 @@ final class Transactions {
             List<RecentKeys.Written> recentKeys,
             List<Outcomes.Gateway> outcomes,
             List<Staged> staged,
-            List<Bookmarks.Move> bookmarks) {}
+List<Bookmarks.Move> bookmarks, OpenLoads.Saved loads) {}
 
-    static final Saved EMPTY = new Saved(Backlog.EMPTY, List.of(), List.of(), List.of(), List.of());
+    static final Saved EMPTY = new Saved(Backlog.EMPTY, List.of(), List.of(), List.of(), List.of(), OpenLoads.EMPTY);
 
     private final Backlog backlog;
     private final RecentKeys recentKeys;
     private final Outcomes outcomes;
+    private final OpenLoads loads;
     private final Map<WritePart.Id, Staged> staged = new LinkedHashMap<>();
     private final Bookmarks bookmarks;
 
@@ -37,13 +44,14 @@ final class Transactions {
         backlog = new Backlog(saved.backlog);
         recentKeys = new RecentKeys(saved.recentKeys);
         outcomes = new Outcomes(saved.outcomes);
+        loads = new OpenLoads(saved.loads);
         saved.staged.forEach(partial -> staged.put(partial.transaction, partial));
         bookmarks = new Bookmarks(saved.bookmarks);
     }
 
     Saved save() {
         return new Saved(
-                backlog.save(), recentKeys.save(), outcomes.save(), List.copyOf(staged.values()), bookmarks.save());
+                backlog.save(), recentKeys.save(), outcomes.save(), List.copyOf(staged.values()), bookmarks.save(), loads.save());
     }
 
     List<Bookmark> bookmarksAt(CommitPoint point) {
@@ -59,6 +67,20 @@ final class Transactions {
         return backlog;
     }
 
+    OpenLoads loads() {
+        return loads;
+    }
+
+    KeptFiles keptFiles() {
+        OpenLoads.Saved known = loads.save();
+        var firstNeeded = new TreeMap<Long, Integer>();
+        known.open().forEach(load -> firstNeeded.put(load, 0));
+        backlog.files()
+                .forEach(file ->
+                        firstNeeded.putIfAbsent(file.name().load(), file.name().number()));
+        return new KeptFiles(known.last(), firstNeeded);
+    }
+
     List<WritePart.Id> unfinished() {
         return List.copyOf(staged.keySet());
     }
@@ -71,7 +93,7 @@ final class Transactions {
         staged.remove(transaction);
     }
 
-    WriteResult accept(WritePart part, Set<Long> liveTables) {
+    WriteResult accept(WritePart part, Set<Long> liveTables, Predicate<LoadFile> durable) {
         WritePart.Id id = part.transaction();
         if (!outcomes.open(part)) {
             return new WriteResult.NotTaken(WriteResult.Reason.PIECE_MISSING);
@@ -92,7 +114,11 @@ final class Transactions {
             return new WriteResult.Staged();
         }
         staged.remove(id);
-        Outcome outcome = decide(blocks, part.commitIf().get(), liveTables);
+        boolean lost = part.load().isPresent()
+                && !(loads.close(part.load().get().load())
+                        && part.load().get().files().allMatch(durable));
+        Outcome outcome =
+                lost ? new Outcome.LoadLost() : decide(blocks, part.commitIf().get(), liveTables);
         outcomes.remember(id, outcome);
         return new WriteResult.Decided(outcome);
     }
@@ -107,12 +133,26 @@ final class Transactions {
         }
         // A source that only notes its position must not cost an idle cluster an epoch.
         if (conditions.bookmark().isEmpty() || blocks.getFirst().rows() > 0) {
-            for (int i = 0; i < blocks.size(); i++) {
-                backlog.add(blocks.get(i), i == blocks.size() - 1);
-                recentKeys.add(backlog.end(), blocks.get(i));
-            }
+            conditions.load().ifPresentOrElse(this::append, () -> append(blocks));
         }
         conditions.bookmark().ifPresent(bookmark -> bookmarks.move(backlog.end(), bookmark));
         return new Outcome.Committed(backlog.end());
+    }
+
+    private void append(List<ChangeBlock> blocks) {
+        for (int i = 0; i < blocks.size(); i++) {
+            backlog.add(new Portion(blocks.get(i), List.of()), i == blocks.size() - 1);
+            recentKeys.add(backlog.end(), blocks.get(i));
+        }
+    }
+
+    private void append(Manifest load) {
+        long[] keys = load.tables().stream().mapToLong(WritePart::anyKeyHash).toArray();
+        for (int i = 0; i < load.slices().size(); i++) {
+            backlog.add(
+                    new Portion(ChangeBlock.EMPTY, load.slices().get(i)),
+                    i == load.slices().size() - 1);
+            recentKeys.add(backlog.end(), keys);
+        }
     }
 }

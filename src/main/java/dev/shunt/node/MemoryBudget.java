@@ -14,6 +14,9 @@ record MemoryBudget(long heapBytes) {
 
     private static final long HEAP_PER_SCANNED_ROW = 2 << 10;
 
+    /** Only loads come near this. Writes that pass through the coordinator are held to a number of bytes first. */
+    private static final long EPOCH_ROWS_PER_NODE = 150_000;
+
     static MemoryBudget ofThisProcess() {
         return new MemoryBudget(Runtime.getRuntime().maxMemory());
     }
@@ -39,7 +42,9 @@ record MemoryBudget(long heapBytes) {
         long clusterHeapBytes = heapBytes * shape.staying().size();
         return new Limits(
                 backlogBytes(),
-                Math.min(500_000, clusterHeapBytes / HEAP_PER_WRITTEN_ROW / 2),
+                Math.min(
+                        Math.max(500_000, EPOCH_ROWS_PER_NODE * shape.staying().size()),
+                        clusterHeapBytes / HEAP_PER_WRITTEN_ROW / 2),
                 Math.min(1_000_000, clusterHeapBytes / shape.shardCount() / HEAP_PER_SCANNED_ROW));
     }
 

@@ -3,6 +3,8 @@ package dev.shunt.node;
 import dev.shunt.console.Console;
 import dev.shunt.coordinator.CoordinatorService;
 import dev.shunt.gateway.Gateway;
+import dev.shunt.load.Depot;
+import dev.shunt.load.FolderShelf;
 import dev.shunt.log.RatisLog;
 import dev.shunt.loop.ThreadLoop;
 import dev.shunt.pgwire.SqlServer;
@@ -65,12 +67,14 @@ public final class Node {
                 settings.credentials());
         var replicas =
                 new DiskReplicas(folder.shards(), transport, memory.shardHeapBytes(), memory.shardNativeBytes(), cores);
-        var gateway = new Gateway(incarnation, transport, memory.maxWriteBytes(), new SpillSpace(folder.path()));
+        var depot = new Depot(transport, new FolderShelf(folder.loads()), background);
+        var gateway = new Gateway(incarnation, transport, depot, memory.maxWriteBytes(), new SpillSpace(folder.path()));
         new Worker(
                         incarnation,
                         new Worker.Threads(new ThreadLoop("worker"), compute, background),
                         transport,
                         replicas,
+                        depot,
                         gateway)
                 .start();
 

@@ -57,6 +57,10 @@ public record NodeFolder(Path path) {
         return path.resolve("log");
     }
 
+    Path loads() {
+        return path.resolve("loads");
+    }
+
     Path shards() {
         return path.resolve("shards");
     }

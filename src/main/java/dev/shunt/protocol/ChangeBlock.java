@@ -9,6 +9,8 @@ import java.util.function.Consumer;
 
 /** Row changes packed into one array, as they travel through the log and on to the shards. */
 public record ChangeBlock(byte[] bytes, int rows) {
+    public static final ChangeBlock EMPTY = new ChangeBlock(new byte[0], 0);
+
     public void forEach(Consumer<RowChange> action) {
         var input = ByteBuffer.wrap(bytes);
         while (input.hasRemaining()) {

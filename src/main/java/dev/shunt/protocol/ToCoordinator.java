@@ -6,7 +6,9 @@ import dev.shunt.database.CommitPoint;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.security.Users;
+import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
+import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Endpoint;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +24,7 @@ public interface ToCoordinator {
 
     Endpoint<CommitPoint, Bookmarks> BOOKMARKS = new Endpoint<>("bookmarks", CommitPoint.class, Bookmarks.class);
 
+    Endpoint<FindRoutes, Routes> ROUTES = new Endpoint<>("routes", FindRoutes.class, Routes.class);
     Endpoint<Void, Users> USERS = new Endpoint<>("users", Void.class, Users.class);
 
     Endpoint<Command, Answer> ADMINISTER = new Endpoint<>("administer", Command.class, Answer.class);
@@ -46,6 +49,21 @@ public interface ToCoordinator {
 
     /** As they stood at the point that was asked for. */
     record Bookmarks(List<Bookmark> all) {}
+
+    /** Without {@code load}, it opens one. {@code bytes} is its size so far. */
+    record FindRoutes(Optional<Long> load, long bytes) {}
+
+    /**
+     * Where a load's files should go.
+     *
+     * @param usable the nodes that are up and are not leaving
+     * @param holders by shard; the first is the one that will most likely compute it
+     */
+    record Routes(long load, ClusterShape shape, List<NodeId> usable, List<List<NodeId>> holders, long sliceRows) {
+        public List<NodeId> of(ShardId shard) {
+            return holders.get(shard.number());
+        }
+    }
 
     record Command(String name, String json) {}
 

@@ -60,7 +60,8 @@ public interface ToWorker {
             long publishedVersion,
             Retention retention,
             SortedSet<ShardId> assigned,
-            Map<ShardId, NodeId> repairs) {}
+            Map<ShardId, NodeId> repairs,
+            KeptFiles files) {}
 
     /**
      * @param held the shards that this node can restore to {@code checkpoint}
@@ -76,12 +77,19 @@ public interface ToWorker {
             long brokenGeneration,
             Retention retention,
             ShardReplicas.Pressure pressure,
-            int staleOrders) {}
+            int staleOrders,
+            List<Long> openLoads) {}
 
     record StartGeneration(Fence fence, long generation, List<NodeId> leaders, CheckpointId checkpoint) {}
 
     /** {@code dataflow} is compressed, and present only when it differs from the last epoch's. */
-    record RunEpoch(Fence fence, EpochId epoch, Optional<byte[]> dataflow, ChangeBlock changes, FillBudget fills) {}
+    record RunEpoch(
+            Fence fence,
+            EpochId epoch,
+            Optional<byte[]> dataflow,
+            List<Portion> writes,
+            boolean endsTransaction,
+            FillBudget fills) {}
 
     /** {@code rowsWritten} has the entries that the epoch wrote to each store, where it wrote any. */
     record EpochReport(EpochOutcome outcome, double unsavedPressure, Map<StoreId, Long> rowsWritten) {}

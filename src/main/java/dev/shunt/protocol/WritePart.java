@@ -26,10 +26,12 @@ public record WritePart(
     /**
      * @param tables a {@link #fingerprint} of each table definition that the rows were checked against
      * @param keysRead a {@link #keyHash} of each key that must not have been written after its point in {@code readAt}
+     * @param load the rows, if they are in files and not in the pieces
      */
-    public record Conditions(long[] tables, long[] keysRead, long[] readAt, Optional<Bookmark> bookmark) {
+    public record Conditions(
+            long[] tables, long[] keysRead, long[] readAt, Optional<Bookmark> bookmark, Optional<Manifest> load) {
         public Conditions(long[] tables, long[] keysRead, long[] readAt) {
-            this(tables, keysRead, readAt, Optional.empty());
+            this(tables, keysRead, readAt, Optional.empty(), Optional.empty());
         }
     }
 
@@ -38,13 +40,24 @@ public record WritePart(
         return Partitioner.hash(key, key.length) + table.number() * 0x9E3779B97F4A7C15L;
     }
 
+    /** The log does not see a load's keys. So a load writes this for each of its tables, and whoever reads a key reads it too. */
+    public static long anyKeyHash(StoreId table) {
+        return keyHash(table, new byte[0]);
+    }
+
     public static long fingerprint(Catalog.Writable table) {
         byte[] definition = Codec.encode(table);
         return Partitioner.hash(definition, definition.length);
     }
 
+    public Optional<Manifest> load() {
+        return commitIf.flatMap(Conditions::load);
+    }
+
     public int size() {
         return changes.bytes().length
+                + load().map(load -> (int) load.files().count() * LoadFile.RECORD_BYTES)
+                        .orElse(0)
                 + commitIf.map(conditions -> 2 * Long.BYTES * conditions.keysRead().length)
                         .orElse(0);
     }

@@ -4,6 +4,7 @@ import dev.shunt.admin.Json;
 import dev.shunt.admin.Rights;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
+import dev.shunt.database.Load;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
@@ -43,6 +44,12 @@ public record GuardedDatabase(Database database, Login login) implements Databas
     public Outcome commit(Write write) {
         login.require(Role.WRITE, "writing");
         return database.commit(write);
+    }
+
+    @Override
+    public Load beginLoad() {
+        login.require(Role.WRITE, "writing");
+        return database.beginLoad();
     }
 
     @Override

@@ -10,8 +10,13 @@ import java.util.concurrent.ConcurrentSkipListMap;
 final class EpochStates {
     private final NavigableMap<EpochId, EpochState> states = new ConcurrentSkipListMap<>();
 
-    void add(EpochId epoch, EpochState state) {
+    /** The newest epoch, if it ended within a transaction. No read will name it, and a load has many such. */
+    private Optional<EpochId> passing = Optional.empty();
+
+    void add(EpochId epoch, EpochState state, boolean endsTransaction) {
         states.put(epoch, state);
+        passing.filter(states::containsKey).ifPresent(this::release);
+        passing = endsTransaction ? Optional.empty() : Optional.of(epoch);
     }
 
     EpochState get(EpochId epoch) {

@@ -6,8 +6,11 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.Engine;
 import dev.shunt.engine.EpochOutcome;
+import dev.shunt.load.Depot;
 import dev.shunt.loop.Futures;
+import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.EpochReport;
 import dev.shunt.protocol.ToWorker.Saved;
@@ -38,6 +41,7 @@ final class Shift {
     private final Worker.Threads threads;
     private final Transport transport;
     private final ShardReplicas replicas;
+    private final Depot depot;
     private final EpochStates epochs;
     private final List<ShardId> led;
     private final Map<NodeId, Long> brokenConnections = new HashMap<>();
@@ -62,11 +66,13 @@ final class Shift {
             Worker.Threads threads,
             Transport transport,
             ShardReplicas replicas,
+            Depot depot,
             EpochStates epochs) {
         this.start = start;
         this.threads = threads;
         this.transport = transport;
         this.replicas = replicas;
+        this.depot = depot;
         this.epochs = epochs;
         led = IntStream.range(0, start.leaders().size())
                 .filter(shard -> start.leaders().get(shard).equals(transport.self()))
@@ -123,9 +129,10 @@ final class Shift {
         var result = new CompletableFuture<EpochReport>();
         running = result;
         Futures.forward(
-                CompletableFuture.supplyAsync(() -> unpack(order), threads.compute())
+                gather(order.writes())
+                        .thenApplyAsync(blocks -> unpack(order, blocks), threads.compute())
                         .thenComposeAsync(input -> compute(order, input), threads.loop())
-                        .thenComposeAsync(outcome -> seal(order.epoch(), outcome), threads.loop()),
+                        .thenComposeAsync(outcome -> seal(order, outcome), threads.loop()),
                 result);
         return result;
     }
@@ -171,13 +178,28 @@ final class Shift {
 
     private record Input(Optional<Dataflow> dataflow, Map<ShardId, List<RowChange>> changes) {}
 
-    private Input unpack(ToWorker.RunEpoch order) {
+    private CompletableFuture<List<ChangeBlock>> gather(List<Portion> writes) {
+        var blocks = new ArrayList<CompletableFuture<ChangeBlock>>();
+        for (Portion portion : writes) {
+            blocks.add(CompletableFuture.completedFuture(portion.changes()));
+            portion.files().forEach(file -> blocks.add(depot.read(file)));
+        }
+        return Futures.all(blocks);
+    }
+
+    /** A file that was cut for other leaders also has rows of shards that are not led here. */
+    private Input unpack(ToWorker.RunEpoch order, List<ChangeBlock> blocks) {
         var changes = new HashMap<ShardId, List<RowChange>>();
         led.forEach(shard -> changes.put(shard, new ArrayList<>()));
-        order.changes()
-                .forEach(change -> changes.get(
-                                new ShardId(change.shard(start.leaders().size())))
-                        .add(change));
+        for (ChangeBlock block : blocks) {
+            block.forEach(change -> {
+                List<RowChange> own =
+                        changes.get(new ShardId(change.shard(start.leaders().size())));
+                if (own != null) {
+                    own.add(change);
+                }
+            });
+        }
         return new Input(order.dataflow().map(bytes -> Codec.decodeCompressed(bytes, Dataflow.class)), changes);
     }
 
@@ -190,7 +212,8 @@ final class Shift {
         return engine.run(order.epoch().number(), dataflow, input.changes, order.fills());
     }
 
-    private CompletableFuture<EpochReport> seal(EpochId epoch, EpochOutcome outcome) {
+    private CompletableFuture<EpochReport> seal(ToWorker.RunEpoch order, EpochOutcome outcome) {
+        EpochId epoch = order.epoch();
         checkNotEnded();
         Map<StoreId, Long> written = meter.sinceLastEpoch(dataflow, engine);
         var snapshots = new ConcurrentHashMap<ShardId, StateSnapshot>();
@@ -199,7 +222,9 @@ final class Shift {
                         () -> snapshots.put(shard, states.get(shard).seal()), threads.compute()))
                 .toArray(CompletableFuture[]::new));
         touchingStates = sealing;
-        return sealing.whenCompleteAsync((_, _) -> epochs.add(epoch, new EpochState(snapshots, stores)), threads.loop())
+        return sealing.whenCompleteAsync(
+                        (_, _) -> epochs.add(epoch, new EpochState(snapshots, stores), order.endsTransaction()),
+                        threads.loop())
                 .thenApplyAsync(
                         _ -> {
                             sealed = epoch;

@@ -1,5 +1,6 @@
 package dev.shunt.worker;
 
+import dev.shunt.load.Depot;
 import dev.shunt.loop.EventLoop;
 import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToWorker;
@@ -11,6 +12,7 @@ import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Transport;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -24,6 +26,8 @@ public final class Worker {
         void learn(NodeId coordinator, Probe probe);
 
         Retention retention();
+
+        List<Long> openLoads();
     }
 
     /** {@code compute} runs the shards; {@code scans} must not make a short scan wait for a long one. */
@@ -33,6 +37,7 @@ public final class Worker {
     private final Threads threads;
     private final Transport transport;
     private final ShardReplicas replicas;
+    private final Depot depot;
     private final Readers readers;
     private final EpochStates epochs = new EpochStates();
     private final ReplicaUpkeep upkeep;
@@ -43,11 +48,18 @@ public final class Worker {
     private int staleOrders;
 
     /** {@code incarnation} must differ from that of every earlier run of this node. */
-    public Worker(long incarnation, Threads threads, Transport transport, ShardReplicas replicas, Readers readers) {
+    public Worker(
+            long incarnation,
+            Threads threads,
+            Transport transport,
+            ShardReplicas replicas,
+            Depot depot,
+            Readers readers) {
         this.incarnation = incarnation;
         this.threads = threads;
         this.transport = transport;
         this.replicas = replicas;
+        this.depot = depot;
         this.readers = readers;
         upkeep =
                 new ReplicaUpkeep(threads.loop, replicas, shard -> shift.ifPresent(current -> current.replaced(shard)));
@@ -88,6 +100,7 @@ public final class Worker {
             endShift();
         }
         upkeep.follow(probe);
+        depot.sweep(probe.files());
         epochs.retain(probe.retention());
         ShardReplicas.Pressure pressure = replicas.pressure();
         if (pressure.pinned() > 1) {
@@ -106,7 +119,8 @@ public final class Worker {
                 broken,
                 readers.retention(),
                 pressure,
-                staleOrders);
+                staleOrders,
+                readers.openLoads());
         staleOrders = 0;
         return report;
     }
@@ -119,7 +133,7 @@ public final class Worker {
         newestGeneration = order.generation();
         endShift();
         upkeep.learn(order.checkpoint());
-        var next = new Shift(order, threads, transport, replicas, epochs);
+        var next = new Shift(order, threads, transport, replicas, depot, epochs);
         shift = Optional.of(next);
         return next.begin(earlierShiftsEnded);
     }

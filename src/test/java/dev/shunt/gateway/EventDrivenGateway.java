@@ -10,6 +10,9 @@ import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.load.Courier;
+import dev.shunt.load.Depot;
+import dev.shunt.load.Upload;
 import dev.shunt.loop.EventLoop;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ChangeBlock;
@@ -26,7 +29,6 @@ import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Codec;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.Transport;
-import dev.shunt.transport.TransportException;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.SqlException;
@@ -42,6 +44,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Speaks as {@link Gateway} does and shares its pins, but blocks no thread and never gives up, for the simulation. */
@@ -58,13 +61,16 @@ public final class EventDrivenGateway implements Worker.Readers {
     private final Pins pins = new Pins();
     private final Map<ToCoordinator.FetchLayout, ToCoordinator.Layout> layouts = new HashMap<>();
     private final SortedSet<Long> open = new TreeSet<>();
+    private final SortedSet<Long> openLoads = new TreeSet<>();
+    private final Courier courier;
     private long lastSequence;
 
-    public EventDrivenGateway(long incarnation, EventLoop loop, Transport transport) {
+    public EventDrivenGateway(long incarnation, EventLoop loop, Transport transport, Depot depot) {
         this.incarnation = incarnation;
         this.loop = loop;
         this.transport = transport;
         coordinator = new CoordinatorLink(transport);
+        courier = new Courier(loop, depot, request -> coordinator.call(ToCoordinator.ROUTES, request));
     }
 
     @Override
@@ -76,6 +82,19 @@ public final class EventDrivenGateway implements Worker.Readers {
     @Override
     public Retention retention() {
         return pins.retention();
+    }
+
+    @Override
+    public List<Long> openLoads() {
+        return List.copyOf(openLoads);
+    }
+
+    /** The load is open until {@code work} ends. */
+    public <R> CompletableFuture<R> withLoad(long sliceBytes, Function<Upload, CompletableFuture<R>> work) {
+        return Upload.open(courier, sliceBytes).thenCompose(upload -> {
+            openLoads.add(upload.number());
+            return work.apply(upload).whenComplete((_, _) -> openLoads.remove(upload.number()));
+        });
     }
 
     public EventLoop loop() {
@@ -152,7 +171,8 @@ public final class EventDrivenGateway implements Worker.Readers {
                 blocks.stream().mapToLong(block -> block.bytes().length).sum(),
                 blocks.get(index),
                 index == blocks.size() - 1 ? Optional.of(conditions) : Optional.empty());
-        return attempt(ToCoordinator.WRITE, part)
+        return coordinator
+                .call(ToCoordinator.WRITE, part)
                 .exceptionally(_ -> new WriteResult.NotTaken(WriteResult.Reason.NOT_COORDINATOR))
                 .thenCompose(result -> switch (result) {
                     case WriteResult.Decided(Outcome outcome) -> CompletableFuture.completedFuture(outcome);
@@ -171,17 +191,12 @@ public final class EventDrivenGateway implements Worker.Readers {
     }
 
     private <Q, R> CompletableFuture<R> ask(Endpoint<Q, R> endpoint, Q request) {
-        return attempt(endpoint, request)
+        return coordinator
+                .call(endpoint, request)
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof SqlException refusal
                                 && refusal.state() != SqlState.CLUSTER_UNAVAILABLE
                         ? CompletableFuture.failedFuture(refusal)
                         : later(() -> ask(endpoint, request)));
-    }
-
-    private <Q, R> CompletableFuture<R> attempt(Endpoint<Q, R> endpoint, Q request) {
-        return coordinator
-                .attempt(endpoint, request)
-                .orElseGet(() -> CompletableFuture.failedFuture(new TransportException("no coordinator is in touch")));
     }
 
     private <R> CompletableFuture<R> later(Supplier<CompletableFuture<R>> retry) {

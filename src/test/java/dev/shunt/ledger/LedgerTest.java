@@ -372,7 +372,8 @@ class LedgerTest {
     }
 
     private static Optional<WritePart.Conditions> moves(Bookmark bookmark) {
-        return Optional.of(new WritePart.Conditions(new long[0], new long[0], new long[0], Optional.of(bookmark)));
+        return Optional.of(new WritePart.Conditions(
+                new long[0], new long[0], new long[0], Optional.of(bookmark), Optional.empty()));
     }
 
     private static Optional<WritePart.Conditions> read(String key, long point) {

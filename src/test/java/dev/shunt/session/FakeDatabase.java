@@ -7,6 +7,7 @@ import dev.shunt.database.Bookmark;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
 import dev.shunt.database.Freeze;
+import dev.shunt.database.Load;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
@@ -22,6 +23,8 @@ import dev.shunt.sql.GraphReader;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.RowCursor;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -33,6 +36,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -49,6 +53,7 @@ public final class FakeDatabase implements Database {
 
     private final Map<String, Bookmark> bookmarks = new HashMap<>();
     private final AtomicInteger openSnapshots = new AtomicInteger();
+    private final AtomicInteger openLoads = new AtomicInteger();
     private final AtomicInteger snapshotsTaken = new AtomicInteger();
     private final AtomicLong rowsScanned = new AtomicLong();
     private final Map<String, StoreId> storeIds = new HashMap<>();
@@ -171,6 +176,15 @@ public final class FakeDatabase implements Database {
     }
 
     @Override
+    public Load beginLoad() {
+        return new ListLoad();
+    }
+
+    public int openLoads() {
+        return openLoads.get();
+    }
+
+    @Override
     public long maxWriteBytes() {
         return MAX_WRITE_BYTES;
     }
@@ -178,6 +192,44 @@ public final class FakeDatabase implements Database {
     @Override
     public String administer(String command, String request) {
         return command + ":" + request;
+    }
+
+    private final class ListLoad implements Load {
+        private final List<RowChange> changes = new ArrayList<>();
+        private long bytes;
+
+        ListLoad() {
+            openLoads.incrementAndGet();
+        }
+
+        @Override
+        public long memoryBytes() {
+            return 0;
+        }
+
+        @Override
+        public void add(RowChange change) {
+            bytes += change.key().length + change.row().length;
+            if (bytes > MAX_WRITE_BYTES) {
+                throw new SqlException(SqlState.LIMIT_EXCEEDED, "the load is too large");
+            }
+            changes.add(change);
+        }
+
+        @Override
+        public void recall(List<Catalog.Writable> tables, Consumer<RowChange> action) {
+            changes.forEach(action);
+        }
+
+        @Override
+        public Outcome commit(List<Catalog.Writable> tables, List<Write.KeyRead> reads) {
+            return FakeDatabase.this.commit(new Write(tables, changes, reads, Optional.empty()));
+        }
+
+        @Override
+        public void close() {
+            openLoads.decrementAndGet();
+        }
     }
 
     private final class Pinned implements Snapshot {

@@ -88,6 +88,7 @@ final class Calm {
             writeUnderARead();
             world.runFor(QUIET);
             var leaks = new ArrayList<Object>(cluster.log.witness().unfinishedWrites());
+            leaks.addAll(cluster.log.witness().openLoads());
             for (NodeId node : cluster.nodes()) {
                 leaks.addAll(
                         Leaks.on(node, cluster.disk(node), cluster.member(node).replicas(), cluster.state()));

@@ -1,8 +1,10 @@
 package dev.shunt.simulation;
 
+import dev.shunt.simulation.world.World;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -13,22 +15,27 @@ class RandomFaultsTest {
 
     @Test
     void everyPromiseHoldsThroughAStormAndTheClusterMendsItselfAfterIt() {
-        storm(SEEDS, false);
+        storm(SEEDS, RandomRun::of);
     }
 
     @Test
     void aHeldVersionIsRightAndStaysHeldThroughAStorm() {
-        storm(Math.ceilDiv(SEEDS, 5), true);
+        storm(Math.ceilDiv(SEEDS, 5), seed -> RandomRun.of(seed, true));
     }
 
-    private static void storm(long count, boolean holds) {
+    @Test
+    void loadsAppearWholeAndOnceThroughAStormAndLeaveNoFiles() {
+        storm(Math.ceilDiv(SEEDS, 3), RandomRun::withLoads);
+    }
+
+    private static void storm(long count, LongFunction<World> run) {
         var failures = new ConcurrentSkipListMap<Long, Throwable>();
         var seedsThatReached = new ConcurrentSkipListMap<String, Long>();
         try (ExecutorService pool = Executors.newFixedThreadPool(THREADS)) {
             LongStream.range(FIRST, FIRST + count)
                     .forEach(seed -> pool.execute(() -> {
                         try {
-                            RandomRun.of(seed, holds)
+                            run.apply(seed)
                                     .counts()
                                     .keySet()
                                     .forEach(what -> seedsThatReached.merge(what, 1L, Long::sum));

@@ -26,11 +26,11 @@ final class RandomRun {
     private final boolean holds;
     private boolean ending;
 
-    private RandomRun(World world, boolean allowRebuild, boolean holds) {
+    private RandomRun(World world, boolean allowRebuild, boolean holds, boolean loads) {
         this.holds = holds;
         this.allowRebuild = allowRebuild;
         this.world = world;
-        cluster = new SimulatedCluster(world, Setup.draw(world));
+        cluster = new SimulatedCluster(world, Setup.draw(world), loads);
         world.trace("setup", cluster.setup);
     }
 
@@ -41,7 +41,14 @@ final class RandomRun {
     /** With {@code holds}, most migrations are held for a while, and then promoted or cancelled. */
     static World of(long seed, boolean holds) {
         var world = new World(seed);
-        new RandomRun(world, seed % 2 == 0, holds).run();
+        new RandomRun(world, seed % 2 == 0, holds, false).run();
+        return world;
+    }
+
+    /** Half the writes travel as files. */
+    static World withLoads(long seed) {
+        var world = new World(seed);
+        new RandomRun(world, seed % 2 == 0, false, true).run();
         return world;
     }
 

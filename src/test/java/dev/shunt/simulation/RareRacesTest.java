@@ -9,6 +9,7 @@ import dev.shunt.coordinator.Limits;
 import dev.shunt.ledger.Placement;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.KeptFiles;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToCoordinator;
@@ -200,7 +201,15 @@ class RareRacesTest {
         cluster.setup.shape().shards().forEach(shard -> repairs.put(shard, coordinator));
         var keepAll = new Retention(EpochId.NONE, new TreeSet<>());
         var late = new ToWorker.Probe(
-                cluster.log.term(), 0, early, EpochId.NONE, 0, keepAll, new TreeSet<>(repairs.keySet()), repairs);
+                cluster.log.term(),
+                0,
+                early,
+                EpochId.NONE,
+                0,
+                keepAll,
+                new TreeSet<>(repairs.keySet()),
+                repairs,
+                KeptFiles.ALL);
 
         cluster.crash(node);
         cluster.revive(node);

@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import dev.shunt.coordinator.CoordinatorService;
 import dev.shunt.gateway.EventDrivenGateway;
 import dev.shunt.ledger.ClusterState;
+import dev.shunt.load.Depot;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.audit.Audits;
 import dev.shunt.simulation.client.Client;
@@ -14,6 +15,7 @@ import dev.shunt.simulation.client.Rows;
 import dev.shunt.simulation.client.Traffic;
 import dev.shunt.simulation.disk.SimulatedDisk;
 import dev.shunt.simulation.disk.SimulatedReplicas;
+import dev.shunt.simulation.disk.SimulatedShelf;
 import dev.shunt.simulation.log.LogGroup;
 import dev.shunt.simulation.network.Network;
 import dev.shunt.simulation.world.NodeProcess;
@@ -38,6 +40,7 @@ final class SimulatedCluster implements Observer {
         if (!World.TRACING) {
             System.setProperty("org.slf4j.simpleLogger.log.dev.shunt.coordinator", "off");
             System.setProperty("org.slf4j.simpleLogger.log.dev.shunt.worker", "off");
+            System.setProperty("org.slf4j.simpleLogger.log.dev.shunt.load", "off");
         }
     }
 
@@ -55,10 +58,17 @@ final class SimulatedCluster implements Observer {
 
     private final SortedMap<NodeId, SimulatedDisk> disks = new TreeMap<>();
     private final SortedMap<NodeId, Member> members = new TreeMap<>();
+    private final boolean loads;
     private Weather weather = Weather.CALM;
     private long lastIncarnation;
 
     SimulatedCluster(World world, Setup setup) {
+        this(world, setup, false);
+    }
+
+    /** With {@code loads}, half the writes travel as files. */
+    SimulatedCluster(World world, Setup setup, boolean loads) {
+        this.loads = loads;
         this.world = world;
         this.setup = setup;
         network = new Network(world, () -> weather);
@@ -157,9 +167,11 @@ final class SimulatedCluster implements Observer {
         Executor background = process.newPool(ofMillis(10));
         var replicas = new SimulatedReplicas(
                 world, () -> weather, process.newThread(), transport, disk(node), setup.hardware());
-        var gateway = new EventDrivenGateway(process.incarnation(), process.newThread(), transport);
+        var depot =
+                new Depot(transport, new SimulatedShelf(world, () -> weather, disk(node), log::witness), background);
+        var gateway = new EventDrivenGateway(process.incarnation(), process.newThread(), transport, depot);
         var threads = new Worker.Threads(process.newThread(), process.newPool(setup.slowestTask()), background);
-        new Worker(process.incarnation(), threads, transport, replicas, gateway).start();
+        new Worker(process.incarnation(), threads, transport, replicas, depot, gateway).start();
 
         SimulatedThread coordinatorThread = process.newThread();
         var coordinator = new CoordinatorService(coordinatorThread);
@@ -171,7 +183,7 @@ final class SimulatedCluster implements Observer {
                 background,
                 new NoSources());
 
-        var client = new Client(world, audits, gateway);
+        var client = new Client(world, audits, gateway, loads);
         members.put(node, new Member(process, coordinatorThread, replicas, client));
         traffic.join(client);
     }

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 
 import dev.shunt.ledger.ClusterState;
+import dev.shunt.protocol.KeptFiles;
 import dev.shunt.simulation.disk.SimulatedDisk;
 import dev.shunt.simulation.world.Weather;
 import dev.shunt.simulation.world.World;
@@ -53,6 +54,7 @@ final class Storm {
     private final Map<NodeId, SimulatedDisk> backups = new HashMap<>();
     private final Set<NodeId> away = new HashSet<>();
     private long generationOfLastLoss = -1;
+    private long newestLoadAtLastLoss;
     private boolean over;
 
     /** Each run has only some kinds of fault, so that each kind gets runs in which the others do not mask it. */
@@ -182,18 +184,24 @@ final class Storm {
             cluster.member(node)
                     .replicas()
                     .destroy(world.pick(cluster.setup.shape().shards()));
+            cluster.disk(node).damageLoadFiles();
         }
     }
 
-    /** Once a later generation has recorded a checkpoint, no save that counted on the last lost disk is under way. */
+    /** Once a later generation has recorded a checkpoint, no save that counted on the last lost disk is under way.
+     * Nor does a load count on it, once all that were open or committed at the time are done with.
+     */
     private boolean takeLoss() {
+        KeptFiles files = cluster.log.witness().keptFiles();
         ClusterState state = cluster.state();
         if (cluster.shape().nodes(Standing.MEMBER).size() == 1
-                || state.checkpoint().id().generation() <= generationOfLastLoss) {
+                || state.checkpoint().id().generation() <= generationOfLastLoss
+                || files.firstNeeded().keySet().stream().anyMatch(load -> load <= newestLoadAtLastLoss)) {
             return false;
         }
         world.count("disk: lost data");
         generationOfLastLoss = state.generation().number();
+        newestLoadAtLastLoss = files.lastLoad();
         return true;
     }
 

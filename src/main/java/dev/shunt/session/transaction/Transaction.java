@@ -42,7 +42,7 @@ public final class Transaction {
         this.database = database;
         this.cancellation = cancellation;
         this.memory = memory.open(cancellation);
-        this.buffer = new WriteBuffer(this.memory, database.maxWriteBytes());
+        this.buffer = new WriteBuffer(this.memory, database);
     }
 
     public Isolation isolation() {
@@ -174,7 +174,7 @@ public final class Transaction {
             if (buffer.isEmpty()) {
                 return Optional.empty();
             }
-            Database.Outcome outcome = send(buffer.toWrite());
+            Database.Outcome outcome = send();
             lastCommitWasStale = outcome instanceof Database.Outcome.StaleCatalog;
             return switch (outcome) {
                 case Database.Outcome.Committed(CommitPoint point) -> {
@@ -185,6 +185,10 @@ public final class Transaction {
                     Optional.of(new SqlException(
                             SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update"));
                 case Database.Outcome.StaleCatalog _ -> Optional.of(redefined());
+                case Database.Outcome.LoadLost _ ->
+                    Optional.of(new SqlException(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "the nodes changed or were out of touch while the rows were on their way; run it again"));
             };
         } finally {
             discard();
@@ -192,7 +196,8 @@ public final class Transaction {
     }
 
     public void discard() {
-        buffer = new WriteBuffer(memory, database.maxWriteBytes());
+        buffer.discard();
+        buffer = new WriteBuffer(memory, database);
         memory.releaseAll();
         releaseSnapshots();
     }
@@ -232,9 +237,9 @@ public final class Transaction {
         return cancellation.interruptibly(database::flushedSnapshot);
     }
 
-    private Database.Outcome send(Write write) {
+    private Database.Outcome send() {
         try {
-            return database.commit(write);
+            return buffer.commit();
         } catch (SqlException e) {
             throw e;
         } catch (RuntimeException e) {

@@ -30,6 +30,7 @@ public final class Leaks {
             leaks.add("%s leads %d shards with %d states and %d snapshots"
                     .formatted(node, led, replicas.openStates(), replicas.openSnapshots()));
         }
+        disk.loadFiles().keySet().forEach(file -> leaks.add(node + " still has " + file));
         disk.copies().forEach((shard, copy) -> {
             if (!state.placement().of(shard).contains(node)) {
                 leaks.add(node + " has a surplus copy of " + shard);

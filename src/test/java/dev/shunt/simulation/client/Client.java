@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -34,8 +35,10 @@ public final class Client {
     private final World world;
     private final Audits audits;
     private final EventDrivenGateway gateway;
+    private final boolean loads;
 
-    public Client(World world, Audits audits, EventDrivenGateway gateway) {
+    public Client(World world, Audits audits, EventDrivenGateway gateway, boolean loads) {
+        this.loads = loads;
         this.world = world;
         this.audits = audits;
         this.gateway = gateway;
@@ -70,6 +73,7 @@ public final class Client {
             blocks.getLast().add(change);
             if (put.table().equals("counters")) {
                 keysRead.add(WritePart.keyHash(change.table(), change.key()));
+                keysRead.add(WritePart.anyKeyHash(change.table()));
             }
         }
         var conditions = new WritePart.Conditions(
@@ -83,14 +87,37 @@ public final class Client {
                 keysRead.stream()
                         .mapToLong(_ -> basis.publication.point().position())
                         .toArray());
+        List<ChangeBlock> pieces =
+                blocks.stream().map(ChangeBlock.Builder::build).toList();
+        if (loads && world.chance(0.5)) {
+            return new Loading(world, gateway)
+                    .send(
+                            pieces,
+                            manifest -> commit(
+                                    puts,
+                                    List.of(ChangeBlock.EMPTY),
+                                    new WritePart.Conditions(
+                                            conditions.tables(),
+                                            conditions.keysRead(),
+                                            conditions.readAt(),
+                                            Optional.empty(),
+                                            Optional.of(manifest))));
+        }
+        return commit(puts, pieces, conditions);
+    }
+
+    private CompletableFuture<Outcome> commit(
+            List<Put> puts, List<ChangeBlock> blocks, WritePart.Conditions conditions) {
         WritePart.Id id = gateway.begin();
-        audits.writes().sent(id, puts, blocks.size());
-        return gateway.commit(
-                        id, blocks.stream().map(ChangeBlock.Builder::build).toList(), conditions)
-                .thenApply(outcome -> {
-                    audits.writes().answered(id, outcome);
-                    return outcome;
-                });
+        audits.writes()
+                .sent(
+                        id,
+                        puts,
+                        conditions.load().map(load -> load.slices().size()).orElse(blocks.size()));
+        return gateway.commit(id, blocks, conditions).thenApply(outcome -> {
+            audits.writes().answered(id, outcome);
+            return outcome;
+        });
     }
 
     private CompletableFuture<Reading> scan(EventDrivenGateway.Pinned pinned, Predicate<String> chosen) {

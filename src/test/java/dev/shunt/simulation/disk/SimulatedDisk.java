@@ -1,14 +1,18 @@
 package dev.shunt.simulation.disk;
 
+import dev.shunt.protocol.LoadFile;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.ShardId;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** All that a node has flushed. */
 public final class SimulatedDisk {
     private final SortedMap<ShardId, Copy> copies = new TreeMap<>();
+    private final SortedMap<LoadFile.Name, byte[]> loadFiles =
+            new TreeMap<>(Comparator.comparingLong(LoadFile.Name::load).thenComparingInt(LoadFile.Name::number));
     private boolean full;
 
     public SortedMap<ShardId, Copy> copies() {
@@ -22,16 +26,32 @@ public final class SimulatedDisk {
     public SimulatedDisk backUp() {
         var backup = new SimulatedDisk();
         backup.copies.putAll(copies);
+        backup.loadFiles.putAll(loadFiles);
         return backup;
     }
 
     public void restore(SimulatedDisk backup) {
         copies.clear();
         copies.putAll(backup.copies);
+        loadFiles.clear();
+        loadFiles.putAll(backup.loadFiles);
     }
 
     public void setFull(boolean full) {
         this.full = full;
+    }
+
+    public SortedMap<LoadFile.Name, byte[]> loadFiles() {
+        return loadFiles;
+    }
+
+    /** Flips a bit in each, so that the last row would be another. */
+    public void damageLoadFiles() {
+        loadFiles.replaceAll((_, contents) -> {
+            byte[] damaged = contents.clone();
+            damaged[damaged.length - 1] ^= 2;
+            return damaged;
+        });
     }
 
     long freeBytes() {

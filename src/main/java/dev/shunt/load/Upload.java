@@ -1,0 +1,113 @@
+package dev.shunt.load;
+
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.load.Depot.Delivery;
+import dev.shunt.loop.Futures;
+import dev.shunt.protocol.LoadFile;
+import dev.shunt.protocol.Manifest;
+import dev.shunt.protocol.ToCoordinator.FindRoutes;
+import dev.shunt.protocol.ToCoordinator.Routes;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** One load on its way to files, a slice at a time. It is for one thread, and no method blocks. */
+public final class Upload {
+    /** Other writers wait while a load is computed, and this keeps that to about a minute for a table without views. */
+    private static final long MOST_BYTES = 4L << 30;
+
+    /** The manifest must fit in one log entry. */
+    private static final int MOST_FILES = 20_000;
+
+    /** Large enough to be worth a flush. */
+    private static final long FILE_BYTES = 1 << 20;
+
+    private final Courier courier;
+    private final long sliceBytes;
+    private final List<CompletableFuture<List<LoadFile>>> sent = new ArrayList<>();
+    private volatile Routes routes;
+    private Slice slice;
+    private int files;
+    private long bytes;
+
+    private Upload(Courier courier, Routes routes, long mostSliceBytes) {
+        this.courier = courier;
+        this.routes = routes;
+        sliceBytes = Math.min(mostSliceBytes, FILE_BYTES * routes.usable().size());
+        slice = new Slice(routes);
+    }
+
+    /** The log abandons the load unless this node's reports name it from now on. */
+    public static CompletableFuture<Upload> open(Courier courier, long mostSliceBytes) {
+        return courier.routes(new FindRoutes(Optional.empty(), 0))
+                .thenApply(routes -> new Upload(courier, routes, mostSliceBytes));
+    }
+
+    public long number() {
+        return routes.load();
+    }
+
+    public long sliceBytes() {
+        return sliceBytes;
+    }
+
+    public void add(RowChange change) {
+        slice.add(change);
+    }
+
+    public boolean isSliceFull() {
+        return slice.bytes() >= sliceBytes || slice.rows() >= routes.sliceRows();
+    }
+
+    /** Sends what was added since the last call, which takes memory until the result completes. */
+    public CompletableFuture<?> sendSlice() {
+        if (slice.rows() == 0) {
+            return CompletableFuture.completedFuture(null);
+        }
+        List<Delivery> deliveries = slice.files(number(), files);
+        files += deliveries.size();
+        bytes += slice.bytes();
+        slice = new Slice(routes);
+        if (bytes > MOST_BYTES || files > MOST_FILES) {
+            throw new SqlException(
+                    SqlState.LIMIT_EXCEEDED,
+                    "the transaction writes over %d bytes, which is the limit; commit in smaller parts"
+                            .formatted(Math.min(bytes, MOST_BYTES)));
+        }
+        FindRoutes request = request();
+        sent.add(courier.routes(request).thenCompose(newer -> {
+            routes = newer;
+            return Futures.all(deliveries.stream()
+                    .map(delivery -> courier.deliver(delivery, newer, request))
+                    .toList());
+        }));
+        return sent.getLast();
+    }
+
+    /** Sends the rest, and completes once every file is known to be on enough nodes. */
+    public CompletableFuture<Manifest> finish(List<StoreId> tables) {
+        var _ = sendSlice();
+        FindRoutes request = request();
+        return Futures.all(sent)
+                .thenCompose(slices -> courier.routes(request)
+                        .thenCompose(newer -> courier.confirm(
+                                slices.stream().flatMap(List::stream).toList(), newer, request))
+                        .thenApply(confirmed -> new Manifest(
+                                number(),
+                                tables,
+                                slices.stream()
+                                        .map(each -> each.stream()
+                                                .map(file -> confirmed.get(
+                                                        file.name().number()))
+                                                .toList())
+                                        .toList())));
+    }
+
+    private FindRoutes request() {
+        return new FindRoutes(Optional.of(number()), bytes);
+    }
+}
