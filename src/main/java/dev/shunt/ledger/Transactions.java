@@ -29,7 +29,8 @@ final class Transactions {
             List<RecentKeys.Written> recentKeys,
             List<Outcomes.Gateway> outcomes,
             List<Staged> staged,
-List<Bookmarks.Move> bookmarks, OpenLoads.Saved loads) {}
+            List<Bookmarks.Move> bookmarks,
+            OpenLoads.Saved loads) {}
 
     static final Saved EMPTY = new Saved(Backlog.EMPTY, List.of(), List.of(), List.of(), List.of(), OpenLoads.EMPTY);
 
@@ -51,7 +52,12 @@ List<Bookmarks.Move> bookmarks, OpenLoads.Saved loads) {}
 
     Saved save() {
         return new Saved(
-                backlog.save(), recentKeys.save(), outcomes.save(), List.copyOf(staged.values()), bookmarks.save(), loads.save());
+                backlog.save(),
+                recentKeys.save(),
+                outcomes.save(),
+                List.copyOf(staged.values()),
+                bookmarks.save(),
+                loads.save());
     }
 
     List<Bookmark> bookmarksAt(CommitPoint point) {

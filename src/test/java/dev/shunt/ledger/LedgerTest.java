@@ -118,7 +118,11 @@ class LedgerTest {
     @Test
     void aBookmarkStaysIfItsRowsAreRefused() {
         var stale = new WritePart.Conditions(
-                new long[] {42}, new long[0], new long[0], Optional.of(new Bookmark("feed", 1, "after a")));
+                new long[] {42},
+                new long[0],
+                new long[0],
+                Optional.of(new Bookmark("feed", 1, "after a")),
+                Optional.empty());
         write(part(1, 0, "a", Optional.of(stale)));
         assertThat(ledger.bookmarks()).isEmpty();
     }
