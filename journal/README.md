@@ -53,6 +53,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [The exchange: a round for each level, and bytes even within a node](engine-exchange.md)
 - [What a shard's leader keeps in memory](storage-memory.md)
 - [RocksDB as a store that only ingests](storage-rocksdb.md)
+- [Checkpoints and compaction took as much as the epochs](background-work.md)
 - [Evaluating expressions with closures](expression-evaluator.md)
 
 ## Security

@@ -8,6 +8,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.planner.Plan;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
+import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 
@@ -40,7 +41,9 @@ enum Change {
     }
 
     Rehearsal rehearsal(long seed) {
-        var rehearsal = new Rehearsal(seed);
+        // A roll-up scans so few rows that only slow shards are sure to take a checkpoint in the middle of it.
+        Setup setup = this == ROLL_UP ? Setup.steady().withSlowestTask(Duration.ofMillis(120)) : Setup.steady();
+        var rehearsal = new Rehearsal(seed, setup, Definition.PLAIN);
         if (this == REBUILD) {
             rehearsal.cluster.operator.allowRebuilds();
         }

@@ -55,6 +55,10 @@ record Setup(
         return new Setup(shape, limits, hardware, slowestTask, longestThought, count, encoding);
     }
 
+    Setup withSlowestTask(Duration other) {
+        return new Setup(shape, limits, hardware, other, longestThought, orders, encoding);
+    }
+
     Setup with(Limits other) {
         return new Setup(shape, other, hardware, slowestTask, longestThought, orders, encoding);
     }
