@@ -1,16 +1,22 @@
 package dev.shunt.engine;
 
 import static dev.shunt.engine.Flows.FACTS;
+import static dev.shunt.engine.Flows.OTHERS;
 import static dev.shunt.engine.Flows.assertMatchesOracle;
 import static dev.shunt.engine.Flows.byGroup;
 import static dev.shunt.engine.Flows.column;
+import static dev.shunt.engine.Flows.columns;
 import static dev.shunt.engine.Flows.dataflow;
 import static dev.shunt.engine.Flows.each;
+import static dev.shunt.engine.Flows.flow;
 import static dev.shunt.engine.Flows.groups;
+import static dev.shunt.engine.Flows.index;
+import static dev.shunt.engine.Flows.joined;
 import static dev.shunt.engine.Flows.row;
 import static dev.shunt.engine.Flows.stored;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.algebra.JoinKind;
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.FillBudget;
@@ -74,6 +80,25 @@ class TableFillTest {
         assertThat(outcome.rowsScannedByFill().values()).containsExactly((long) ROWS);
         assertThat(outcome.rowsWrittenByStore().get(3)).isLessThan(2 * 6_000 / 3);
         assertThat(outcome.filled()).isFalse();
+    }
+
+    @ParameterizedTest(name = "one key in {0}")
+    @ValueSource(ints = {301, 5_000})
+    void aJoinSkipsThroughATableWithinItsBlocksAndAcrossThem(int stride) {
+        Dataflow tables = dataflow(FACTS, OTHERS);
+        int rows = ROWS / 4;
+        rig.write(tables, each(0, rows, id -> row(FACTS, 2 * id, 1, id)));
+        rig.write(tables, each(0, rows / 20, id -> row(FACTS, 40 * id + 1, 2, id)));
+        rig.write(tables, each(0, 2 * rows / stride, id -> row(OTHERS, id * stride, 3, id)));
+        Dataflow transition = dataflow(
+                FACTS,
+                OTHERS,
+                index(3, flow(joined(JoinKind.INNER, OTHERS, FACTS), columns(0, 1, 3))),
+                index(4, flow(joined(JoinKind.SEMI, FACTS, OTHERS), columns(0, 1, 1))));
+
+        rig.fill(transition, 100);
+
+        assertMatchesOracle(rig, transition);
     }
 
     @Test

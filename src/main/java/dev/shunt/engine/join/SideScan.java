@@ -39,7 +39,7 @@ final class SideScan implements AutoCloseable {
 
     void skipTo(byte[] target) {
         for (int steps = 0; key != null && Arrays.compareUnsigned(key, target) < 0; steps++) {
-            if (steps < STEPS_BEFORE_SEEK) {
+            if (steps < STEPS_BEFORE_SEEK || scan.skipTo(target)) {
                 step();
             } else {
                 seek(target);

@@ -4,6 +4,14 @@ package dev.shunt.engine.row;
 public interface RowScan extends AutoCloseable {
     boolean next();
 
+    /**
+     * Makes {@link #next} go to the first position from a later one on, if that costs next to nothing. Otherwise it
+     * does nothing, and returns false.
+     */
+    default boolean skipTo(byte[] position) {
+        return false;
+    }
+
     byte[] position();
 
     Object[] row();

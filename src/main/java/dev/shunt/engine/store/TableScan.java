@@ -3,6 +3,7 @@ package dev.shunt.engine.store;
 import dev.shunt.engine.row.RowScan;
 import dev.shunt.engine.table.Segment;
 import dev.shunt.engine.table.Segments;
+import java.util.Arrays;
 
 /** A table's rows one by one. Each counts as an entry. */
 final class TableScan implements RowScan {
@@ -35,6 +36,23 @@ final class TableScan implements RowScan {
         }
         entriesRead++;
         return true;
+    }
+
+    /** Within the block at hand, which a new scan would have to read again. */
+    @Override
+    public boolean skipTo(byte[] position) {
+        int low = place + 1;
+        int high = segment.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (Arrays.compareUnsigned(segment.key(middle), position) < 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        place = low < segment.size() ? low - 1 : place;
+        return low < segment.size();
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.LongForm;
 import dev.shunt.value.RowCodec;
+import java.util.Arrays;
 
 /**
  * A vector as it is stored. It keeps every value exactly, and reads any of them in place. {@link #PADDING} bytes must
@@ -118,7 +119,11 @@ public abstract sealed class PackedColumn {
         private final PackedLongs codes;
         private final PackedLongs offsets;
         private final int start;
+
+        /** Null until decoding entries one by one has cost as much as decoding them all. */
         private Object[] dictionary;
+
+        private int entriesRead;
 
         Coded(byte[] bytes, ByteReader in, int rows) {
             this.bytes = bytes;
@@ -150,7 +155,16 @@ public abstract sealed class PackedColumn {
 
         @Override
         public Object get(int row) {
-            return entry((int) codes.get(row));
+            int code = (int) codes.get(row);
+            return dictionary == null && ++entriesRead <= entries ? entry(code) : dictionary()[code];
+        }
+
+        private Object[] dictionary() {
+            if (dictionary == null) {
+                dictionary = new Object[entries];
+                Arrays.setAll(dictionary, this::entry);
+            }
+            return dictionary;
         }
 
         private Object entry(int code) {
@@ -171,17 +185,11 @@ public abstract sealed class PackedColumn {
 
         @Override
         public Vector select(int[] rows, int count) {
-            if (dictionary == null) {
-                dictionary = new Object[entries];
-                for (int code = 0; code < entries; code++) {
-                    dictionary[code] = entry(code);
-                }
-            }
             var selected = new int[count];
             for (int index = 0; index < count; index++) {
                 selected[index] = (int) codes.get(rows[index]);
             }
-            return new Vector.Coded(dictionary, selected);
+            return new Vector.Coded(dictionary(), selected);
         }
     }
 }
