@@ -74,6 +74,11 @@ final class NodeCommand implements Callable<Integer> {
             description = "This node's folder from `shunt credentials`. With it, all connections need TLS and a proof.")
     private Optional<Path> credentialsFolder = Optional.empty();
 
+    @Option(
+            names = "--allow-first-password",
+            description = "For a lost password: on this node, user shunt logs in with the first one in --credentials.")
+    private boolean allowFirstPassword;
+
     // The launcher turns these two into options of the JVM, and the node sizes itself from what it finds.
     @SuppressWarnings("unused")
     @Option(
@@ -99,7 +104,8 @@ final class NodeCommand implements Callable<Integer> {
         List<Peer> known = IntStream.range(0, peers.size()).mapToObj(this::peer).toList();
         var founding = new ClusterShape(
                 cluster, known.subList(0, founderCount), shards.orElse(DEFAULT_SHARDS_PER_NODE * founderCount));
-        Node.run(new NodeSettings(folder, new NodeId(id), founding, known, listen, credentials(), firstStart));
+        Node.run(new NodeSettings(
+                folder, new NodeId(id), founding, known, listen, credentials(), firstStart, allowFirstPassword));
         return Exit.DONE;
     }
 

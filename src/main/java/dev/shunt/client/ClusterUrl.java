@@ -1,5 +1,6 @@
 package dev.shunt.client;
 
+import dev.shunt.topology.Format;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
@@ -78,6 +79,7 @@ public record ClusterUrl(String user, Optional<String> password, List<String> ad
         password.or(() -> Optional.ofNullable(System.getenv("PGPASSWORD")))
                 .ifPresent(secret -> properties.setProperty("password", secret));
         properties.setProperty("loginTimeout", Long.toString(timeout.toSeconds()));
+        properties.setProperty("options", "-c " + Format.COMMANDS_SETTING + "=" + Format.COMMANDS.version());
         tls.addTo(properties);
         // No node asks for the password itself, so whoever does is not one.
         properties.setProperty("requireAuth", "none,scram-sha-256");

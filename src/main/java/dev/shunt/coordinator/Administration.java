@@ -5,6 +5,7 @@ import dev.shunt.admin.Json;
 import dev.shunt.admin.Milestone;
 import dev.shunt.admin.Protocol;
 import dev.shunt.admin.Vitals;
+import dev.shunt.loop.Futures;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.value.SqlException;
@@ -35,8 +36,19 @@ final class Administration {
         // A confirmation is a flush on every seat, which is too much to pay for being watched.
         CompletableFuture<Void> confirmed =
                 command.name().equals(Protocol.VITALS) ? CompletableFuture.completedFuture(null) : term.confirm();
-        return confirmed.thenComposeAsync(
-                _ -> dispatch(command.name(), command.json()).thenApply(Json::write), term.loop());
+        return confirmed
+                .thenComposeAsync(_ -> dispatch(command.name(), command.json()).thenApply(Json::write), term.loop())
+                .exceptionallyCompose(
+                        failure -> CompletableFuture.failedFuture(explain(command, Futures.cause(failure))));
+    }
+
+    /** A request with a part missing fails wherever that is first used. A gateway would take that for our loss, and ask again. */
+    private static Throwable explain(ToCoordinator.Command command, Throwable failure) {
+        return failure instanceof NullPointerException || failure instanceof IllegalArgumentException
+                ? new SqlException(
+                        SqlState.INVALID_PARAMETER_VALUE,
+                        "shunt.%s cannot use this request: %s".formatted(command.name(), failure))
+                : failure;
     }
 
     private CompletableFuture<?> dispatch(String name, String json) {

@@ -85,7 +85,10 @@ public final class CoordinatorService implements Ledger.Leadership {
     @Override
     public void deposed() {
         loop.execute(() -> {
-            coordinator.ifPresent(Coordinator::stop);
+            coordinator.ifPresent(former -> {
+                LOG.info("no longer coordinating");
+                former.stop();
+            });
             coordinator = Optional.empty();
         });
     }

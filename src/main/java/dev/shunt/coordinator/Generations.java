@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.SortedSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Keeps one generation running: when it breaks, or leaders could be spread better, starts the next. */
 final class Generations {
@@ -71,7 +72,8 @@ final class Generations {
 
     private void abandon(String reason) {
         Crew crew = running.orElseThrow().crew();
-        LOG.warn("abandoning generation {}: {}", crew.generation().number(), reason);
+        LOG.atLevel(crew.trouble().isPresent() ? Level.WARN : Level.INFO)
+                .log("abandoning generation {}: {}", crew.generation().number(), reason);
         crew.fail(reason);
         running = Optional.empty();
         starting = true;
@@ -83,10 +85,11 @@ final class Generations {
         var crew = new Crew(term, roster, new Generation(state.generation().number() + 1, leaders));
         Checkpoint from = state.checkpoint();
         LOG.info(
-                "starting generation {} on {} nodes from {}",
+                "starting generation {} on {} nodes, from checkpoint {} at point {}",
                 crew.generation().number(),
                 crew.generation().members().size(),
-                from);
+                from.id().number(),
+                from.point().position());
         var driver = new EpochDriver(term, roster, crew, pace, from);
         running = Optional.of(driver);
         crew.record(

@@ -35,12 +35,14 @@ final class Migrations {
     private final Admissions admissions;
     private final Generations generations;
     private final List<Watcher> watchers = new ArrayList<>();
+    private final MigrationLog log;
     private boolean swapping;
 
     Migrations(Term term, Admissions admissions, Generations generations) {
         this.generations = generations;
         this.term = term;
         this.admissions = admissions;
+        log = new MigrationLog(term.state().journal());
     }
 
     CompletableFuture<PlanReply> plan(PlanRequest request) {
@@ -117,6 +119,7 @@ final class Migrations {
     }
 
     void review() {
+        log.follow(term.state().journal());
         Optional<Journal.Running> running = term.state().journal().running();
         if (!swapping
                 && running.filter(current ->

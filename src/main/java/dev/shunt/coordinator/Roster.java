@@ -1,6 +1,8 @@
 package dev.shunt.coordinator;
 
 import dev.shunt.ledger.Journal;
+import java.util.HashSet;
+
 import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.Report;
@@ -45,6 +47,9 @@ final class Roster {
     private final Map<NodeId, Duration> lastHeard = new HashMap<>();
     private final Map<NodeId, Holdings> holdings = new HashMap<>();
 
+    /** Those whose silence has been logged. */
+    private final Set<NodeId> missed = new HashSet<>();
+
     private final Map<NodeId, Told> told = new HashMap<>();
 
     private record Told(long incarnation, long shapeVersion) {}
@@ -58,7 +63,7 @@ final class Roster {
 
     void heard(NodeId node, Report report) {
         Report before = up.put(node, report);
-        if (before == null && lastHeard.containsKey(node)) {
+        if (missed.remove(node)) {
             LOG.info("{} is back", node);
         }
         lastHeard.put(node, term.loop().now());
@@ -69,7 +74,8 @@ final class Roster {
     }
 
     void lost(NodeId node, Throwable why) {
-        if (up.remove(node) != null) {
+        up.remove(node);
+        if (missed.add(node)) {
             LOG.warn("{} does not answer: {}", node, why.getMessage());
         }
     }

@@ -1,5 +1,6 @@
 package dev.shunt.node;
 
+import dev.shunt.admin.Units;
 import dev.shunt.console.Console;
 import dev.shunt.coordinator.CoordinatorService;
 import dev.shunt.gateway.Gateway;
@@ -11,6 +12,8 @@ import dev.shunt.pgwire.SqlServer;
 import dev.shunt.query.spill.SpillSpace;
 import dev.shunt.replica.DiskReplicas;
 import dev.shunt.security.Logins;
+import dev.shunt.security.UserSource;
+import dev.shunt.security.Users;
 import dev.shunt.security.tls.Credentials;
 import dev.shunt.sources.Sources;
 import dev.shunt.topology.ClusterShape;
@@ -34,6 +37,7 @@ public final class Node {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
     private static final int EXIT_ON_BUG = 70;
+    private static final long MOST_OUTPUT_BYTES = 16 << 20;
 
     private Node() {}
 
@@ -42,6 +46,7 @@ public final class Node {
         Thread.setDefaultUncaughtExceptionHandler(Node::halt);
         var folder = new NodeFolder(settings.folder());
         FileLock lock = folder.claim(settings);
+        new OutputRotation(folder.output(), MOST_OUTPUT_BYTES).repeatOn(new ThreadLoop("output"));
         start(settings, folder).join();
         Reference.reachabilityFence(lock);
         LOG.info("{} has been drained, and stops. Its folder can be deleted.", settings.self());
@@ -53,6 +58,13 @@ public final class Node {
         ClusterShape shape = settings.founding();
         MemoryBudget memory = MemoryBudget.ofThisProcess();
         int cores = Runtime.getRuntime().availableProcessors();
+        LOG.info(
+                "starting {} of {}, in {}, with {} cores and {} of heap",
+                settings.self(),
+                settings.clusterIdentity(),
+                folder.path(),
+                cores,
+                Units.size(memory.heapBytes()));
         long incarnation = new SecureRandom().nextLong();
         ExecutorService background = Executors.newCachedThreadPool(
                 Thread.ofPlatform().name("background-", 0).daemon().factory());
@@ -103,7 +115,8 @@ public final class Node {
         }
         transport.start();
         log.start();
-        var logins = new Logins(gateway.users(), settings.credentials().map(Credentials::firstPassword));
+        var logins =
+                new Logins(usersOf(gateway, settings), settings.credentials().map(Credentials::firstPassword));
         var sqlAddress =
                 new InetSocketAddress(settings.listenAddress(), settings.peer().sqlPort());
         new SqlServer(gateway, logins, settings.credentials(), sqlAddress).start();
@@ -125,6 +138,16 @@ public final class Node {
         } catch (IOException e) {
             LOG.error("{} has no console, metrics or health checks: {}", settings.self(), e.getMessage());
         }
+    }
+
+    private static UserSource usersOf(Gateway gateway, NodeSettings settings) {
+        if (!settings.allowFirstPassword()) {
+            return gateway.users();
+        }
+        LOG.warn(
+                "user {} logs in here with the first password; restart without --allow-first-password when done",
+                Users.FOUNDER);
+        return age -> gateway.users().noOlderThan(age).withFirstPassword();
     }
 
     /** An address on the command line wins over the log's, so that a node can be moved by restarting the others. */

@@ -2,6 +2,7 @@ package dev.shunt.node;
 
 import dev.shunt.admin.Json;
 import dev.shunt.topology.ClusterShape;
+import dev.shunt.topology.Format;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -11,11 +12,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
 /** Everything that one node keeps on disk. A running node holds its lock. */
 public record NodeFolder(Path path) {
-    private static final int FORMAT = 1;
+    private static final Pattern FORMAT = Pattern.compile("format (\\d{1,9}),.*");
 
     public Path output() {
         return path.resolve("node.log");
@@ -73,13 +76,20 @@ public record NodeFolder(Path path) {
         if (lock == null) {
             throw new IOException("another node is running in " + path);
         }
-        String identity = "format %d, %s of %s".formatted(FORMAT, settings.self(), settings.clusterIdentity());
+        String identity =
+                "format %d, %s of %s".formatted(Format.DISK.version(), settings.self(), settings.clusterIdentity());
         Path identityFile = path.resolve("identity");
         if (!Files.exists(identityFile)) {
             replace(identityFile, identity);
         }
         String found = Files.readString(identityFile).strip();
-        if (!found.equals(identity)) {
+        Matcher format = FORMAT.matcher(found);
+        Optional<String> refusal = format.matches()
+                ? Format.DISK.refusal("The folder " + path, Integer.parseInt(format.group(1)))
+                : Optional.empty();
+        if (refusal.isPresent()) {
+            throw new IOException(refusal.get());
+        } else if (!found.equals(identity)) {
             throw new IOException("%s holds %s, and not %s".formatted(path, found, identity));
         }
         replace(pidFile(), Long.toString(ProcessHandle.current().pid()));

@@ -28,7 +28,8 @@ public record NodeSettings(
         List<Peer> peers,
         String listenAddress,
         Optional<Credentials> credentials,
-        boolean firstStart) {
+        boolean firstStart,
+        boolean allowFirstPassword) {
     public NodeSettings {
         if (credentials.isEmpty() && !isLoopback(listenAddress)) {
             throw new IllegalArgumentException("listening on " + listenAddress

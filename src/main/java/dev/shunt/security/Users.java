@@ -29,6 +29,17 @@ public record Users(long version, List<Account> accounts) {
         return accounts.stream().filter(account -> account.name.equals(name)).findAny();
     }
 
+    /** As if the founder's password had never been changed. */
+    public Users withFirstPassword() {
+        return new Users(
+                version,
+                accounts.stream()
+                        .map(account -> account.name.equals(FOUNDER)
+                                ? new Account(FOUNDER, account.since, account.role, Optional.empty())
+                                : account)
+                        .toList());
+    }
+
     /** The next version. Throws if the change cannot be made. */
     public Users after(UserChange change) {
         Optional<Account> before = find(change.name());

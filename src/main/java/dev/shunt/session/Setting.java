@@ -1,6 +1,7 @@
 package dev.shunt.session;
 
 import dev.shunt.session.transaction.Isolation;
+import dev.shunt.topology.Format;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
@@ -45,6 +46,8 @@ enum Setting {
     CLIENT_MIN_MESSAGES("client_min_messages", "notice", UnaryOperator.identity()),
     LOCK_TIMEOUT("lock_timeout", "0", UnaryOperator.identity()),
     IDLE_TIMEOUT("idle_in_transaction_session_timeout", "0", Setting::inMilliseconds),
+    /** The command line states this as it connects. JSON that one side reads only in part could drop a flag unseen. */
+    COMMAND_FORMAT(Format.COMMANDS_SETTING, Integer.toString(Format.COMMANDS.version()), Setting::commandFormat),
     SYNCHRONOUS_COMMIT("synchronous_commit", "on", UnaryOperator.identity());
 
     /** Those that a client is told of without asking. */
@@ -117,6 +120,14 @@ enum Setting {
             }
             return supported;
         };
+    }
+
+    private static String commandFormat(String value) {
+        long stated = (Long) ValueText.parse(value, Type.INT);
+        Format.COMMANDS.refusal("The command line", (int) stated).ifPresent(why -> {
+            throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, why);
+        });
+        return value;
     }
 
     private static String inMilliseconds(String value) {

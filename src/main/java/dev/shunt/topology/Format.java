@@ -14,7 +14,11 @@ public enum Format {
     WIRE(2),
     /** The JSON between the command line and a node. */
     COMMANDS(1),
+    /** A backup is the way from one disk format to the next, so whoever raises this must go on reading the last. */
     BACKUP(1);
+
+    /** The connection's setting in which a client states its version of {@link #COMMANDS}. */
+    public static final String COMMANDS_SETTING = "command_format";
 
     private final int version;
 
@@ -32,7 +36,7 @@ public enum Format {
             return Optional.empty();
         }
         return Optional.of(
-                "%s is of %s release: it has %s format %d, and this one reads only %d. See Upgrades in docs/operations.md."
+                "%s is of %s release: it has %s format %d, where %d is needed. See Upgrades in docs/operations.md."
                         .formatted(
                                 what,
                                 found < version ? "an older" : "a newer",

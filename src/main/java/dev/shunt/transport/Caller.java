@@ -70,15 +70,19 @@ final class Caller implements Connection.Listener {
     public void closed(Connection connection) {}
 
     private void greet(Connection connection, Message message) {
-        Optional<Hello> hello = message.kind() == Message.Kind.HELLO ? Hello.read(message.body()) : Optional.empty();
-        if (hello.isEmpty()) {
-            refuse(connection, "it speaks version " + Hello.VERSION + " of the protocol");
-        } else if (!hello.get().cluster().equals(cluster)) {
+        Optional<String> unreadable =
+                Hello.refusal(message.kind() == Message.Kind.HELLO ? message.body() : Message.NO_BODY);
+        if (unreadable.isPresent()) {
+            refuse(connection, unreadable.get());
+            return;
+        }
+        Hello hello = Hello.read(message.body());
+        if (!hello.cluster().equals(cluster)) {
             refuse(connection, "it belongs to another cluster");
-        } else if (!hello.get().to().equals(self)) {
+        } else if (!hello.to().equals(self)) {
             refuse(connection, "it is " + self);
         } else {
-            peer = Optional.of(hello.get().from());
+            peer = Optional.of(hello.from());
             onArrival.accept(peer.get());
             connection.write(Message.control(Message.Kind.HELLO, Message.NO_BODY));
         }

@@ -1,18 +1,19 @@
 package dev.shunt.transport;
 
+import dev.shunt.topology.Format;
 import dev.shunt.topology.NodeId;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.UUID;
 
-/** The first message on a connection. Its version comes first, so that any release can read that much. */
+/** The first message on a connection. Its formats come first, so that any release can read that much. */
 record Hello(UUID cluster, NodeId from, NodeId to) {
-    static final int VERSION = 1;
     private static final int BYTES = 28;
 
     byte[] toBytes() {
         return ByteBuffer.allocate(BYTES)
-                .putInt(VERSION)
+                .putShort((short) Format.WIRE.version())
+                .putShort((short) Format.DISK.version())
                 .putInt(from.number())
                 .putInt(to.number())
                 .putLong(cluster.getMostSignificantBits())
@@ -20,14 +21,24 @@ record Hello(UUID cluster, NodeId from, NodeId to) {
                 .array();
     }
 
-    /** Empty if it is of another version. */
-    static Optional<Hello> read(byte[] bytes) {
-        ByteBuffer input = ByteBuffer.wrap(bytes);
-        if (bytes.length != BYTES || input.getInt() != VERSION) {
-            return Optional.empty();
+    /** Why the bytes cannot be read, if they cannot. Nodes send each other entries and files, so both formats count. */
+    static Optional<String> refusal(byte[] bytes) {
+        Optional<String> malformed = Optional.of("the caller does not greet as a node does");
+        if (bytes.length < 2 * Short.BYTES) {
+            return malformed;
         }
+        ByteBuffer input = ByteBuffer.wrap(bytes);
+        return Format.WIRE
+                .refusal("the caller", input.getShort())
+                .or(() -> Format.DISK.refusal("the caller", input.getShort()))
+                .or(() -> malformed.filter(_ -> bytes.length != BYTES));
+    }
+
+    /** For bytes that have no {@link #refusal}. */
+    static Hello read(byte[] bytes) {
+        ByteBuffer input = ByteBuffer.wrap(bytes).position(2 * Short.BYTES);
         var from = new NodeId(input.getInt());
         var to = new NodeId(input.getInt());
-        return Optional.of(new Hello(new UUID(input.getLong(), input.getLong()), from, to));
+        return new Hello(new UUID(input.getLong(), input.getLong()), from, to);
     }
 }

@@ -176,6 +176,17 @@ class BackupIT {
         }
     }
 
+    @Test
+    void aMalformedRequestIsBadInputAndNotAnOutage() {
+        for (String sql :
+                List.of("CALL shunt.restore_sources('{}')", "CALL shunt.plan('{}')", "SET backup_part = 'AAAA'")) {
+            assertThatThrownBy(() -> execute(original, sql))
+                    .isInstanceOfSatisfying(
+                            SQLException.class,
+                            error -> assertThat(error.getSQLState()).as(sql).isEqualTo("22023"));
+        }
+    }
+
     private static void transfer(Connection teller, long round) throws SQLException {
         long payer = round % ACCOUNTS;
         long payee = (7 * round + 1) % ACCOUNTS;

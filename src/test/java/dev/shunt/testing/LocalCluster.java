@@ -180,7 +180,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Keeps the command's output in {@code folder}. */
-    static Result run(Path folder, Map<String, String> environment, List<String> command) {
+    public static Result run(Path folder, Map<String, String> environment, List<String> command) {
         try {
             Files.createDirectories(folder);
             Path out = Files.createTempFile(folder, "command", ".out");

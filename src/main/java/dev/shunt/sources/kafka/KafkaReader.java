@@ -61,10 +61,6 @@ public final class KafkaReader {
         Consumer<byte[], byte[]> consumer = Consumers.open(spec, sink.name());
         try (var ids = new TopicIds(Consumers.openAdmin(spec, sink.name()))) {
             new KafkaReader(spec, consumer, ids, sink).follow();
-        } catch (OffsetOutOfRangeException e) {
-            throw Halt.stopped(("Kafka no longer has the offsets %s, so records may be lost;"
-                            + " shunt reset-source reads what is left")
-                    .formatted(e.offsetOutOfRangePartitions()));
         } catch (RetriableException | InterruptException e) {
             throw Halt.retrying("Kafka: " + e.getMessage());
         } catch (KafkaException e) {
@@ -136,7 +132,7 @@ public final class KafkaReader {
     }
 
     private boolean poll() {
-        ConsumerRecords<byte[], byte[]> records = consumer.poll(sink.hasPending() ? Duration.ZERO : POLL);
+        ConsumerRecords<byte[], byte[]> records = fetch();
         try {
             records.forEach(this::take);
         } catch (Halt halt) {
@@ -151,6 +147,18 @@ public final class KafkaReader {
             commit();
         }
         return !records.isEmpty();
+    }
+
+    private ConsumerRecords<byte[], byte[]> fetch() {
+        try {
+            return consumer.poll(sink.hasPending() ? Duration.ZERO : POLL);
+        } catch (OffsetOutOfRangeException e) {
+            requireSameTopics();
+            commit();
+            throw Halt.stopped(("Kafka no longer has the offsets %s, so records may be lost;"
+                            + " shunt reset-source reads what is left")
+                    .formatted(e.offsetOutOfRangePartitions()));
+        }
     }
 
     private void take(ConsumerRecord<byte[], byte[]> record) {

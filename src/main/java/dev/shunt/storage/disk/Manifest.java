@@ -2,6 +2,7 @@ package dev.shunt.storage.disk;
 
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.StorageException;
+import dev.shunt.topology.Format;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,8 +18,6 @@ import java.util.TreeMap;
 public record Manifest(CheckpointId id, Layout layout, Map<Integer, byte[]> ceilings) {
     static final Manifest EMPTY = new Manifest(CheckpointId.ORIGIN, Layout.EMPTY, Map.of());
 
-    private static final int FORMAT = 2;
-
     byte[] encode() {
         int size = 4 * Integer.BYTES + 2 * Long.BYTES;
         for (List<Integer> chain : layout.chains().values()) {
@@ -28,7 +27,10 @@ public record Manifest(CheckpointId id, Layout layout, Map<Integer, byte[]> ceil
             size += 2 * Integer.BYTES + ceiling.length;
         }
         ByteBuffer out = ByteBuffer.allocate(size);
-        out.putInt(FORMAT).putLong(id.generation()).putLong(id.number()).putInt(layout.nextLayer());
+        out.putInt(Format.DISK.version())
+                .putLong(id.generation())
+                .putLong(id.number())
+                .putInt(layout.nextLayer());
         out.putInt(layout.chains().size());
         new TreeMap<>(layout.chains()).forEach((space, chain) -> {
             out.putInt(space).putInt(chain.size());
@@ -43,10 +45,9 @@ public record Manifest(CheckpointId id, Layout layout, Map<Integer, byte[]> ceil
 
     static Manifest decode(byte[] bytes) {
         ByteBuffer in = ByteBuffer.wrap(bytes);
-        int format = in.getInt();
-        if (format != FORMAT) {
-            throw new StorageException("The replica has format " + format + ", and this build reads only " + FORMAT);
-        }
+        Format.DISK.refusal("A replica or checkpoint file", in.getInt()).ifPresent(why -> {
+            throw new StorageException(why);
+        });
         CheckpointId id = new CheckpointId(in.getLong(), in.getLong());
         int nextLayer = in.getInt();
         Map<Integer, List<Integer>> chains = new HashMap<>();

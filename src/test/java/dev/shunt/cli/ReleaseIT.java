@@ -1,0 +1,82 @@
+package dev.shunt.cli;
+
+import static dev.shunt.testing.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunt.testing.LocalCluster;
+import dev.shunt.testing.Ports;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Makes the archive, and runs a node from it alone. */
+@Tag("long")
+class ReleaseIT {
+    @TempDir
+    private Path folder;
+
+    @Test
+    void theArchiveRunsWithoutMavenOrSourcesWritesNothingIntoItselfAndRefusesOtherFormats() throws IOException {
+        succeed(
+                "sh",
+                "-c",
+                "mvn -B -q assembly:single && tar -xzf target/shunt-*.tar.gz --strip-components=1 -C \"$0\"",
+                Files.createDirectory(folder.resolve("release")).toString());
+        Map<Path, Long> unpacked = releaseFiles();
+        assertThat(unpacked.keySet())
+                .noneMatch(file -> file.endsWith("pom.xml") || file.toString().endsWith(".java"));
+        String shunt = folder.resolve("release/shunt").toString();
+        String data = folder.resolve("data").toString();
+        String port = Integer.toString(Ports.reserve(1));
+        String[] up = {shunt, "up", "--dir", data, "--nodes", "1", "--port", port, "--memory", "1g"};
+        try {
+            succeed(up);
+            succeed(
+                    shunt,
+                    "apply",
+                    folder.resolve("release/examples/larkspur/graph").toString(),
+                    "--yes",
+                    "--url",
+                    "postgresql://127.0.0.1:" + port);
+            eventually(() -> assertThat(folder.resolve("cache/shunt")).isDirectoryContaining("glob:**.aot"));
+            assertThatThrownBy(() -> DriverManager.getConnection(
+                            "jdbc:postgresql://127.0.0.1:" + port + "/shunt?user=shunt&options=-c%20command_format=0"))
+                    .hasMessageContaining("The command line is of an older release");
+            succeed(shunt, "down", "--dir", data);
+
+            Path identity = Path.of(data, "node-0", "identity");
+            Files.writeString(identity, Files.readString(identity).replaceFirst("\\d+", "9999"));
+            assertThat(run(up).err()).contains("is of a newer release: it has disk format 9999");
+        } finally {
+            run(shunt, "down", "--dir", data);
+        }
+        assertThat(releaseFiles()).isEqualTo(unpacked);
+    }
+
+    /** With the time of each, as the permissions would not stop root. */
+    private Map<Path, Long> releaseFiles() throws IOException {
+        try (Stream<Path> files = Files.walk(folder.resolve("release"))) {
+            return files.collect(
+                    Collectors.toMap(file -> file, file -> file.toFile().lastModified()));
+        }
+    }
+
+    private void succeed(String... command) {
+        LocalCluster.Result result = run(command);
+        assertThat(result.exit()).as(result.out() + result.err()).isZero();
+    }
+
+    private LocalCluster.Result run(String... command) {
+        return LocalCluster.run(
+                folder, Map.of("XDG_CACHE_HOME", folder.resolve("cache").toString()), List.of(command));
+    }
+}
