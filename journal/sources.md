@@ -40,7 +40,7 @@ Reading and committing take turns on one thread; overlapping them was not needed
 
 ## What went wrong
 - **Copying through a cursor, 1,000 rows a fetch, killed the node** on 500 rows of 3 MB, and would have killed each
-  coordinator in turn. `COPY` gives one row at a time. One row of hundreds of megabytes can still do it.
+  coordinator in turn. `COPY` gives one row at a time. One row of hundreds of megabytes could still do it, [until it was bounded](gaps-in-sources.md).
 - **Positions were first kept by table name.** A table dropped and created again while its source was removed would have
   stayed empty, with the source `streaming`. They are now kept by the table's store. Found by reading.
 - **The status said `streaming` just after a new declaration,** from the run before it. A test caught that by counting changes.

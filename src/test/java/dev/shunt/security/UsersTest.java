@@ -48,6 +48,10 @@ class UsersTest {
         var after = new Logins(_ -> changed, Optional.of(FIRST));
         assertThat(after.checkPassword("shunt", "first", "here")).isEmpty();
         assertThat(after.checkPassword("shunt", "second", "here")).isPresent();
+
+        var recovering = new Logins(_ -> changed.withFirstPassword(), Optional.of(FIRST));
+        assertThat(recovering.checkPassword("shunt", "first", "here")).isPresent();
+        assertThat(recovering.checkPassword("ana", "first", "here")).isEmpty();
     }
 
     @Test
