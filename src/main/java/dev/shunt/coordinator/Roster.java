@@ -1,8 +1,6 @@
 package dev.shunt.coordinator;
 
 import dev.shunt.ledger.Journal;
-import java.util.HashSet;
-
 import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.Report;
