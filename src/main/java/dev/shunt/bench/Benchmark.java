@@ -13,32 +13,43 @@ import dev.shunt.bench.report.Report;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
 import dev.shunt.node.NodeFolder;
-import dev.shunt.workload.Loader;
 import dev.shunt.workload.Marks;
+import dev.shunt.workload.Part;
 import dev.shunt.workload.Routines;
+import dev.shunt.workload.TableData;
+import dev.shunt.workload.Totals;
 import dev.shunt.workload.Traffic;
 import dev.shunt.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** One run: first {@link #measure} on a cluster, and then the peers, when they can have the machine to themselves. */
 public final class Benchmark {
     /** Traffic runs unmeasured for {@code settle}, and then for {@code hold} before the first change. */
     public record Settings(
-            String workloadName, long seed, int rate, Duration settle, Duration hold, boolean fullRefresh) {}
+            String workloadName,
+            long seed,
+            int rate,
+            Duration settle,
+            Duration hold,
+            boolean fullRefresh,
+            boolean loaded,
+            boolean checkTotals) {}
 
-    private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration PAUSE_AFTER_CHANGE = Duration.ofSeconds(1);
-    private static final int MOST_LOADERS = 16;
 
     private final Workload workload;
     private final Settings settings;
@@ -46,6 +57,8 @@ public final class Benchmark {
     private final Launcher launcher;
     private final Consumer<String> progress;
     private final Traffic traffic;
+    private final FirstLoad firstLoad;
+    private final GeneratorTotals totals;
     private final List<Cost> costs = new ArrayList<>();
 
     public Benchmark(Workload workload, Settings settings, ClusterUrl url, Path launcher, Consumer<String> progress) {
@@ -54,17 +67,41 @@ public final class Benchmark {
         this.url = url;
         this.launcher = new Launcher(launcher, url);
         this.progress = progress;
+        firstLoad = new FirstLoad(workload, settings.seed, url, launcher);
+        totals = new GeneratorTotals(workload, settings.seed);
         traffic = new Traffic(workload, settings.seed, settings.rate);
     }
 
     /** {@code localNodes} is empty for a cluster that runs elsewhere. */
     public Report measure(List<NodeFolder> localNodes) throws IOException, InterruptedException, SQLException {
+        try (var machine = new MachineWatch(localNodes)) {
+            Optional<FirstLoad.Loaded> loaded = load();
+            Map<TableData, Totals> expected;
+            try (Connection connection = connect(0)) {
+                expected = totals.read(connection);
+            }
+            if (!settings.checkTotals) {
+                return run(machine, loaded);
+            }
+            var wrong = new ArrayList<>(checkTotals(workload.baseTables(), expected, _ -> true));
+            Report report = run(machine, loaded);
+            traffic.adjust(expected);
+            wrong.addAll(checkTotals(workload.lastGraph(), expected, Totals.Measure::lasting));
+            return report.withVerified(expected.size(), wrong);
+        }
+    }
+
+    private Report run(MachineWatch machine, Optional<FirstLoad.Loaded> loaded)
+            throws IOException, InterruptedException, SQLException {
         var setup = new Report.Setup(
-                settings.workloadName, workload.rows(), settings.rate, nodesOfEmptyCluster(), settings.seed);
+                settings.workloadName, workload.rows(), settings.rate, firstLoad.nodesUp(), settings.seed);
         var observer = new Observer();
-        try (var machine = new MachineWatch(localNodes);
-                var readers = new Routines(this::connect)) {
-            Report.Load load = load(machine.disk());
+        progress.accept("Building the views.");
+        var load = new Report.Load(
+                loaded.map(FirstLoad.Loaded::seconds).orElse(0.0),
+                loaded.map(all -> all.rows() / all.seconds()).orElse(0.0),
+                apply("first build", workload.graph(), List.of(), machine.disk()));
+        try (var readers = new Routines(this::connect)) {
             Window steady;
             Window changing;
             MachineWatch.CpuSeconds cpuBefore;
@@ -117,31 +154,37 @@ public final class Benchmark {
         return timed.withVerified(actual.digests().size(), actual.differencesFrom(Contents.read(peer, workload)));
     }
 
-    private int nodesOfEmptyCluster() {
-        try (var admin = new AdminClient(url)) {
-            var status = admin.status();
-            if (status.tables() + status.views() > 0) {
-                throw new IllegalStateException(
-                        "The benchmark needs an empty cluster, but " + url + " has tables. Nothing was changed.");
-            }
-            return (int) status.nodes().stream().filter(node -> node.up()).count();
+    private Optional<FirstLoad.Loaded> load() throws IOException, InterruptedException, SQLException {
+        if (!settings.loaded) {
+            progress.accept("Loading %,d rows.".formatted(workload.rows()));
+            return Optional.of(firstLoad.run(Part.WHOLE));
         }
+        try (Connection connection = connect(0);
+                Statement statement = connection.createStatement();
+                ResultSet marks = statement.executeQuery("SELECT * FROM " + Marks.TABLE)) {
+            if (marks.next()) {
+                throw new IllegalStateException(
+                        "An earlier run's traffic has changed the rows in " + url + ". Nothing was changed.");
+            }
+        }
+        return Optional.empty();
     }
 
-    private Report.Load load(DiskWatch disk) throws IOException, InterruptedException, SQLException {
-        progress.accept("Loading %,d rows.".formatted(workload.rows()));
-        launcher.apply(Marks.addTo(workload.baseTables(), workload), List.of());
-        long start = System.nanoTime();
-        int loaders = Math.min(MOST_LOADERS, Runtime.getRuntime().availableProcessors());
-        Loader.load(this::connect, workload.tables(), loaders, Loader::copy);
-        try (Connection connection = connect(0);
-                Statement statement = connection.createStatement()) {
-            statement.execute("FLUSH");
+    /** The views that take the sums are there only meanwhile, so they cost the measured phases nothing. */
+    private List<String> checkTotals(
+            List<SourceFile> graph, Map<TableData, Totals> expected, Predicate<Totals.Measure> chosen)
+            throws IOException, InterruptedException, SQLException {
+        progress.accept("Comparing the tables' totals with the generator's.");
+        launcher.apply(
+                Stream.concat(firstLoad.complete(graph).stream(), totals.views().stream())
+                        .toList(),
+                List.of());
+        try (Connection connection = connect(0)) {
+            List<String> wrong = totals.differences(connection, expected, chosen);
+            wrong.forEach(progress);
+            launcher.apply(firstLoad.complete(graph), List.of());
+            return wrong;
         }
-        double seconds = Window.since(start).seconds();
-        progress.accept("Building the views.");
-        return new Report.Load(
-                seconds, workload.rows() / seconds, apply("first build", workload.graph(), List.of(), disk));
     }
 
     private Report.Times applyChanges(List<Routines> background, DiskWatch disk)
@@ -173,7 +216,7 @@ public final class Benchmark {
         try (var admin = new AdminClient(url)) {
             long before = admin.status().liveVersion();
             disk.mark();
-            double seconds = launcher.apply(Marks.addTo(graph, workload), flags);
+            double seconds = launcher.apply(firstLoad.complete(graph), flags);
             Optional<Long> growth = disk.growthSinceMark();
             if (admin.status().liveVersion() != before) {
                 costs.add(Cost.of(name, admin.history().migrations().getLast(), growth));
@@ -183,6 +226,6 @@ public final class Benchmark {
     }
 
     private Connection connect(int number) throws SQLException {
-        return url.connect(number % url.addresses().size(), LOGIN_TIMEOUT);
+        return firstLoad.connect(number);
     }
 }

@@ -2,6 +2,7 @@ package dev.shunt.cli;
 
 import dev.shunt.admin.Json;
 import dev.shunt.bench.Benchmark;
+import dev.shunt.bench.FirstLoad;
 import dev.shunt.bench.peer.Contents;
 import dev.shunt.bench.peer.DuckDbPeer;
 import dev.shunt.bench.peer.Peer;
@@ -13,6 +14,7 @@ import dev.shunt.client.ClusterUrl;
 import dev.shunt.client.LocalLayout;
 import dev.shunt.client.ThrowawayCluster;
 import dev.shunt.node.NodeFolder;
+import dev.shunt.workload.Part;
 import dev.shunt.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,6 +22,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
@@ -62,6 +65,20 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "--url", description = "An empty cluster to use, in place of a throwaway one on this machine.")
     private ClusterUrl url;
 
+    @Option(
+            names = "--part",
+            paramLabel = "K/N",
+            description = "Only load this part of the rows, while other machines load theirs. Part 1 makes the tables.")
+    private String part;
+
+    @Option(names = "--loaded", description = "All parts have been loaded. Go on from there.")
+    private boolean loaded;
+
+    @Option(
+            names = "--check-totals",
+            description = "Before and after the traffic, compare sums over the base tables with the generator's.")
+    private boolean checkTotals;
+
     @Option(names = "--nodes", description = "The throwaway cluster's nodes.")
     private int nodes = 3;
 
@@ -101,13 +118,23 @@ final class BenchCommand implements Callable<Integer> {
         long chosenSeed = seed == null ? ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE) : seed;
         Workload workload =
                 Workload.read(folder, rows, chosenSeed).firstChanges(changes == null ? Integer.MAX_VALUE : changes);
+        if (part != null) {
+            FirstLoad.Loaded done = new FirstLoad(workload, chosenSeed, url, Main.launcher()).run(Part.parse(part));
+            System.out.println(
+                    json
+                            ? Json.write(done)
+                            : String.format(Locale.ROOT, "Loaded %,d rows in %.1f s.", done.rows(), done.seconds()));
+            return Exit.DONE;
+        }
         var settings = new Benchmark.Settings(
                 folder.toRealPath().getFileName().toString(),
                 chosenSeed,
                 rate,
                 Duration.ofSeconds(settle),
                 Duration.ofSeconds(hold),
-                fullRefresh);
+                fullRefresh,
+                loaded,
+                checkTotals);
         LocalLayout layout = LocalLayout.fresh(nodes, port, Optional.ofNullable(shards));
         var benchmark = new Benchmark(
                 workload, settings, url == null ? layout.url() : url, Main.launcher(), System.err::println);
@@ -133,6 +160,9 @@ final class BenchCommand implements Callable<Integer> {
     }
 
     private void checkOptions() {
+        if ((part != null || loaded) && (url == null || seed == null || (part != null && loaded))) {
+            throw new IllegalArgumentException("--part and --loaded need --url and --seed, and exclude each other");
+        }
         if (verify && postgres == null) {
             throw new IllegalArgumentException("--verify needs --postgres");
         }

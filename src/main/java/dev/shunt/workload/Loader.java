@@ -7,8 +7,11 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.LongStream;
 import org.postgresql.PGConnection;
@@ -20,33 +23,59 @@ public final class Loader {
         void copy(Connection connection, String table, byte[] lines) throws SQLException, IOException;
     }
 
-    private record Piece(TableData table, long firstKey) {}
+    public static final int ROWS_PER_PIECE = 50_000;
 
-    private static final int ROWS_PER_PIECE = 50_000;
+    /** A piece may be sent again even if its outcome is unknown, as nothing else writes its keys yet. */
+    private static final Set<String> WORTH_REPEATING = Set.of("40001", "40003", "53200", "57P03");
+
+    private static final int MOST_TRIES = 10;
+
+    private record Piece(TableData table, long firstKey, long lastKey, Totals totals) {}
 
     private Loader() {}
 
     public static void load(Connection connection, TableData table) throws SQLException, IOException {
-        drain(new ArrayDeque<>(pieces(table)), connection, Loader::copy);
+        drain(new ArrayDeque<>(pieces(table, Part.WHOLE, ROWS_PER_PIECE)), connection, Loader::copy);
     }
 
     public static void load(Connections connections, List<TableData> tables, int parallelism, Copier copier) {
-        var pieces = new ConcurrentLinkedQueue<Piece>();
-        tables.forEach(table -> pieces.addAll(pieces(table)));
-        connections.inParallel(parallelism, (connection, _) -> drain(pieces, connection, copier));
+        load(connections, tables, Part.WHOLE, ROWS_PER_PIECE, parallelism, copier);
+    }
+
+    /** Gives the totals of what was loaded. */
+    public static Map<TableData, Totals> load(
+            Connections connections, List<TableData> tables, Part part, int pieceRows, int parallelism, Copier copier) {
+        List<Piece> pieces = tables.stream()
+                .flatMap(table -> pieces(table, part, pieceRows).stream())
+                .toList();
+        var queue = new ConcurrentLinkedQueue<>(pieces);
+        connections.inParallel(parallelism, (connection, _) -> drain(queue, connection, copier));
+        var totals = new LinkedHashMap<TableData, Totals>();
+        pieces.forEach(piece -> totals.computeIfAbsent(piece.table, Totals::new).addAll(piece.totals));
+        return totals;
     }
 
     /** The copier for whatever speaks PostgreSQL's protocol. */
     public static void copy(Connection connection, String table, byte[] lines) throws SQLException, IOException {
-        connection
-                .unwrap(PGConnection.class)
-                .getCopyAPI()
-                .copyIn("COPY " + table + " FROM STDIN", new ByteArrayInputStream(lines));
+        for (int tries = 1; ; tries++) {
+            try {
+                connection
+                        .unwrap(PGConnection.class)
+                        .getCopyAPI()
+                        .copyIn("COPY " + table + " FROM STDIN", new ByteArrayInputStream(lines));
+                return;
+            } catch (SQLException e) {
+                if (tries == MOST_TRIES || !WORTH_REPEATING.contains(String.valueOf(e.getSQLState()))) {
+                    throw e;
+                }
+            }
+        }
     }
 
-    private static List<Piece> pieces(TableData table) {
-        return LongStream.iterate(1, key -> key <= table.rows(), key -> key + ROWS_PER_PIECE)
-                .mapToObj(key -> new Piece(table, key))
+    private static List<Piece> pieces(TableData table, Part part, int rows) {
+        long last = part.lastKey(table);
+        return LongStream.iterate(part.firstKey(table), key -> key <= last, key -> key + rows)
+                .mapToObj(key -> new Piece(table, key, Math.min(last, key + rows - 1), new Totals(table)))
                 .toList();
     }
 
@@ -55,9 +84,8 @@ public final class Loader {
         var lines = new StringBuilder();
         for (Piece piece = pieces.poll(); piece != null; piece = pieces.poll()) {
             lines.setLength(0);
-            long lastKey = Math.min(piece.table.rows(), piece.firstKey + ROWS_PER_PIECE - 1);
-            for (long key = piece.firstKey; key <= lastKey; key++) {
-                piece.table.appendLine(lines, key);
+            for (long key = piece.firstKey; key <= piece.lastKey; key++) {
+                piece.table.appendLine(lines, key, piece.totals);
             }
             copier.copy(connection, piece.table.name(), lines.toString().getBytes(UTF_8));
         }

@@ -14,7 +14,7 @@ public final class Marks {
     /** Gives each writer and the number of its last transaction that views show. */
     public static final String PROGRESS_QUERY = "SELECT writer, transaction_number FROM traffic_progress";
 
-    static final String TABLE = "traffic_marks";
+    public static final String TABLE = "traffic_marks";
 
     private Marks() {}
 

@@ -3,7 +3,9 @@ package dev.shunt.workload;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** The keys of one table that one writer alone writes, and those of them that its next transaction will. */
 final class OwnedKeys {
@@ -17,6 +19,7 @@ final class OwnedKeys {
     private final LongSet deleted = new LongOpenHashSet();
     private final LongSet toWrite = new LongLinkedOpenHashSet();
     private final LongSet toDelete = new LongLinkedOpenHashSet();
+    private final long firstOwned;
     private long owned;
 
     OwnedKeys(TableData table, int writer, int writers) {
@@ -26,11 +29,19 @@ final class OwnedKeys {
         upsert = Upsert.into(table.name(), table.columnNames());
         deleteFrom =
                 "DELETE FROM " + table.name() + " WHERE " + table.columnNames().getFirst() + " IN (";
-        owned = (table.rows() + writers - 1 - writer) / writers;
+        firstOwned = (table.rows() + writers - 1 - writer) / writers;
+        owned = firstOwned;
     }
 
     long rows() {
         return owned - deleted.size();
+    }
+
+    /** Adds the rows that have been inserted, and takes off those that are gone. Only lasting measures stay right. */
+    void adjust(Map<TableData, Totals> totals) {
+        totals.get(table)
+                .addAll(totalsOf(LongStream.range(0, owned - firstOwned).map(index -> key(firstOwned + index))));
+        totals.get(table).subtractAll(totalsOf(deleted.longStream()));
     }
 
     boolean insert() {
@@ -76,6 +87,16 @@ final class OwnedKeys {
         }
         toWrite.clear();
         toDelete.clear();
+    }
+
+    private Totals totalsOf(LongStream keys) {
+        var totals = new Totals(table);
+        var line = new StringBuilder();
+        keys.forEach(key -> {
+            line.setLength(0);
+            table.appendLine(line, key, totals);
+        });
+        return totals;
     }
 
     private long recentKey(double uniform) {

@@ -14,6 +14,9 @@ final class PowerLaw {
 
     /** Inverts the distribution. */
     long at(double uniform) {
+        if (exponent == 1) {
+            return Math.clamp((long) (1 + uniform * span) - 1, 0, count - 1);
+        }
         double rank = exponent == 0 ? Math.pow(count + 1.0, uniform) : Math.pow(1 + uniform * span, 1 / exponent);
         return Math.clamp((long) rank - 1, 0, count - 1);
     }

@@ -1,6 +1,8 @@
 package dev.shunt.workload;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -14,6 +16,7 @@ public final class TableData {
     private final long seed;
     private final JsonNode recipe;
     private final List<ColumnRecipe> columns;
+    private final List<Totals.Measure> measures = new ArrayList<>();
 
     private TableData(String name, long seed, JsonNode recipe, ToLongFunction<String> rowsOfTable) {
         this.name = name;
@@ -24,6 +27,13 @@ public final class TableData {
                 .skip(1)
                 .map(column -> ColumnRecipe.of(column.getValue(), isUpdated(column.getKey()), rowsOfTable))
                 .toList();
+        List<String> names = columnNames();
+        measures.add(new Totals.Measure("count(*)", true));
+        measures.add(new Totals.Measure("sum(" + names.getFirst() + ")", true));
+        for (int i = 0; i < columns.size(); i++) {
+            measures.add(new Totals.Measure(
+                    columns.get(i).total(names.get(i + 1)), !columns.get(i).updated()));
+        }
     }
 
     static TableData of(String name, JsonNode recipes, long size, long seed) {
@@ -51,13 +61,32 @@ public final class TableData {
         return recipe.get("columns").propertyStream().map(Map.Entry::getKey).toList();
     }
 
+    /** The number of rows, and then a total for each column. */
+    public List<Totals.Measure> measures() {
+        return Collections.unmodifiableList(measures);
+    }
+
     public double trafficWeight(String verb) {
         return recipe.path("traffic").path(verb).asDouble();
     }
 
-    /** Appends the row as first written, in the text format of COPY. */
-    public void appendLine(StringBuilder lines, long key) {
-        draw(key, 0, lines.append(key), (_, value) -> "\t".concat(value == null ? "\\N" : value));
+    /** Appends the row as first written, in the text format of COPY, and adds it to the totals. */
+    public void appendLine(StringBuilder lines, long key, Totals totals) {
+        lines.append(key);
+        totals.add(0, 1);
+        totals.add(1, key);
+        var lasting = new SplittableRandom(seed + key);
+        var changing = new SplittableRandom(lasting.nextLong());
+        for (int i = 0; i < columns.size(); i++) {
+            ColumnRecipe column = columns.get(i);
+            long code = column.drawCode(column.updated() ? changing : lasting);
+            totals.add(i + 2, column.share(code));
+            if (code == ColumnRecipe.NULL) {
+                lines.append("\t\\N");
+            } else {
+                column.print(lines.append('\t'), code);
+            }
+        }
         lines.append('\n');
     }
 

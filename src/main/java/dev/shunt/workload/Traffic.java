@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -64,6 +65,11 @@ public final class Traffic {
                         new Commit(writer, transaction.number(), transaction.changes(), sent, System.nanoTime()));
             });
         }
+    }
+
+    /** Brings the lasting totals of the first rows up to date. Call it once, after the writers have stopped. */
+    public void adjust(Map<TableData, Totals> totals) {
+        writers.forEach(writer -> writer.adjust(totals));
     }
 
     /** Sends another database the same transactions. Call it only after the writers have stopped. */

@@ -2,6 +2,7 @@ package dev.shunt.workload;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 
@@ -39,6 +40,10 @@ final class Transactions {
 
     long issued() {
         return issued;
+    }
+
+    void adjust(Map<TableData, Totals> totals) {
+        tables.forEach(keys -> keys.adjust(totals));
     }
 
     Transaction next(int wanted) {

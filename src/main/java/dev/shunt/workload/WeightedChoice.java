@@ -1,21 +1,28 @@
 package dev.shunt.workload;
 
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import java.util.ArrayList;
+import java.util.List;
 
-/** Picks among options in proportion to their weights. */
+/** Picks among a few options in proportion to their weights. */
 final class WeightedChoice<T> {
-    private final NavigableMap<Double, T> byStart = new TreeMap<>();
+    private final List<T> options = new ArrayList<>();
+    private final DoubleArrayList starts = new DoubleArrayList();
     private double total;
 
     void add(T option, double weight) {
         if (weight > 0) {
-            byStart.put(total, option);
+            options.add(option);
+            starts.add(total);
             total += weight;
         }
     }
 
     T at(double uniform) {
-        return byStart.floorEntry(uniform * total).getValue();
+        int chosen = 0;
+        while (chosen + 1 < starts.size() && starts.getDouble(chosen + 1) <= uniform * total) {
+            chosen++;
+        }
+        return options.get(chosen);
     }
 }

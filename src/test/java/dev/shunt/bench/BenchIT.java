@@ -26,7 +26,15 @@ class BenchIT {
         Path chart = folder.resolve("chart.svg");
         try (var cluster = LocalCluster.start(folder, 1)) {
             String postgres = Postgres.shared().freshUrl();
-            var result = bench(cluster, WORKLOAD, "--verify", "--postgres", postgres, "--chart", chart.toString());
+            var result = bench(
+                    cluster,
+                    WORKLOAD,
+                    "--check-totals",
+                    "--verify",
+                    "--postgres",
+                    postgres,
+                    "--chart",
+                    chart.toString());
 
             assertThat(result.exit()).as(result.err()).isZero();
             Report report = Json.read(result.out(), Report.class);
@@ -47,6 +55,25 @@ class BenchIT {
             assertThat(svg.getDocumentElement().getTextContent()).contains("02-large-orders", "PostgreSQL");
 
             assertThat(bench(cluster, WORKLOAD).err()).contains("needs an empty cluster");
+        }
+    }
+
+    @Test
+    void goesOnFromPartsThatWereLoadedApartAndChecksThemAgainstTheGenerator() throws Exception {
+        try (var cluster = LocalCluster.start(folder, 1)) {
+            assertThat(bench(cluster, WORKLOAD, "--part=1/2").exit()).isZero();
+            assertThat(bench(cluster, WORKLOAD, "--loaded").err()).contains("Load every part");
+            assertThat(bench(cluster, WORKLOAD, "--part=2/2").exit()).isZero();
+            try (var connection = cluster.connect(0);
+                    var statement = connection.createStatement()) {
+                statement.execute("DELETE FROM orders WHERE id = 7");
+            }
+
+            var result = bench(cluster, WORKLOAD, "--loaded", "--check-totals", "--changes=0");
+
+            assertThat(result.exit()).as(result.err()).isEqualTo(6);
+            assertThat(Json.read(result.out(), Report.class).answers().wrong())
+                    .anyMatch(wrong -> wrong.startsWith("sum(id) of orders"));
         }
     }
 

@@ -25,7 +25,7 @@ public record Report(
         Answers answers) {
     public record Setup(String workload, long rows, int rate, int nodes, long seed) {}
 
-    /** {@code buildSeconds} is the time that all views then took to fill. */
+    /** {@code buildSeconds} is the time that all views then took to fill. The others are 0 if the rows were there. */
     public record Load(double seconds, double rowsPerSecond, double buildSeconds) {}
 
     /** One system's seconds for each change. */

@@ -42,9 +42,10 @@ public final class ReportTable {
         add(
                 "%s: %,d rows, %,d changes/s, %d nodes, seed %d%n",
                 setup.workload(), setup.rows(), setup.rate(), setup.nodes(), setup.seed());
-        add(
-                "Loaded in %.1f s (%,.0f rows/s). Views built in %.1f s.%n",
-                load.seconds(), load.rowsPerSecond(), load.buildSeconds());
+        if (load.seconds() > 0) {
+            add("Loaded in %.1f s (%,.0f rows/s). ", load.seconds(), load.rowsPerSecond());
+        }
+        add("Views built in %.1f s.%n", load.buildSeconds());
     }
 
     private void times() {
