@@ -1,5 +1,6 @@
 package dev.shunt.engine;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.shunt.admin.PlanOptions;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.planner.GraphVersion;
@@ -50,9 +51,13 @@ final class SteadyBenchmark {
                     .forEach(rows -> rig.write(tables.next().dataflow(), rows));
             Plan views = new Planner().plan(tables.next(), workload.graph(), OPTIONS, tables.nextFreeNumber());
             rig.fill(views.transition(), LOADED_EACH_EPOCH);
+            storage.checkpoint();
+            var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
             for (int round = 0; round < ROUNDS; round++) {
-                storage.checkpoint();
                 measure(rig, views.next().dataflow(), writes, writesEachEpoch);
+                long before = system.getProcessCpuTime();
+                storage.checkpoint();
+                System.out.printf("; their checkpoint: %,d ms%n", (system.getProcessCpuTime() - before) / 1_000_000);
             }
         }
     }
@@ -65,7 +70,7 @@ final class SteadyBenchmark {
             rows += rig.write(dataflow, writes.traffic(writesEachEpoch)).rowsChanged();
         }
         System.out.printf(
-                "an epoch: %,d ms of CPU, %,d rows changed, %,d entries read, %,d written%n",
+                "an epoch: %,d ms of CPU, %,d rows changed, %,d entries read, %,d written",
                 (cpuNanos() - nanos) / 1_000_000 / EPOCHS_EACH_CHECKPOINT,
                 rows / EPOCHS_EACH_CHECKPOINT,
                 (rig.usage().read() - before.read()) / EPOCHS_EACH_CHECKPOINT,

@@ -72,6 +72,7 @@ class CodecsTest {
             assertThat(KeyCodec.read(reading)).isEqualTo(KeyCodec.canonical(value));
             KeyCodec.skip(skipping);
             assertThat(List.of(reading.remaining(), skipping.remaining())).containsOnly(1);
+            assertThat(KeyCodec.end(key, 0)).isEqualTo(key.length - 1);
         }
     }
 

@@ -13,7 +13,7 @@ import java.util.List;
  */
 final class Bucket implements AutoCloseable {
     static final int KEPT_ROWS = 4096;
-    static final Bucket EMPTY = of(List.of());
+    static final Bucket EMPTY = of(new ArrayList<>());
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     record Copies(byte[] position, Object[] row, long count) {}
@@ -36,6 +36,12 @@ final class Bucket implements AutoCloseable {
 
     static Bucket of(List<Copies> rows) {
         return new Bucket(rows, null, null);
+    }
+
+    static Bucket of(Copies row) {
+        List<Copies> rows = new ArrayList<>(1);
+        rows.add(row);
+        return of(rows);
     }
 
     /** The given rows, and the stored ones from {@code restAt} on. */

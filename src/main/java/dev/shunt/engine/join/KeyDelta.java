@@ -3,6 +3,7 @@ package dev.shunt.engine.join;
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.engine.row.Change;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -58,7 +59,7 @@ final class KeyDelta {
     void run() {
         for (Change change : outer.changes) {
             turnTo(change.beforeAt(), change.afterAt());
-            joinChanged(change.before(), change.after(), change.count());
+            joinChanged(change);
         }
         if (untouchedMayChange()) {
             try (Bucket.Cursor rows = outer.untouched.cursor()) {
@@ -83,12 +84,15 @@ final class KeyDelta {
         return pass.givesPairs() || pass.condition() != null || (inner.present != BOTH && inner.untouched.isEmpty());
     }
 
-    private void joinChanged(Object[] before, Object[] after, long count) {
-        int matched = meetChanges(before, after, count);
+    private void joinChanged(Change change) {
+        Object[] before = change.before();
+        Object[] after = change.after();
+        long count = change.count();
+        int matched = meetChanges(change);
         if (pass.givesPairs()) {
             try (Bucket.Cursor rows = inner.untouched.cursor()) {
                 for (Bucket.Copies next = rows.next(); next != null; next = rows.next()) {
-                    matched |= emit(pass.pair(before, next.row()), pass.pair(after, next.row()), count * next.count());
+                    matched |= emitPair(change, Change.none(next.row(), next.count()));
                 }
             }
         } else {
@@ -98,7 +102,7 @@ final class KeyDelta {
     }
 
     private void joinUntouched(Object[] row, long count) {
-        int matched = meetChanges(row, row, count);
+        int matched = meetChanges(Change.none(row, count));
         if (pass.kind() != JoinKind.INNER && (matched == BEFORE || matched == AFTER)) {
             // Any untouched partner is there at both times.
             boolean alwaysMatched = searchUntouched(row, null, 0) != 0;
@@ -109,7 +113,9 @@ final class KeyDelta {
     }
 
     /** Joins with the inner side's changes, and returns the times at which one of them matched. */
-    private int meetChanges(Object[] before, Object[] after, long count) {
+    private int meetChanges(Change outerChange) {
+        Object[] before = outerChange.before();
+        Object[] after = outerChange.after();
         int possible = times(before != null, after != null) & inner.present;
         if (possible == 0 || (!pass.givesPairs() && pass.condition() == null)) {
             return possible;
@@ -117,8 +123,7 @@ final class KeyDelta {
         int matched = 0;
         for (Change change : inner.changes) {
             if (pass.givesPairs()) {
-                matched |= emit(
-                        pass.pair(before, change.before()), pass.pair(after, change.after()), count * change.count());
+                matched |= emitPair(outerChange, change);
             } else {
                 matched |= times(pass.matches(before, change.before()), pass.matches(after, change.after()));
                 if (matched == possible) {
@@ -150,6 +155,22 @@ final class KeyDelta {
                 before != null && pass.givesAlone((matched & BEFORE) != 0) ? pass.alone(before) : null,
                 after != null && pass.givesAlone((matched & AFTER) != 0) ? pass.alone(after) : null,
                 count);
+    }
+
+    /** Returns the times at which the two match. Where both stay, the new row is the old one with what differs. */
+    private int emitPair(Change first, Change second) {
+        long count = first.count() * second.count();
+        Object[] before = pass.pair(first.before(), second.before());
+        if (before == null || first.after() == null || second.after() == null) {
+            return emit(before, pass.pair(first.after(), second.after()), count);
+        }
+        Object[] after = Arrays.copyOf(before, before.length);
+        long changed = pass.update(after, first, second);
+        if (!pass.holds(after)) {
+            return emit(before, null, count);
+        }
+        output.accept(new Change(beforeAt, before, afterAt, after, count, changed));
+        return BOTH;
     }
 
     /** Returns the times at which there is a row. */

@@ -1,6 +1,7 @@
 package dev.shunt.engine.join;
 
 import dev.shunt.algebra.JoinKind;
+import dev.shunt.engine.row.Change;
 import dev.shunt.expression.Evaluator;
 
 /**
@@ -29,7 +30,17 @@ record Pass(JoinKind kind, boolean exchanged, Side left, Side right, Evaluator c
         Object[] row = new Object[left.width() + right.width()];
         left.copy(exchanged ? inner : outer, row, 0);
         right.copy(exchanged ? outer : inner, row, left.width());
-        return condition == null || condition.test(row) ? row : null;
+        return holds(row) ? row : null;
+    }
+
+    boolean holds(Object[] pair) {
+        return condition == null || condition.test(pair);
+    }
+
+    /** Turns the pair of two updates' old rows into that of their new ones, and returns the mask of what differs. */
+    long update(Object[] pair, Change outer, Change inner) {
+        return left.update(exchanged ? inner : outer, pair, 0)
+                | right.update(exchanged ? outer : inner, pair, left.width());
     }
 
     boolean matches(Object[] outer, Object[] inner) {

@@ -3,6 +3,7 @@ package dev.shunt.engine.join;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.engine.row.Change;
+import dev.shunt.engine.row.ColumnMask;
 import dev.shunt.engine.row.Projection;
 import dev.shunt.engine.store.EntryLayout;
 import dev.shunt.engine.store.KeyHead;
@@ -56,7 +57,7 @@ final class Side {
             for (int index = 0; index < values.length; index++) {
                 Object[] row = values[index] == null ? null : row(decoder.apply(keys.get(index), values[index]));
                 if (row != null) {
-                    inputs.get(index).untouched = Bucket.of(List.of(new Bucket.Copies(keys.get(index), row, 1)));
+                    inputs.get(index).untouched = Bucket.of(new Bucket.Copies(keys.get(index), row, 1));
                 }
             }
             return;
@@ -117,6 +118,18 @@ final class Side {
         for (int column = 0; column < sources.length; column++) {
             joined[start + column] = row[sources[column]];
         }
+    }
+
+    /** Like {@link #copy} for only the columns that an update changes, whose mask in the joined row it returns. */
+    long update(Change change, Object[] joined, int start) {
+        long changed = 0;
+        for (int column = 0; column < sources.length && !change.isEmpty(); column++) {
+            if (change.affects(ColumnMask.of(sources[column]))) {
+                joined[start + column] = change.after()[sources[column]];
+                changed |= ColumnMask.of(start + column);
+            }
+        }
+        return changed;
     }
 
     /** The side's change for a store's change, or null if it has none. */

@@ -25,7 +25,8 @@ public final class Change {
         this(beforeAt, before, afterAt, after, count, difference(before, after));
     }
 
-    private Change(byte[] beforeAt, Object[] before, byte[] afterAt, Object[] after, long count, long changedColumns) {
+    /** For a caller that knows a {@link ColumnMask} of all the columns that differ. */
+    public Change(byte[] beforeAt, Object[] before, byte[] afterAt, Object[] after, long count, long changedColumns) {
         this.beforeAt = beforeAt;
         this.before = before;
         this.afterAt = afterAt;
@@ -36,6 +37,11 @@ public final class Change {
 
     public static Change at(byte[] position, Object[] before, Object[] after, long count) {
         return new Change(position, before, position, after, count);
+    }
+
+    /** A row that stays as it is. */
+    public static Change none(Object[] row, long count) {
+        return new Change(null, row, null, row, count, ColumnMask.NONE);
     }
 
     /** The same change with room for its feeds' shared calls. All the feeds of its source get the same one. */

@@ -23,7 +23,7 @@ public final class ColumnMask {
         return mask;
     }
 
-    static long of(int column) {
+    public static long of(int column) {
         return 1L << Math.min(column, LAST_COLUMN_BIT);
     }
 }

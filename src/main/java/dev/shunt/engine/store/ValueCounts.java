@@ -17,7 +17,7 @@ final class ValueCounts {
     /** Until it is this large, a full multiset grows without first merging equal values. */
     private static final int FEWEST_MERGED = 256;
 
-    private static final int FEWEST_PRESORTED = 8;
+    private static final int FEWEST_PRESORTED = 2 * Extremes.INLINE_VALUES;
 
     private final boolean greatestFirst;
 
@@ -173,7 +173,14 @@ final class ValueCounts {
         if (tidy) {
             return;
         }
-        if (size < FEWEST_PRESORTED || !presort()) {
+        if (size < FEWEST_PRESORTED) {
+            // Mostly a record's values, which are in order, and one or two more.
+            for (int next = 1; next < size; next++) {
+                for (int place = next; place > 0 && compareAt(place - 1, place) > 0; place--) {
+                    swap(place - 1, place);
+                }
+            }
+        } else if (!presort()) {
             it.unimi.dsi.fastutil.Arrays.mergeSort(0, size, this::compareAt, this::swap);
         }
         int kept = 0;

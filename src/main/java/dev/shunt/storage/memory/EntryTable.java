@@ -71,14 +71,15 @@ public final class EntryTable {
      * Like {@link #find} for each key. A search waits for main memory twice, for the slot and for the entry. Short loops
      * that do nothing else let the processor overlap those waits.
      */
-    public int[] findAll(List<byte[]> keys) {
-        int[] entries = new int[keys.size()];
+    public int[] findAll(List<byte[]> wanted) {
+        byte[][] keys = wanted.toArray(new byte[0][]);
+        int[] entries = new int[keys.length];
         int[] hashes = new int[Math.min(LOOKAHEAD, entries.length)];
         int touched = 0;
         for (int first = 0; first < entries.length; first += LOOKAHEAD) {
             int count = Math.min(LOOKAHEAD, entries.length - first);
             for (int i = 0; i < count; i++) {
-                hashes[i] = HashSlots.hash(keys.get(first + i));
+                hashes[i] = HashSlots.hash(keys[first + i]);
             }
             for (int i = 0; i < count; i++) {
                 entries[first + i] = slots.firstCandidate(hashes[i]);
@@ -87,7 +88,7 @@ public final class EntryTable {
                 touched += entries[i] == UNKNOWN ? 0 : pages.keyLength(entries[i]);
             }
             for (int i = 0; i < count; i++) {
-                entries[first + i] = slots.address(slots.slotOf(keys.get(first + i), hashes[i]));
+                entries[first + i] = slots.address(slots.slotOf(keys[first + i], hashes[i]));
             }
         }
         warmed = touched;
