@@ -29,5 +29,5 @@ Compaction comes in bursts, and the second profile, of 10 s, had almost none; ot
 priority. Those machines were slow and noisy. [benchmarks.md](../docs/benchmarks.md) has alternating runs on a quiet one.
 
 **A test had to change.** `EveryStepTest` strikes a scan only once a checkpoint holds a part of it. With fewer checkpoints,
-one roll-up of a few rows ended before any, so its fault was never injected and the test failed. Counting a fill's time
+and once column blocks had moved the simulated memory pressure, one roll-up of six pieces ended before any, so its fault was never injected and the test failed. Counting a fill's time
 for more did not help. Its shards are now four times slower, so that the scan spans checkpoints; no assertion changed.
