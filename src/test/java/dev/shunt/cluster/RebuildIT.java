@@ -32,6 +32,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,8 +44,8 @@ import org.junit.jupiter.api.io.TempDir;
 class RebuildIT {
     private static final Pattern NAMED_POINT = Pattern.compile("is catching up.* commit point (\\d+)");
 
-    /** The change is given so small a share of the cluster that it takes up to this long, and can be met halfway. */
-    private static final double STRETCHED_SECONDS = 10;
+    /** The change is given so small a share of the cluster that it takes at least this long, and can be met halfway. */
+    private static final double STRETCHED_SECONDS = 6;
 
     /** A view's rows, which claim to be those of one definition after that many transactions. */
     private record Claim(String view, int written, boolean changed, List<String> rows) {}
@@ -110,8 +111,7 @@ class RebuildIT {
 
     /** Starts the change, and returns about halfway, once reads and the status say that its views have stopped. */
     private MigrationReport freeze() throws SQLException, InterruptedException {
-        double seconds = admin.plan(request(ledger.graph(true), 1)).estimatedSeconds();
-        MigrationReport begun = begin(request(ledger.graph(true), Math.min(1, seconds / STRETCHED_SECONDS)));
+        MigrationReport begun = begin(stretchedChange());
         assertThat(begun.tables())
                 .anyMatch(table ->
                         table.name().equals("tax_ledger_monthly") && table.changeClass() == ChangeClass.REBUILD);
@@ -131,6 +131,15 @@ class RebuildIT {
                         refusal -> assertThat(refusal.getSQLState()).isEqualTo("55000"));
         assertThat(rows(reader, "journal_lines").point).contains(said.get().point());
         return begun;
+    }
+
+    private Protocol.PlanRequest stretchedChange() {
+        return DoubleStream.iterate(0.1, share -> share / 2)
+                .limit(12)
+                .mapToObj(share -> request(ledger.graph(true), share))
+                .filter(change -> admin.plan(change).estimatedSeconds() >= STRETCHED_SECONDS)
+                .findFirst()
+                .orElseThrow(() -> new AssertionError("No share makes the change last"));
     }
 
     /** Of the fresh reads on the way only the first and last are kept, as PostgreSQL takes a while over each. */
