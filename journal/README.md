@@ -70,5 +70,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [A lookup in a join view traces its key upstream](lookups-in-join-views.md)
 - [One scanner for the parser and the session](one-scanner.md)
 - [Sources: one bookmark, a copy for each table, and a schema parsed once](sources.md)
+- [Changes that a source's stream does not tell of](gaps-in-sources.md)
+- [Backups are text, and a restore fills the views afterwards](backup.md)
+- [Four format numbers, and a test that notices a changed shape](formats.md)
 - [How ingest statements are bound](ingest-statements.md)
 - [Transactions without locks](transactions-without-locks.md)
