@@ -6,7 +6,6 @@ import dev.shunt.admin.Milestone;
 import dev.shunt.admin.Protocol;
 import dev.shunt.admin.Vitals;
 import dev.shunt.loop.Futures;
-import dev.shunt.planner.GraphVersion;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -102,8 +101,8 @@ final class Administration {
                 term.inBackground(() -> term.sources().restore(Json.read(json, Backup.RestoreSources.class)));
             case Protocol.HISTORY -> CompletableFuture.completedFuture(new Protocol.History(migrations.history()));
             case Protocol.PRIOR ->
-                CompletableFuture.completedFuture(new Protocol.Sources(
-                        term.state().journal().revertTarget().map(GraphVersion::sources)));
+                CompletableFuture.completedFuture(
+                        new Protocol.Sources(term.state().journal().revertSources()));
             default -> throw new SqlException(SqlState.UNDEFINED_FUNCTION, "there is no procedure shunt." + name);
         };
     }

@@ -7,6 +7,7 @@ import dev.shunt.value.Type;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 
 /** The names of one version of the graph, and how to read and write each over that version's dataflow. */
@@ -20,6 +21,19 @@ public record Catalog(Map<String, Writable> tables, Map<String, Readable> relati
         /** One in which no column was ever converted. */
         public Writable(TableDefinition definition, Store.Table store, List<Integer> slots) {
             this(definition, store, slots, List.of());
+        }
+
+        /** The slot that a column began in tells it apart for good, whatever becomes of its name and type. */
+        public Map<Integer, String> namesByFirstSlot() {
+            var names = new TreeMap<Integer, String>();
+            for (int column = 0; column < slots.size(); column++) {
+                int slot = slots.get(column);
+                for (Conversion conversion : conversions.reversed()) {
+                    slot = conversion.toSlot() == slot ? conversion.fromSlot() : slot;
+                }
+                names.put(slot, definition.columns().get(column).name());
+            }
+            return names;
         }
     }
 

@@ -31,7 +31,7 @@ final class Seeds {
             new Guess("date", "\\d{4}-\\d\\d-\\d\\d"),
             new Guess("timestamp", "\\d{4}-\\d\\d-\\d\\d([ T]\\d\\d:\\d\\d(:\\d\\d(\\.\\d+)?)?)?"));
 
-    /** Planning an edit of a seed takes time that grows with the square of its rows. */
+    /** Each row is a feed of its own in the dataflow, which every change sends to every node. */
     private static final int MOST_ROWS = 2_000;
 
     private Seeds() {}

@@ -3,12 +3,14 @@ package dev.shunt.ledger;
 import dev.shunt.admin.Protocol.MigrationReport;
 import dev.shunt.admin.Protocol.Phase;
 import dev.shunt.admin.Protocol.TableWork;
+import dev.shunt.algebra.SourceFile;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.estimate.Countdown;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
+import dev.shunt.planner.Reversal;
 import dev.shunt.protocol.Publication;
 import dev.shunt.topology.NodeId;
 import java.util.ArrayList;
@@ -157,8 +159,8 @@ public record Journal(
     }
 
     /** A revert whose outcome was unknown is run again, so a second one must stay where the first has led. */
-    public Optional<GraphVersion> revertTarget() {
-        return reverted ? Optional.of(live) : prior;
+    public Optional<List<SourceFile>> revertSources() {
+        return reverted ? Optional.of(live.sources()) : prior.map(earlier -> Reversal.sources(live, earlier));
     }
 
     /** What the shards must keep now. */

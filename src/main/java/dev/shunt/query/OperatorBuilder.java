@@ -117,7 +117,8 @@ final class OperatorBuilder {
         Relation right = operation.right();
         if (operation.operator() == SetOperator.UNION) {
             if (operation.all()) {
-                return new ChainedCursor<>(List.of(left, right), this::build);
+                // Both are built at once, so that a failing view fails the query whichever branch reads it.
+                return new ChainedCursor<>(List.of(build(left), build(right)), branch -> branch);
             }
             // Without ALL, a union is both inputs except nothing.
             left = new Relation.SetOperation(SetOperator.UNION, true, left, right);

@@ -1,5 +1,7 @@
 package dev.shunt.differential;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.shunt.differential.model.Dice;
 import dev.shunt.differential.model.Query;
 import dev.shunt.differential.model.Schema;
@@ -9,6 +11,7 @@ import dev.shunt.differential.model.Write;
 import dev.shunt.planner.Plan;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** What only long runs found, cut down. A seed would not do, as it means something else once the generator changes. */
@@ -48,6 +51,22 @@ class FoundByFuzzingTest {
                 "SELECT 7 / x AS i_0 FROM (SELECT i_1 AS x FROM t UNION ALL SELECT i_2 FROM t) u WHERE x < 4",
                 "SELECT SUM(y) AS i_0 FROM (SELECT 7 / x AS y"
                         + " FROM (SELECT i_1 AS x FROM t UNION ALL SELECT i_2 FROM t) u WHERE x < 4) q");
+    }
+
+    @Test
+    void aFailingInputFailsAQueryBeforeAnyBranchOfItsUnionIsRead() throws SQLException {
+        var dice = new Dice(1);
+        var view = new View("v", new Query.Written("SELECT 7 / (i_1 - i_1) AS i_0 FROM t", List.of("i_0")), true, 1);
+        try (var oracle = new Oracle();
+                var graph = new LocalGraph(dice, oracle, new Schema(List.of(TABLE), List.of(view)))) {
+            graph.epoch(Write.drawLoad(dice, graph.schema()), 0);
+
+            assertThat(List.of(
+                            "SELECT (i_1 || 'x')::INT FROM t UNION ALL SELECT i_0 FROM v",
+                            "SELECT i_1 FROM t UNION ALL SELECT i_0 FROM v LIMIT 1"))
+                    .map(graph::ask)
+                    .allMatch(answer -> answer.satisfies(new Answer.Failure(Set.of("22012"), "")));
+        }
     }
 
     /** Gives one view each of these definitions in turn. */

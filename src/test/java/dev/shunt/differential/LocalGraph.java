@@ -202,6 +202,12 @@ final class LocalGraph implements AutoCloseable {
         }
     }
 
+    Answer ask(String sql) {
+        try (Snapshot snapshot = rig.snapshot(live.catalog())) {
+            return LocalQueries.ask(snapshot, sql);
+        }
+    }
+
     /** The views that have stopped must still give {@code atFreeze}, and all others be fresh. */
     void checkFrozen(String moment, Rebuild rebuild, Map<String, Answer> atFreeze) throws SQLException {
         Map<String, Answer> expected = oracle.answers();

@@ -118,6 +118,33 @@ class BaseTablesTest {
         }
     }
 
+    @Test
+    void goingBackUndoesRenamesAndKeepsTheRows() throws SQLException {
+        String renamed =
+                "CREATE TABLE u /* renamed from t */ (id BIGINT PRIMARY KEY, k INT NOT NULL, \"Y y\" /* renamed from x */ INT)";
+        try (PlannerRig rig = start("/* renamed from w */ INT", "")) {
+            GraphVersion earlier = rig.live();
+            rig.swap(rig.begin(graph(renamed), CAREFUL));
+
+            Plan back = rig.begin(Reversal.sources(rig.live(), earlier), CAREFUL);
+            rig.swap(back);
+
+            assertThat(back.next().catalog().tables())
+                    .isEqualTo(earlier.catalog().tables());
+            rig.verify("after going back");
+        }
+    }
+
+    @Test
+    void goingBackTakesNoColumnForAnotherThatCameAsItWent() throws SQLException {
+        try (PlannerRig rig = start("INT", "")) {
+            GraphVersion earlier = rig.live();
+            Plan plan = rig.begin(graph(TABLE.formatted("INT").replace(" x ", " y ")), PlannerRig.USUAL);
+
+            assertThat(Reversal.sources(plan.next(), earlier)).isEqualTo(earlier.sources());
+        }
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             id INT PRIMARY KEY, x INT | id INT PRIMARY KEY, y INT | write /* renamed from OLD_NAME */

@@ -1,5 +1,6 @@
 package dev.shunt.planner;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -14,9 +15,11 @@ import dev.shunt.transport.Codec;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlannerTest {
     private static final PlanOptions CAREFUL = new PlanOptions(false, false, false, Optional.empty());
@@ -108,6 +111,42 @@ class PlannerTest {
                 v AS SELECT d.day, d.n, s.city FROM daily d JOIN shops s ON s.id = d.shop""");
 
         assertThat(plan.next().dataflow().stores()).noneMatch(Store.Index.class::isInstance);
+    }
+
+    /** Written out in full, each of these would double forty times. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT x, x * y + y AS y FROM %1$s",
+                "SELECT a.x, b.y FROM %1$s a JOIN %1$s b ON a.y = b.x",
+                "SELECT x, y FROM %1$s UNION ALL SELECT y, x FROM %1$s",
+                "SELECT x, y FROM %1$s UNION SELECT y, x FROM %1$s",
+                "SELECT DISTINCT CASE WHEN x > y THEN x ELSE 1 END AS x, CASE WHEN x < y THEN y ELSE 2 END AS y FROM %1$s"
+            })
+    void aChainOfViewsDoesNotDoubleAtEachStep(String step) throws IOException {
+        var views = new StringBuilder("v0 AS SELECT quantity AS x, discount AS y FROM orders;");
+        for (int i = 1; i <= 40; i++) {
+            views.append("v%d AS %s;".formatted(i, step.formatted("v" + (i - 1))));
+        }
+
+        assertThat(Codec.encode(first(views.toString()).next().dataflow())).hasSizeLessThan(2_000_000);
+    }
+
+    @Test
+    void aRowAddedToALongValuesListIsTheOnlyOneThatIsFilled() throws IOException {
+        String list = "list AS SELECT * FROM (VALUES %s) l (id, name);";
+        String rows = IntStream.range(0, 20_000)
+                .mapToObj("(%1$d, 'n%1$d')"::formatted)
+                .collect(joining(", "));
+
+        Plan plan = then(
+                list.formatted(rows) + "v AS SELECT * FROM list;", list.formatted(rows + ", (-1, 'new')"), CAREFUL);
+
+        assertThat(plan.transition().stores().stream()
+                        .filter(Store.Derived.class::isInstance)
+                        .flatMap(store -> ((Store.Derived) store).feeds().stream())
+                        .filter(feed -> feed.fill().isPresent()))
+                .hasSize(1);
     }
 
     @ParameterizedTest

@@ -74,7 +74,8 @@ public final class Classifier {
         if (uses(Method.RECOMPUTE)) {
             return line(ChangeClass.GREEN, reason(Method.RECOMPUTE), unproven);
         }
-        boolean replaced = !change.readsAsBefore && (uses(Method.BUILD) || (uses(Method.INDEX) && change.losesState));
+        boolean reindexed = uses(Method.INDEX) && change.losesState && !uses(Method.PATCHED_ROLL_UP);
+        boolean replaced = !change.readsAsBefore && (uses(Method.BUILD) || reindexed);
         if (change.before.isPresent() && !same(ViewDigest::rows) && replaced) {
             return line(ChangeClass.GREEN, reason, unproven);
         }
@@ -113,6 +114,7 @@ public final class Classifier {
             case RECOMPUTE -> "its groups are computed again, and only those that differ are written and passed on";
             case EXTEND -> "its groups stay and gain hidden aggregates";
             case ROLL_UP -> "it is rolled up from finer groups of the same rows";
+            case PATCHED_ROLL_UP -> "it is rolled up from finer groups, and takes the rows that differ";
             case WIDEN -> "its rows stay, and are indexed again with other columns";
             case INDEX -> "a hidden index is added for its join";
             case CHECK -> "its rows are tested before the swap";
@@ -125,7 +127,7 @@ public final class Classifier {
             case PATCH, RECOMPUTE -> "rows that it has stored change";
             case SET_ASIDE -> "no state holds just those rows";
             case EXTEND -> "an aggregate cannot be computed from those stored";
-            case ROLL_UP -> "no state holds its aggregates at this grain";
+            case ROLL_UP, PATCHED_ROLL_UP -> "no state holds its aggregates at this grain";
             case WIDEN -> "a column is missing from the index that it reads";
             case INDEX -> "no state is keyed for its join";
             case CHECK -> "an expression could fail on a row that is already there";

@@ -67,7 +67,11 @@ public sealed interface Atom extends Identity.Bearer {
         }
 
         public static Union of(List<Branch> branches) {
-            return new Union(branches, Identity.of("union").andInOrder(branches));
+            Identity id = Identity.of("union").andInOrder(branches);
+            // A VALUES list has one shape, so that its rows can come and go as a filter's do.
+            boolean isList =
+                    branches.stream().allMatch(branch -> branch.rows.instances().isEmpty());
+            return new Union(branches, isList ? id.shapedAs(Identity.of("values")) : id);
         }
     }
 

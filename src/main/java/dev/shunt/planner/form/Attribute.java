@@ -54,7 +54,11 @@ public sealed interface Attribute extends Identity.Bearer {
         @Override
         public Identity id() {
             // A union of no branches has only its types to tell its columns apart.
-            return Identity.of(terms.isEmpty() ? type.kind().name() : "choice").andInOrder(terms);
+            Identity id =
+                    Identity.of(terms.isEmpty() ? type.kind().name() : "choice").andInOrder(terms);
+            return terms.stream().allMatch(Term.Literal.class::isInstance)
+                    ? id.shapedAs(Identity.of(Types.family(type)))
+                    : id;
         }
     }
 

@@ -13,14 +13,20 @@ import java.util.concurrent.ConcurrentHashMap;
  *     the join order nor the keys of the state below, which can then be patched
  * @param outline a hash that also leaves out what is attached or looked up by key. It comes before the shape, so that
  *     such a join can be added or removed as a filter can
+ * @param fringe a hash of what is joined here, each by its outline. It breaks ties of outline, so that a join which
+ *     comes or goes further up does not
  */
-public record Identity(long high, long low, long shape, long outline) implements Comparable<Identity> {
-    private static final Identity ZERO = new Identity(0, 0, 0, 0);
+public record Identity(long high, long low, long shape, long fringe, long outline) implements Comparable<Identity> {
+    private static final Identity ZERO = new Identity(0, 0, 0, 0, 0);
     private static final Map<Enum<?>, Identity> TAGS = new ConcurrentHashMap<>();
-    private static final Comparator<Identity> ORDER = Comparator.comparingLong(Identity::outline)
-            .thenComparingLong(Identity::shape)
-            .thenComparingLong(Identity::high)
-            .thenComparingLong(Identity::low);
+
+    /** No change of a filter alters this order. */
+    public static final Comparator<Identity> BY_SHAPE = Comparator.comparingLong(Identity::outline)
+            .thenComparingLong(Identity::fringe)
+            .thenComparingLong(Identity::shape);
+
+    private static final Comparator<Identity> ORDER =
+            BY_SHAPE.thenComparingLong(Identity::high).thenComparingLong(Identity::low);
 
     /** Something that is compared by its identity alone. */
     public interface Bearer {
@@ -39,7 +45,7 @@ public record Identity(long high, long low, long shape, long outline) implements
     }
 
     public Identity and(long value) {
-        return mixIn(value, value, value, value);
+        return mixIn(value, value, value, value, value);
     }
 
     public Identity and(String text) {
@@ -55,7 +61,7 @@ public record Identity(long high, long low, long shape, long outline) implements
     }
 
     public Identity and(Identity part) {
-        return mixIn(part.high, part.low, part.shape, part.outline);
+        return mixIn(part.high, part.low, part.shape, part.fringe, part.outline);
     }
 
     public Identity andInOrder(List<? extends Bearer> parts) {
@@ -76,16 +82,22 @@ public record Identity(long high, long low, long shape, long outline) implements
 
     /** This identity with the shape of another. */
     Identity shapedAs(Identity other) {
-        return new Identity(high, low, other.shape, other.outline);
+        return new Identity(high, low, other.shape, other.fringe, other.outline);
     }
 
-    Identity outlinedAs(Identity other) {
-        return new Identity(high, low, shape, other.outline);
+    /** This identity with the outline of {@code core}, and for its fringe that of {@code all}. */
+    Identity outlinedAs(Identity core, Identity all) {
+        return new Identity(high, low, shape, all.outline, core.outline);
     }
 
     /** Combines regardless of order. */
     Identity plus(Identity other) {
-        return new Identity(high + other.high, low + other.low, shape + other.shape, outline + other.outline);
+        return new Identity(
+                high + other.high,
+                low + other.low,
+                shape + other.shape,
+                fringe + other.fringe,
+                outline + other.outline);
     }
 
     @Override
@@ -93,13 +105,14 @@ public record Identity(long high, long low, long shape, long outline) implements
         return ORDER.compare(this, other);
     }
 
-    private Identity mixIn(long intoHigh, long intoLow, long intoShape, long intoOutline) {
+    private Identity mixIn(long intoHigh, long intoLow, long intoShape, long intoFringe, long intoOutline) {
         long newHigh = scramble(scramble(high + 0x9E3779B97F4A7C15L) ^ intoHigh);
         long newLow = scramble(scramble(low + 0xD1B54A32D192ED03L) + intoLow);
         return new Identity(
                 newHigh + newLow,
                 newLow ^ Long.rotateLeft(newHigh, 29),
                 scramble(shape * 31 + 1) ^ scramble(intoShape),
+                scramble(fringe * 31 + 1) ^ scramble(intoFringe),
                 scramble(outline * 31 + 1) ^ scramble(intoOutline));
     }
 

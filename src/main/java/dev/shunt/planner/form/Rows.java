@@ -25,7 +25,8 @@ public record Rows(List<Instance> instances, List<List<Term.Leaf>> classes, List
 
     static Rows of(Collection<Instance> instances, List<List<Term.Leaf>> classes, List<Term> conditions) {
         List<Instance> sorted = instances.stream().distinct().sorted(ORDER).toList();
-        Identity joined = Identity.of("rows").andInOrder(sorted);
+        Identity product = Identity.of("rows").andInOrder(sorted);
+        Identity joined = product;
         for (List<Term.Leaf> members : classes) {
             joined = joined.andInOrder(members);
         }
@@ -33,7 +34,7 @@ public record Rows(List<Instance> instances, List<List<Term.Leaf>> classes, List
                 sorted,
                 classes,
                 conditions,
-                joined.andInAnyOrder(conditions).shapedAs(joined.outlinedAs(outline(sorted, classes))));
+                joined.andInAnyOrder(conditions).shapedAs(joined.outlinedAs(outline(sorted, classes), product)));
     }
 
     private static Identity outline(List<Instance> instances, List<List<Term.Leaf>> classes) {

@@ -1,7 +1,10 @@
 package dev.shunt.planner.normalize;
 
 import dev.shunt.algebra.JoinKind;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
+import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Atom.Attachment;
 import dev.shunt.planner.form.Attribute.Passed;
 import dev.shunt.planner.form.Canonical;
@@ -17,13 +20,26 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Reads {@code LEFT JOIN r ... WHERE r.key IS NULL} as {@code NOT EXISTS}, within one view.
+ * Reads {@code LEFT JOIN r ... WHERE r.key IS NULL} as {@code NOT EXISTS}, within one view. So too {@code NOT IN} where
+ * neither side can be NULL: its test for NULLs has then fallen away, and left one row joined that nothing reads.
  *
  * <p>The left joins of its inputs are left as they are. There the test is a filter on rows that others read too, and
  * only as a filter can it be added, removed or split on without a second copy.
  */
 final class AntiJoins {
     private final Set<Identity> inherited = new HashSet<>();
+
+    /** The groups without GROUP BY that the view's own filters name. */
+    private final Set<Identity> tested = new HashSet<>();
+
+    void noteFilter(Expression condition, List<Term> columns) {
+        Expressions.columns(condition).stream()
+                .mapToObj(columns::get)
+                .flatMap(column -> Terms.leaves(column).stream())
+                .map(leaf -> leaf.instance().atom())
+                .filter(atom -> atom instanceof Atom.Group group && group.global())
+                .forEach(atom -> tested.add(atom.id()));
+    }
 
     void noteInput(Rows rows) {
         for (Instance instance : rows.instances()) {
@@ -40,17 +56,28 @@ final class AntiJoins {
                     && test.function() == Function.IS_NULL
                     && test.argument(0) instanceof Term.Leaf leaf
                     && leaf.instance().atom() instanceof Attachment join
-                    && join.kind() == JoinKind.LEFT
                     && !inherited.contains(join.right().id())
                     && isPresentInEveryMatch(leaf, join)) {
                 var others = new ArrayList<>(block.rows().conjuncts());
                 others.remove(condition);
                 if (!isRead(leaf.instance(), block.rows(), Draft.concatenate(used, others))) {
-                    return rewrite(block, used, leaf.instance(), join, others);
+                    var anti = Attachment.of(JoinKind.ANTI, join.right(), join.condition(), join.unique());
+                    return replace(block, used, leaf.instance(), List.of(Instance.of(anti)), others);
                 }
             }
         }
-        return block;
+        return withoutIdleRow(block, used);
+    }
+
+    /** Groups without GROUP BY are exactly one row, so joining them changes no other. */
+    private Block withoutIdleRow(Block block, List<Term> used) {
+        Rows rows = block.rows();
+        return rows.instances().stream()
+                .filter(instance -> tested.contains(instance.atom().id())
+                        && !isRead(instance, rows, Draft.concatenate(used, rows.conjuncts())))
+                .findFirst()
+                .map(idle -> replace(block, used, idle, List.of(), rows.conjuncts()))
+                .orElse(block);
     }
 
     private static boolean isPresentInEveryMatch(Term.Leaf leaf, Attachment join) {
@@ -65,10 +92,10 @@ final class AntiJoins {
         return leaves.stream().anyMatch(leaf -> leaf.instance().equals(join));
     }
 
-    private Block rewrite(Block block, List<Term> used, Instance outer, Attachment join, List<Term> conjuncts) {
+    private Block replace(Block block, List<Term> used, Instance outer, List<Instance> others, List<Term> conjuncts) {
         var instances = new ArrayList<>(block.rows().instances());
         instances.remove(outer);
-        instances.add(Instance.of(Attachment.of(JoinKind.ANTI, join.right(), join.condition(), join.unique())));
+        instances.addAll(others);
         var canonical = new Canonical(instances, conjuncts);
         List<Term> columns = block.columns().stream()
                 .map(column -> Terms.replaceLeaves(

@@ -19,7 +19,7 @@ public final class GraphNormalizer {
     // Written out, a chain of views can double at each step. Beyond these sizes a view is stored for its readers.
     private static final int MOST_INSTANCES = 16;
     private static final int MOST_CONDITIONS = 64;
-    private static final int MOST_BRANCHES = 64;
+    static final int MOST_BRANCHES = 64;
     private static final int LARGEST_TERM = 400;
 
     private GraphNormalizer() {}

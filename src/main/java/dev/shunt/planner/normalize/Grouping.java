@@ -31,6 +31,9 @@ final class Grouping {
     /** A value and the rows over which to measure it. */
     record Values(Term value, Aggregation.Measurer measurer) {}
 
+    /** Written out over the rows, a key can double at each step of a chain. */
+    private static final int LARGEST_KEY = 2_000;
+
     private final Rows written;
     private final List<Term> keys;
     private final Group group;
@@ -85,6 +88,9 @@ final class Grouping {
             return Optional.empty();
         }
         List<Term> beneath = keys.stream().map(Grouping::beneath).toList();
+        if (beneath.stream().anyMatch(key -> key.size() > LARGEST_KEY)) {
+            return Optional.empty();
+        }
         Rows input = finer.input()
                 .where(Draft.concatenate(
                         finer.input().conditions(), Logic.conjuncts(beneath(Terms.and(needed.conditions())))));
@@ -127,6 +133,9 @@ final class Grouping {
         if (kind == Kind.COUNT && isNullTestThatAllPass(argument)) {
             return measure(kind, Terms.TRUE);
         }
+        if (kind == Kind.COUNT && (argument.equals(Terms.FALSE) || isNullTestThatNonePass(argument))) {
+            return Terms.ZERO;
+        }
         if (kind != Kind.COUNT && kind != Kind.TOTAL && !uncast(argument).equals(argument)) {
             return Terms.cast(measure(kind, uncast(argument)), Type.NUMERIC);
         }
@@ -143,6 +152,12 @@ final class Grouping {
                 && negation.argument(0) instanceof Term.Call test
                 && test.function() == Function.IS_NULL
                 && written.conjuncts().stream().anyMatch(conjunct -> Logic.implies(conjunct, filter));
+    }
+
+    private boolean isNullTestThatNonePass(Term filter) {
+        return filter instanceof Term.Call test
+                && test.function() == Function.IS_NULL
+                && isNullTestThatAllPass(Terms.test(Function.NOT, test));
     }
 
     /** DISTINCT measures finer groups, one for each value. */

@@ -18,7 +18,6 @@ import dev.shunt.planner.form.Substitution;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 
 /** The normal form of joins. */
@@ -71,10 +70,7 @@ final class Joins {
         Rows first = left.block().rows();
         Rows second = right.block().rows();
         // By shape alone, so that no change of filter exchanges the sides.
-        boolean inOrder = Comparator.comparingLong(Identity::outline)
-                        .thenComparingLong(Identity::shape)
-                        .compare(first.id(), second.id())
-                <= 0;
+        boolean inOrder = Identity.BY_SHAPE.compare(first.id(), second.id()) <= 0;
         Side ofLeft = inOrder ? Side.LEFT : Side.RIGHT;
         Side ofRight = inOrder ? Side.RIGHT : Side.LEFT;
         List<Term> seen = concatenate(throughSelf(ofLeft, left.columns()), throughSelf(ofRight, right.columns()));

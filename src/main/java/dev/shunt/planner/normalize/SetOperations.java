@@ -54,7 +54,8 @@ final class SetOperations {
     /** A UNION within a UNION need not remove repeats. So a chain of them is one, to which a branch can be added. */
     private static Block withRepeats(Block block) {
         return block.rows().soleAtom().orElse(null) instanceof Atom.Group group
-                        && group.input().soleAtom().orElse(null) instanceof Atom.Union
+                        && group.input().soleAtom().orElse(null) instanceof Atom.Union union
+                        && union.branches().size() <= GraphNormalizer.MOST_BRANCHES
                         && !group.global()
                         && !block.rows().isFiltered()
                         && Terms.leaves(block.columns()).stream()

@@ -13,7 +13,9 @@ import dev.shunt.planner.form.Terms;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -27,9 +29,9 @@ final class Unions {
     private Unions() {}
 
     static Block of(List<Block> blocks, List<Type> types) {
-        var branches = new ArrayList<Block>();
+        var branches = new LinkedHashMap<List<Term>, List<Block>>();
         blocks.forEach(block -> addFlattened(counted(block, Terms.ONE), branches));
-        return assemble(branches, types);
+        return assemble(branches.values().stream().flatMap(List::stream).toList(), types);
     }
 
     /** Each row, as many times as {@code copies} says. */
@@ -71,7 +73,7 @@ final class Unions {
         return block.with(Draft.concatenate(block.columns(), List.of(copies))).trimmed();
     }
 
-    private static void addFlattened(Block block, List<Block> branches) {
+    private static void addFlattened(Block block, Map<List<Term>, List<Block>> branches) {
         if (!(block.rows().soleAtom().orElse(null) instanceof Atom.Union union)) {
             add(block, branches);
             return;
@@ -96,25 +98,26 @@ final class Unions {
                 term, leaf -> ((Attribute.Choice) leaf.attribute()).terms().get(branch)));
     }
 
-    private static void add(Block block, List<Block> branches) {
+    /** The branches are filed by their columns, as only those with the same can be merged. */
+    private static void add(Block block, Map<List<Term>, List<Block>> branches) {
         if (block.rows().conditions().contains(Terms.FALSE)) {
             return;
         }
-        for (int i = 0; i < branches.size(); i++) {
-            Optional<Block> merged = merge(branches.get(i), block);
+        List<Block> alike = branches.computeIfAbsent(block.columns(), _ -> new ArrayList<>());
+        for (int i = 0; i < alike.size() && block.rows().isFiltered(); i++) {
+            Optional<Block> merged = merge(alike.get(i), block);
             if (merged.isPresent()) {
-                branches.remove(i);
+                alike.remove(i);
                 add(merged.get(), branches);
                 return;
             }
         }
-        branches.add(block);
+        alike.add(block);
     }
 
     /** Two branches that differ only in filters which no row passes both of are one branch with either filter. */
     private static Optional<Block> merge(Block first, Block second) {
-        if (!first.columns().equals(second.columns())
-                || !first.rows().instances().equals(second.rows().instances())
+        if (!first.rows().instances().equals(second.rows().instances())
                 || !first.rows().classes().equals(second.rows().classes())) {
             return Optional.empty();
         }

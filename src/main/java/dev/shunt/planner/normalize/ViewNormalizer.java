@@ -80,7 +80,8 @@ final class ViewNormalizer {
                 input.pending());
     }
 
-    private static Draft filter(Draft input, Expression condition) {
+    private Draft filter(Draft input, Expression condition) {
+        antiJoins.noteFilter(condition, input.columns());
         var safe = new ArrayList<Term>();
         var pending = new ArrayList<>(input.pending());
         for (Expression conjunct : Expressions.conjuncts(condition)) {

@@ -52,15 +52,15 @@ final class Alignment {
     private Restatement towards(List<Wire> models, List<Wire> wires) {
         List<Wire> open =
                 models.stream().filter(model -> !matchesAny(wires, model)).toList();
-        Restatement sum = Restatement.of(List.of());
+        var parts = new ArrayList<Restatement>();
         for (Wire wire : wires) {
             stepsLeft = MOST_STEPS;
             Optional<Restatement> found = open.isEmpty() || matchesAny(models, wire)
                     ? Optional.empty()
                     : search(wire, open, other -> keepsColumns(wire, other));
-            sum = sum.plus(found.orElseGet(() -> Restatement.of(List.of(wire))));
+            parts.add(found.orElseGet(() -> Restatement.of(List.of(wire))));
         }
-        return sum;
+        return Restatement.sum(parts);
     }
 
     /** What the old wires read but for their last join, unless a new wire keeps just the rows that this one drops. */
@@ -111,14 +111,14 @@ final class Alignment {
         if (!first.main().stream().allMatch(acceptable)) {
             return Optional.empty();
         }
-        Restatement sum = Restatement.of(List.of());
+        var parts = new ArrayList<Restatement>();
         boolean matched = false;
         for (Wire wire : first.main()) {
             Optional<Restatement> found = search(wire, models, acceptable);
             matched |= found.isPresent();
-            sum = sum.plus(found.orElseGet(() -> Restatement.of(List.of(wire))));
+            parts.add(found.orElseGet(() -> Restatement.of(List.of(wire))));
         }
-        return matched ? Optional.of(first.then(sum)) : Optional.empty();
+        return matched ? Optional.of(first.then(Restatement.sum(parts))) : Optional.empty();
     }
 
     private List<Supplier<Optional<Restatement>>> steps(Wire wire, List<Wire> models) {

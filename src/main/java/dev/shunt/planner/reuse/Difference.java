@@ -56,6 +56,10 @@ record Difference(Wire old, Wire moved, List<Wire> corrections, int distance) {
         return Optional.of(new Difference(old, moved, corrections, distance));
     }
 
+    boolean isEmpty() {
+        return corrections.isEmpty() && moved.equals(old);
+    }
+
     static boolean readSameStores(Wire old, Wire wire, Workbench bench) {
         return wire.input()
                 .map(bench::original, _ -> Expression.TRUE)

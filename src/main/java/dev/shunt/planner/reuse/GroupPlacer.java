@@ -183,18 +183,32 @@ final class GroupPlacer {
 
     private Placement create(boolean mayRollUp) {
         var id = new StoreId(bench.nextNumber());
-        add(id, 0, Method.BUILD, mayRollUp);
-        boolean rolledUp = bench.steps().get(new Part(id, placed[0].id())).method() == Method.ROLL_UP;
-        for (int i = 1; i < columns.size(); i++) {
-            add(id, i, rolledUp ? Method.EXTEND : Method.BUILD, mayRollUp);
+        Method otherwise = Method.BUILD;
+        for (int i = 0; i < columns.size(); i++) {
+            if (!(mayRollUp && addPatchedRollUp(id, i))) {
+                add(id, i, otherwise, mayRollUp);
+            }
+            if (bench.steps().get(new Part(id, placed[0].id())).method() != Method.BUILD) {
+                otherwise = Method.EXTEND;
+            }
         }
         return finish(new Store.Groups(
                 id, keyWidth, design.shape().partitionWidth(), List.of(placed), List.of(), Optional.empty()));
     }
 
-    /**
-     * The live accumulator that is least work to turn into this column.
-     */
+    /** False if it cannot be done, or if a plain roll-up will do. */
+    private boolean addPatchedRollUp(StoreId store, int i) {
+        Optional<List<Wire>> during = RollUp.patched(design, columns.get(i).cell(), wires.get(i), bench)
+                .filter(_ -> rolledUp(i).isEmpty());
+        if (during.isPresent()) {
+            place(i, new Accumulator(bench.nextNumber(), columns.get(i).cell().kind()));
+            var part = new Part(store, placed[i].id());
+            bench.add(new Step(part, Method.PATCHED_ROLL_UP, design.view(), during.get()), wires.get(i));
+        }
+        return during.isPresent();
+    }
+
+    /** The live accumulator that is least work to turn into this column. */
     private Optional<Match> nearest(Store.Groups store, int column) {
         return unplaced(store, column)
                 .flatMap(accumulator -> match(store, accumulator, column).stream())

@@ -127,6 +127,15 @@ public final class LiveState implements Blueprint.Precedent {
         return behindViews.computeIfAbsent(view, this::storesBehind).contains(store);
     }
 
+    /** The groups that the live view of that name depends on, if there is one. */
+    List<Label> groupsBehind(String view) {
+        return behindViews.computeIfAbsent(view, this::storesBehind).stream()
+                .sorted(Comparator.comparingInt(StoreId::number))
+                .filter(store -> circuit.store(store) instanceof Store.Groups)
+                .map(labels::get)
+                .toList();
+    }
+
     boolean hasView(String view) {
         return catalog.relations().containsKey(view);
     }

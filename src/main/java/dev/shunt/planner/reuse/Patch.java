@@ -1,9 +1,10 @@
 package dev.shunt.planner.reuse;
 
-import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Wire;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 
@@ -59,11 +60,24 @@ record Patch(List<Wire> wires, int distance, boolean isEmpty) {
     }
 
     private static Optional<Patch> paired(List<Wire> before, List<Wire> after, int changeable, Workbench bench) {
-        var gone = new ArrayList<>(before);
+        // A VALUES list has a wire for each row, which can only stay or go. There may be too many to try in pairs.
+        var constants = new LinkedHashMap<Wire, Integer>();
+        before.stream().filter(Wire::isConstant).forEach(old -> constants.merge(old, 1, Integer::sum));
+        var gone =
+                new ArrayList<>(before.stream().filter(old -> !old.isConstant()).toList());
         var wires = new ArrayList<Wire>();
         int distance = 0;
+        int keptConstants = 0;
         boolean keepsRows = false;
+        boolean isEmpty = true;
         for (Wire wire : after) {
+            if (wire.isConstant() && constants.getOrDefault(wire, 0) > 0) {
+                constants.merge(wire, -1, Integer::sum);
+                wires.add(wire);
+                // Groups without GROUP BY have one such wire whatever their rows are.
+                keepsRows |= ++keptConstants > 1;
+                continue;
+            }
             Optional<Difference> nearest = gone.stream()
                     .flatMap(old -> Difference.between(old, wire, changeable, bench).stream())
                     .min(Comparator.comparingInt(Difference::distance));
@@ -71,18 +85,16 @@ record Patch(List<Wire> wires, int distance, boolean isEmpty) {
                 gone.remove(nearest.get().old());
                 wires.add(nearest.get().moved());
                 nearest.get().corrections().forEach(correction -> wires.add(bench.filled(correction)));
-                distance += nearest.get().distance();
-                keepsRows |= !(wire.input() instanceof Input.Unit);
+                keepsRows = true;
             } else {
                 wires.add(bench.filled(wire));
-                distance += WIRE_DISTANCE;
             }
+            distance += nearest.map(Difference::distance).orElse(WIRE_DISTANCE);
+            isEmpty &= nearest.filter(Difference::isEmpty).isPresent();
         }
-        boolean isEmpty = gone.isEmpty() && wires.size() == before.size() && before.containsAll(wires);
-        for (Wire old : gone) {
-            wires.add(old);
-            wires.add(bench.filled(old.negated()));
-        }
+        constants.forEach((old, count) -> gone.addAll(Collections.nCopies(count, old)));
+        gone.forEach(old -> wires.addAll(List.of(old, bench.filled(old.negated()))));
+        isEmpty &= gone.isEmpty();
         return keepsRows || isEmpty
                 ? Optional.of(new Patch(List.copyOf(wires), distance + WIRE_DISTANCE * gone.size(), isEmpty))
                 : Optional.empty();

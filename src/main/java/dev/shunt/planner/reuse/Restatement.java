@@ -23,8 +23,11 @@ record Restatement(List<Wire> main, List<Wire> removed, List<Wire> added) {
         return new Restatement(further.main, both(removed, further.removed), both(added, further.added));
     }
 
-    Restatement plus(Restatement other) {
-        return new Restatement(both(main, other.main), both(removed, other.removed), both(added, other.added));
+    static Restatement sum(List<Restatement> parts) {
+        return new Restatement(
+                parts.stream().flatMap(part -> part.main.stream()).toList(),
+                parts.stream().flatMap(part -> part.removed.stream()).toList(),
+                parts.stream().flatMap(part -> part.added.stream()).toList());
     }
 
     /** What must be added to {@code main} to give the wires. */

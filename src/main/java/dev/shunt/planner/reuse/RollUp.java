@@ -2,6 +2,7 @@ package dev.shunt.planner.reuse;
 
 import dev.shunt.dataflow.Store;
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.logic.Normalizer;
 import dev.shunt.planner.form.Derivation;
 import dev.shunt.planner.form.Logic;
 import dev.shunt.planner.form.Rows;
@@ -14,6 +15,7 @@ import dev.shunt.planner.layout.StoredColumns;
 import dev.shunt.planner.wiring.Circuit;
 import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Part;
+import dev.shunt.planner.wiring.Port;
 import dev.shunt.planner.wiring.Wire;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,7 +33,7 @@ import java.util.stream.Collectors;
  * have had the same route.
  */
 final class RollUp {
-    private record Candidate(Wire wire, int keyWidth, int formulaSize) {}
+    private record Candidate(Part source, Wire wire, int keyWidth, int formulaSize) {}
 
     private final Label finer;
     private final int keyWidth;
@@ -53,6 +55,64 @@ final class RollUp {
                 .min(Comparator.comparingInt(Candidate::keyWidth).thenComparingInt(Candidate::formulaSize))
                 .map(nearest ->
                         design.countsUnit(cell) ? List.of(nearest.wire, usual.getLast()) : List.of(nearest.wire));
+    }
+
+    /**
+     * The wires to use until the swap where the rows change too: finer groups of the old rows, and a {@link Patch}.
+     *
+     * <p>Safety: the finer groups are the sum of their wires. So rolled up they are, at every point, the sum of those
+     * wires with the coarser key. That is all that a patch asks of a fork, but that the old wires keep it so, and here
+     * the roll-up does. So they are taken out again.
+     */
+    static Optional<List<Wire>> patched(GroupDesign design, Cell cell, List<Wire> usual, Workbench bench) {
+        LiveState live = bench.live();
+        return live.groupsBehind(design.view()).stream()
+                .filter(_ -> bench.mayFork(design.view()))
+                .map(label -> new RollUp(label, live.store(label).keyColumns().size()))
+                .filter(rollUp -> rollUp.isFinerThan(design))
+                .sorted(Comparator.comparingInt(rollUp -> rollUp.keyWidth))
+                .flatMap(rollUp -> rollUp.candidate(design, cell, List.of()).stream()
+                        .flatMap(candidate -> rollUp.patched(candidate, design, usual, bench).stream()))
+                .findFirst();
+    }
+
+    private boolean isFinerThan(GroupDesign design) {
+        return design.key().terms().stream()
+                        .filter(key -> stored(key).isPresent())
+                        .count()
+                < keyWidth;
+    }
+
+    private Optional<List<Wire>> patched(Candidate rolledUp, GroupDesign design, List<Wire> usual, Workbench bench) {
+        List<Wire> before = bench.circuit().wiresInto(rolledUp.source).stream()
+                .map(old -> withCoarserKey(old, rolledUp.wire, design.key().terms()))
+                .toList();
+        return Patch.between(before, usual, design.shape().keyWidth(), bench, design.view())
+                .map(patch -> {
+                    var wires = new ArrayList<>(patch.wires());
+                    for (Wire old : before) {
+                        if (!wires.remove(old)) {
+                            wires.add(old.negated());
+                        }
+                    }
+                    wires.addFirst(bench.filled(rolledUp.wire));
+                    return wires;
+                });
+    }
+
+    private Wire withCoarserKey(Wire old, Wire rolledUp, List<Term> keys) {
+        var columns = new ArrayList<Expression>();
+        for (Term key : keys) {
+            columns.add(
+                    stored(key).isPresent()
+                            ? old.columns().get(finer.find(key.id()).orElseThrow())
+                            : Normalizer.normalize(Port.substitute(
+                                    rolledUp.columns().get(columns.size()),
+                                    Port.LEFT,
+                                    (port, _) -> old.columns().get(port.column()))));
+        }
+        columns.add(old.columns().getLast());
+        return old.withColumns(List.copyOf(columns));
     }
 
     /** If the cell is to be fed by live groups anyway, only groups that are made from those are fewer. */
@@ -95,7 +155,10 @@ final class RollUp {
                 terms.stream().map(StoredColumns::read).toList(),
                 Expression.ONE);
         return Optional.of(new Candidate(
-                wire, keyWidth, terms.stream().mapToInt(Term::size).sum()));
+                new Part(finer.store(), column.getAsInt() - keyWidth),
+                wire,
+                keyWidth,
+                terms.stream().mapToInt(Term::size).sum()));
     }
 
     private Optional<Term> derive(Term term) {
@@ -104,7 +167,6 @@ final class RollUp {
 
     private Optional<Term> stored(Term term) {
         return finer.find(term.id()).stream()
-                .filter(column -> column < keyWidth)
                 .mapToObj(column -> GroupKey.restore(term, StoredColumns.column(column, GroupKey.storedType(term))))
                 .findFirst();
     }

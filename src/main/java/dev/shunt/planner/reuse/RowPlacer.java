@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Places an index, a ranking or a check. A live one may have columns that nothing reads any more. They must go on being
@@ -23,6 +24,8 @@ import java.util.stream.IntStream;
 final class RowPlacer {
     /** {@code wires} give every column of {@code store}, in its order. */
     private record Match(Store.Derived store, List<Integer> positions, List<Wire> wires, Patch patch) {}
+
+    private static final int CONSTANT_ROWS_COMPARED = 8;
 
     private final Workbench bench;
     private final RowDesign design;
@@ -95,13 +98,21 @@ final class RowPlacer {
     private Optional<Match> match(Store.Derived store) {
         Alignment.Sides aligned =
                 Alignment.of(bench.circuit().wiresInto(Part.whole(store.id())), wires, bench, design.view());
-        return aligned.after().main().stream()
+
+        return tellingOf(aligned.after().main())
                 .flatMap(wire -> aligned.before().main().stream()
                         .filter(old -> Difference.readSameStores(old, wire, bench))
                         .flatMap(old -> positions(old, wire).stream()))
                 .distinct()
                 .flatMap(positions -> match(store, positions).stream())
                 .min(Comparator.comparingInt(match -> match.patch.distance()));
+    }
+
+    /** A few rows of a VALUES list say as much about the order of the columns as all do. */
+    private static Stream<Wire> tellingOf(List<Wire> wires) {
+        return Stream.concat(
+                wires.stream().filter(wire -> !wire.isConstant()),
+                wires.stream().filter(Wire::isConstant).limit(CONSTANT_ROWS_COMPARED));
     }
 
     private Optional<Match> match(Store.Derived store, List<Integer> positions) {

@@ -22,6 +22,8 @@ public record Step(Part part, Method method, String view, List<Wire> during) {
         EXTEND,
         /** It is added up from finer live groups. */
         ROLL_UP,
+        /** It is added up from finer live groups of other rows, and takes the rows that differ. */
+        PATCHED_ROLL_UP,
         /** It is a live index or ranking over again, with other columns. */
         WIDEN,
         /** It is an index of rows that other state already holds. */

@@ -18,6 +18,11 @@ public record Wire(Input input, Expression filter, List<Expression> columns, Exp
         this(input, filter, columns, copies, false);
     }
 
+    /** Whether it gives one row that no store has a part in. */
+    public boolean isConstant() {
+        return input instanceof Input.Unit;
+    }
+
     public Wire withInput(Input other) {
         return new Wire(other, filter, columns, copies, fill);
     }

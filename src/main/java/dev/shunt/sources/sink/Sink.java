@@ -62,9 +62,24 @@ public final class Sink implements AutoCloseable {
 
     public Target target(String name) {
         if (!catalog.tables().containsKey(name)) {
-            throw Halt.stopped("the graph has no table " + name);
+            throw Halt.stopped(
+                    "the graph has no table %s; if it was renamed, rename it in shunt.toml and apply".formatted(name));
         }
-        return targets.computeIfAbsent(name, _ -> new Target(catalog.tables().get(name)));
+        return targets.computeIfAbsent(
+                name, _ -> withSameNames(new Target(catalog.tables().get(name))));
+    }
+
+    /** Columns match by name, so one that was renamed here would lose its value in each row that is next written. */
+    private Target withSameNames(Target target) {
+        Map<Integer, String> before = record().columnNames().getOrDefault(target.id(), Map.of());
+        target.table().namesByFirstSlot().forEach((slot, name) -> {
+            if (!before.getOrDefault(slot, name).equals(name)) {
+                throw Halt.stopped(("column %s of %s was renamed to %s, and columns match by name; rename it back, or"
+                                + " run shunt reset-source once the origin has the new name")
+                        .formatted(before.get(slot), target.name(), name));
+            }
+        });
+        return target;
     }
 
     public void add(RowChange change) {
@@ -138,7 +153,13 @@ public final class Sink implements AutoCloseable {
     /** Commits the transactions that have ended, which must be all those before {@code position}, and drops the rest. */
     public void commit(Object position) {
         List<RowChange> changes = batch.wholeTransactions();
-        write(record().advance(position, changes.size() - batch.wholeRejects(), batch.wholeRejects()), changes);
+        write(
+                record().advance(
+                                position,
+                                changes.size() - batch.wholeRejects(),
+                                batch.wholeRejects(),
+                                targets.values()),
+                changes);
         batch = new Batch(database.maxWriteBytes());
         close();
     }

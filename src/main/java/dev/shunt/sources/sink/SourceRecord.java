@@ -2,8 +2,12 @@ package dev.shunt.sources.sink;
 
 import dev.shunt.admin.Json;
 import dev.shunt.admin.SourceSpec;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * All that the log knows of a source. The declaration shares a bookmark with the position, so changing it fences a
@@ -12,6 +16,7 @@ import java.util.function.UnaryOperator;
  * @param revision counts the commands that have changed it
  * @param position the reader's own JSON
  * @param wasReset until there is a position again: the rows in its tables are its own, and may be replaced
+ * @param columnNames for each table's {@link Target#id}, what its columns were called at the last commit
  */
 public record SourceRecord(
         long revision,
@@ -20,9 +25,14 @@ public record SourceRecord(
         Optional<String> position,
         boolean wasReset,
         long changes,
-        long rejected) {
+        long rejected,
+        Map<Integer, Map<Integer, String>> columnNames) {
+    public SourceRecord {
+        columnNames = Objects.requireNonNullElse(columnNames, Map.of());
+    }
+
     public static SourceRecord of(SourceSpec spec) {
-        return new SourceRecord(0, spec, false, Optional.empty(), false, 0, 0);
+        return new SourceRecord(0, spec, false, Optional.empty(), false, 0, 0, Map.of());
     }
 
     public <P> Optional<P> positionAs(Class<P> type) {
@@ -30,18 +40,18 @@ public record SourceRecord(
     }
 
     public SourceRecord declare(SourceSpec next) {
-        return new SourceRecord(revision + 1, next, false, position, wasReset, changes, rejected);
+        return new SourceRecord(revision + 1, next, false, position, wasReset, changes, rejected, columnNames);
     }
 
     public SourceRecord remove() {
-        return new SourceRecord(revision + 1, spec, true, position, wasReset, changes, rejected);
+        return new SourceRecord(revision + 1, spec, true, position, wasReset, changes, rejected, columnNames);
     }
 
     public SourceRecord reset() {
-        return new SourceRecord(revision + 1, spec, removed, Optional.empty(), true, 0, 0);
+        return new SourceRecord(revision + 1, spec, removed, Optional.empty(), true, 0, 0, Map.of());
     }
 
-    /** The same, with its position put in other terms. */
+    /** The same, with its position put in the terms of another cluster's tables. */
     public <P> SourceRecord translate(Class<P> type, UnaryOperator<P> translation) {
         return new SourceRecord(
                 revision,
@@ -50,10 +60,11 @@ public record SourceRecord(
                 positionAs(type).map(translation).map(Json::write),
                 wasReset,
                 changes,
-                rejected);
+                rejected,
+                Map.of());
     }
 
-    SourceRecord advance(Object next, long moreChanges, long moreRejected) {
+    SourceRecord advance(Object next, long moreChanges, long moreRejected, Collection<Target> targets) {
         return new SourceRecord(
                 revision,
                 spec,
@@ -61,6 +72,9 @@ public record SourceRecord(
                 Optional.of(Json.write(next)),
                 false,
                 changes + moreChanges,
-                rejected + moreRejected);
+                rejected + moreRejected,
+                targets.stream()
+                        .collect(Collectors.toMap(
+                                Target::id, target -> target.table().namesByFirstSlot())));
     }
 }

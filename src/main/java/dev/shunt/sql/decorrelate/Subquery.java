@@ -121,11 +121,13 @@ public final class Subquery {
         if (!(test instanceof Call call) || !call.function().comparison()) {
             return exists(new Relation.Filter(query, Logic.isNull(test)));
         }
-        // Over no rows this is itself NULL.
-        Expression holdsNull = attach(query, call(Kind.BOOL_OR, Logic.isNull(call.argument(1)), Type.BOOLEAN))
-                .getFirst();
-        Expression eitherNull = Expressions.or(List.of(holdsNull, Logic.isNull(overEnclosingRow(call.argument(0)))));
-        return Expressions.and(List.of(Expressions.not(Logic.isNull(holdsNull)), eitherNull));
+        // As counts, so that where neither side can be NULL, all of this is seen to be FALSE.
+        var nulls = new AggregateCall(Kind.COUNT, Expression.ONE, false, Logic.isNull(call.argument(1)), Type.BIGINT);
+        List<Expression> some = attach(query, nulls, call(Kind.COUNT, Expression.ONE, Type.BIGINT)).stream()
+                .map(count -> Logic.test(Function.GREATER, count, new Constant(0L, Type.BIGINT)))
+                .toList();
+        Expression valueIsNull = Logic.isNull(overEnclosingRow(call.argument(0)));
+        return Expressions.or(List.of(some.getFirst(), Expressions.and(List.of(valueIsNull, some.getLast()))));
     }
 
     private record SingleRow(List<Expression> columns, Expression present) {}

@@ -25,7 +25,7 @@ public final class DefinitionParser {
             Keywords.words("unique check references generated deferrable initially like include");
     private static final Set<String> STORAGE_OPTIONS = Keywords.words("inherits partition using with tablespace");
 
-    private static final Pattern RENAMED = Pattern.compile("(?i)\\h*/\\*\\s*renamed\\s+from\\s+(.+?)\\s*\\*/");
+    static final Pattern RENAMED = Pattern.compile("(?i)\\h*/\\*\\s*renamed\\s+from\\s+(.+?)\\s*\\*/");
 
     private final Tokens tokens;
 

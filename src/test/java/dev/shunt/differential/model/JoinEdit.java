@@ -11,6 +11,8 @@ public enum JoinEdit implements Edit {
     JOIN_BY_KEY,
     JOIN_BY_ANY_COLUMN,
     JOIN_FOR_AGGREGATE,
+    JOIN_VALUES,
+    EDIT_VALUES,
     DROP_JOIN,
     DROP_SUBQUERY,
     NARROW_JOINED_SIDE,
@@ -46,6 +48,12 @@ public enum JoinEdit implements Edit {
                 small.filter(it -> it.grouping().isPresent())
                         .flatMap(it -> join(it, site, dice.oneOf(Source.INNER, "LEFT JOIN"), true))
                         .map(it -> site.with(aggregateLastSource(it, site)));
+            case JOIN_VALUES -> small.flatMap(it -> joinValues(it, site)).map(site::with);
+            case EDIT_VALUES ->
+                site.rewriting(
+                        "VALUES \\(\\d\\),",
+                        dice.oneOf("VALUES (%1$d),", "VALUES (%1$d), (%2$d),")
+                                .formatted(dice.between(0, 4), dice.between(0, 4)));
             case DROP_JOIN ->
                 site.select()
                         .filter(it -> it.from().size() > 1)
@@ -118,6 +126,16 @@ public enum JoinEdit implements Edit {
             String test = Scope.of(site.dice(), other.references(site.schema())).predicate();
             return site.dice().percent(25) ? joined.withWhere(Lists.plus(select.where(), test)) : joined;
         });
+    }
+
+    private static Optional<Select> joinValues(Select select, Site site) {
+        Dice dice = site.dice();
+        String column = Domain.INTEGER.newColumn(dice);
+        String sql = "SELECT * FROM (VALUES (%d), (1), (2), (NULL)) list (%s)".formatted(dice.between(0, 4), column);
+        Source list = Source.derived(new Query.Written(sql, List.of(column)), dice.name("r"));
+        return condition(select, list, site, false)
+                .map(tests -> select.withFrom(
+                        Lists.plus(select.from(), list.joined(dice.oneOf(Source.INNER, "LEFT JOIN"), tests))));
     }
 
     private static Select aggregateLastSource(Select select, Site site) {

@@ -14,6 +14,7 @@ public enum RuleEdit implements Edit {
     REDEFINE_COLUMN,
     DROP_COLUMN,
     COARSEN_GROUPING,
+    COARSEN_AND_REFILTER,
     REFINE_GROUPING,
     NARROW_FILTER,
     WIDEN_FILTER,
@@ -46,6 +47,12 @@ public enum RuleEdit implements Edit {
             case DROP_COLUMN -> site.plain().filter(it -> it.items().size() > 1).map(it -> dropColumn(it, site));
             case COARSEN_GROUPING ->
                 site.grouped().flatMap(it -> coarsen(it, site.dice())).map(site::with);
+            case COARSEN_AND_REFILTER ->
+                site.grouped()
+                        .flatMap(it -> coarsen(it, site.dice()))
+                        .map(it -> it.where().isEmpty() || site.dice().percent(50)
+                                ? site.with(narrow(it, site))
+                                : widen(it, site));
             case REFINE_GROUPING -> site.grouped().map(it -> site.with(refine(it, site)));
             case NARROW_FILTER -> site.select().map(it -> site.with(narrow(it, site)));
             case NARROW_PART -> narrowPart(site).map(site::with);

@@ -69,6 +69,25 @@ class SinkTest {
         assertThat(amounts()).containsExactly(10L);
     }
 
+    @Test
+    void aColumnThatIsRenamedHereStopsTheSourceUntilItIsRenamedBackOrTheSourceIsReset() {
+        String renamed = TABLE.replace("amount", "total");
+        Sink sink = claim(register.read("feed"));
+        put(sink, 1, 10);
+        sink.commit(1);
+
+        database.define(renamed);
+        assertThatThrownBy(() -> claim(register.read("feed")).target("counts"))
+                .hasMessageContaining("column amount of counts was renamed to total");
+
+        database.define(TABLE.replace(")", ", added INT)"));
+        assertThat(claim(register.read("feed")).target("counts").columnNames()).contains("amount", "added");
+
+        database.define(renamed);
+        register.update("feed", record -> record.map(SourceRecord::reset));
+        assertThat(claim(register.read("feed")).target("counts").columnNames()).contains("total");
+    }
+
     private Sink claim(Register.Entry entry) {
         var sink = new Sink(database, register, entry, _ -> {});
         sink.claim();
