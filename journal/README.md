@@ -37,6 +37,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [A join that only drops rows is a filter; other groups are computed again into a fork](joins-as-filters.md)
 - [Proving that one filter implies another](proving-filters.md)
 - [Fills: a cursor in the shard's state, upstream first](fill-cursors.md)
+- [A fill keeps its cursor; a snapshot with a catch-up was no faster](snapshot-or-cursor.md)
 - [A fill's tallies wait in a spool, and a large MIN or MAX is packed](spooled-fills.md)
 - [Revert without recomputing](retaining-the-prior-version.md)
 - [A held version is the transition, read through a second set of names](holding-a-version.md)
@@ -51,6 +52,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 ## The engine and its state
 - [Operators: updates stay pairs, joins keep no state, extremes are mostly inline](engine-operators.md)
 - [The exchange: a round for each level, and bytes even within a node](engine-exchange.md)
+- [Base tables are column blocks, and fills read them in batches](column-blocks.md)
 - [What a shard's leader keeps in memory](storage-memory.md)
 - [RocksDB as a store that only ingests](storage-rocksdb.md)
 - [Checkpoints and compaction took as much as the epochs](background-work.md)

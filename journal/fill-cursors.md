@@ -5,7 +5,7 @@ crash, and not make any epoch so long that writes are late.
 
 **The cursor** is the least position not yet scanned. An epoch applies the source's changes, feeds those behind the
 cursor, and then scans on. The cursor is an entry of the same state as the output, so no checkpoint has one without the
-other. A snapshot with a catch-up was not built.
+other. A snapshot with a catch-up [was tried later](snapshot-or-cursor.md).
 
 **Reaching the end.** The starting design fixes the scan's last key, but the state has no reverse scan to find it.
 Instead, a scan under way may read as many rows as its source gained in the epoch, on top of its budget. So it always gains

@@ -64,7 +64,8 @@ and an epoch's traffic costs 0.4. Any fill of groups that just fails to fit one 
 - *Unsorted runs of values, merged only when the extreme is deleted.* One delete could then have to read all of a group.
 - *Column blocks for base tables, and snapshot with catch-up.* Neither was built. The scan was a quarter of 04 when we
   began, and a snapshot would not have changed what the receivers do. Now the scan is the largest part: with spool and
-  pack it was 80% of 05, a third of that inside RocksDB's iterator. Column blocks are the next thing to try.
+  pack it was 80% of 05, a third of that inside RocksDB's iterator. Both were built later:
+  [blocks](column-blocks.md) and [the snapshot](snapshot-or-cursor.md).
 
 **Costs.** A spool takes disk until the fill ends, and the estimate allows for it by reasoning only. The count of scanned
 rows stands still while it drains. Groups that each get one row gain nothing and still pass through it.
