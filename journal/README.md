@@ -53,6 +53,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Operators: updates stay pairs, joins keep no state, extremes are mostly inline](engine-operators.md)
 - [The exchange: a round for each level, and bytes even within a node](engine-exchange.md)
 - [Base tables are column blocks, and fills read them in batches](column-blocks.md)
+- [What an epoch of writes costs](cost-of-live-writes.md)
 - [What a shard's leader keeps in memory](storage-memory.md)
 - [RocksDB as a store that only ingests](storage-rocksdb.md)
 - [Checkpoints and compaction took as much as the epochs](background-work.md)

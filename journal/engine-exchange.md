@@ -22,3 +22,5 @@ epoch, with the three run side by side:
 
 Steady traffic did not move (2.20, 2.19 and 2.26 s an epoch). The last is kept: it has one path instead of two, and what
 waits for a round is compact. The price is that a store with many groups gets less aggregation before the exchange.
+
+Later, the live tallies that a shard makes [for itself](cost-of-live-writes.md) were left as objects.

@@ -19,4 +19,4 @@ rows an epoch from 487,000 to 415,000. The change in CPU time was within the noi
 **Not done.** A view that ends in a join is found by the join's key. A lookup by another key, such as an invoice's id in
 `invoiced_shipments`, asks every shard. An index by each view's key would mend that, but would add a copy to each such view
 and turn extracting one into a backfill. The best remaining saving looks like a join of several stores on one key, which
-would do away with the chains of indexes under wide views.
+would do away with the chains of indexes under wide views. We [made indexes cheaper](cost-of-live-writes.md) instead.
