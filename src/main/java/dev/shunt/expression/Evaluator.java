@@ -12,13 +12,7 @@ public interface Evaluator {
         if (evaluator instanceof Operands.Fixed fixed) {
             return fixed.value();
         }
-        if (evaluator instanceof Operands.BinaryCall call) {
-            return call.evaluate(row);
-        }
-        if (evaluator instanceof SharedCalls.Kept kept) {
-            return kept.evaluate(row);
-        }
-        return evaluator instanceof Operands.UnaryCall call ? call.evaluate(row) : evaluator.evaluate(row);
+        return evaluator.evaluate(row);
     }
 
     /** Whether a condition is TRUE, and not FALSE or NULL. */
