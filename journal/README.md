@@ -78,3 +78,4 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Four format numbers, and a test that notices a changed shape](formats.md)
 - [How ingest statements are bound](ingest-statements.md)
 - [Transactions without locks](transactions-without-locks.md)
+- [Large writes travel as files](loads-as-files.md)

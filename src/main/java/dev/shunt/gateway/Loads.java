@@ -91,7 +91,9 @@ final class Loads {
 
         @Override
         public void recall(List<Catalog.Writable> tables, Consumer<RowChange> action) {
-            finish(tables).files().forEach(file -> await(depot.read(file)).forEach(action));
+            finish(tables)
+                    .files()
+                    .forEach(file -> await(depot.read(file, file.holders())).forEach(action));
         }
 
         @Override

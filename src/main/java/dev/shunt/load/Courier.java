@@ -75,7 +75,7 @@ public final class Courier {
     }
 
     private CompletableFuture<LoadFile> copy(LoadFile file, Routes routes, FindRoutes again) {
-        return persist(() -> depot.read(file))
+        return persist(() -> depot.read(file, routes.usable()))
                 .thenCompose(changes -> deliver(new Delivery(file, changes), routes, again));
     }
 

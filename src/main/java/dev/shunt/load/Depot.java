@@ -12,7 +12,6 @@ import dev.shunt.value.SqlState;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -55,14 +54,17 @@ public final class Depot {
                         .toList())));
     }
 
-    /** Reads the nearest copy that is whole. Fails if there is none to be had just now. */
-    public CompletableFuture<ChangeBlock> read(LoadFile file) {
-        Set<NodeId> silent = transport.silentPeers();
+    /**
+     * Reads the nearest copy that is whole. Fails if there is none to be had just now. Nodes that are known to be {@code up}
+     * come first, as a call to one that has only just died takes seconds to fail.
+     */
+    public CompletableFuture<ChangeBlock> read(LoadFile file, List<NodeId> up) {
+
         List<NodeId> nearestFirst = file.holders().stream()
                 .sorted(Comparator.comparing((NodeId node) -> !node.equals(transport.self()))
-                        .thenComparing(silent::contains))
+                        .thenComparing(node -> !up.contains(node)))
                 .toList();
-        return read(file, nearestFirst);
+        return readFrom(nearestFirst, file);
     }
 
     /** Deletes this node's files that will never be read again. */
@@ -99,7 +101,7 @@ public final class Depot {
         });
     }
 
-    private CompletableFuture<ChangeBlock> read(LoadFile file, List<NodeId> holders) {
+    private CompletableFuture<ChangeBlock> readFrom(List<NodeId> holders, LoadFile file) {
         if (holders.isEmpty()) {
             return CompletableFuture.failedFuture(unavailable("no whole copy of " + file.name() + " can be reached"));
         }
@@ -119,7 +121,7 @@ public final class Depot {
                             file.name(),
                             holder,
                             Futures.cause(failure).getMessage());
-                    return read(file, holders.subList(1, holders.size()));
+                    return readFrom(holders.subList(1, holders.size()), file);
                 });
     }
 

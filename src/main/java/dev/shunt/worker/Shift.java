@@ -182,7 +182,7 @@ final class Shift {
         var blocks = new ArrayList<CompletableFuture<ChangeBlock>>();
         for (Portion portion : writes) {
             blocks.add(CompletableFuture.completedFuture(portion.changes()));
-            portion.files().forEach(file -> blocks.add(depot.read(file)));
+            portion.files().forEach(file -> blocks.add(depot.read(file, start.leaders())));
         }
         return Futures.all(blocks);
     }

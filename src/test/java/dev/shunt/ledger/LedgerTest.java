@@ -408,7 +408,7 @@ class LedgerTest {
         ledger.restore(new ByteArrayInputStream(bytes.toByteArray()));
     }
 
-    private static Ledger newLedger() {
+    static Ledger newLedger() {
         return new CoordinatorService(new ThreadLoop("unused")).ledger();
     }
 }

@@ -1,0 +1,69 @@
+package dev.shunt.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.protocol.LoadFile;
+import dev.shunt.protocol.Manifest;
+import dev.shunt.topology.NodeId;
+import dev.shunt.value.SqlException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Disks fail while a load is open, which storms do to one disk at most. */
+class LoadCopiesTest {
+    private static final StoreId TABLE = new StoreId(1);
+
+    private final Rehearsal rehearsal = new Rehearsal(1);
+    private final SimulatedCluster cluster = rehearsal.cluster;
+
+    @Test
+    void aFileThatIsLeftWithOneCopyIsCopiedAgainBeforeTheCommit() {
+        LoadFile file = rehearsal.await(loadAndLose(2)).files().findFirst().orElseThrow();
+
+        assertThat(file.holders())
+                .hasSize(3)
+                .allMatch(node -> cluster.disk(node).loadFiles().containsKey(file.name()));
+    }
+
+    @Test
+    void aLoadThatHasLostEveryCopyOfAFileFails() {
+        assertThat(failureOf(loadAndLose(3)))
+                .hasCauseInstanceOf(SqlException.class)
+                .hasMessageContaining("not committed");
+    }
+
+    @Test
+    void aLoadThatOnlyOneNodeCanFlushFails() {
+        CompletableFuture<Manifest> load = cluster.member(new NodeId(0))
+                .client()
+                .gateway()
+                .withLoad(1_000, upload -> {
+                    upload.add(RowChange.delete(TABLE, new byte[] {1}));
+                    cluster.nodes().stream()
+                            .skip(1)
+                            .forEach(node -> cluster.disk(node).setFull(true));
+                    return upload.finish(List.of(TABLE));
+                });
+
+        assertThat(failureOf(load)).hasMessageContaining("disk is full");
+    }
+
+    private CompletableFuture<Manifest> loadAndLose(int copies) {
+        return cluster.member(new NodeId(0)).client().gateway().withLoad(1_000, upload -> {
+            upload.add(RowChange.delete(TABLE, new byte[] {1}));
+            return upload.sendSlice().thenCompose(_ -> {
+                cluster.nodes().stream()
+                        .limit(copies)
+                        .forEach(node -> cluster.disk(node).loadFiles().clear());
+                return upload.finish(List.of(TABLE));
+            });
+        });
+    }
+
+    private Throwable failureOf(CompletableFuture<Manifest> load) {
+        return rehearsal.await(load.handle((_, failure) -> failure));
+    }
+}
