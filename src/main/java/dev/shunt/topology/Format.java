@@ -9,13 +9,13 @@ import java.util.Optional;
  */
 public enum Format {
     /** A node's folder: the log, its snapshots, the replicas and their checkpoint files. Nodes also send these. */
-    DISK(3),
+    DISK(4),
     /** Messages between nodes. */
     WIRE(2),
     /** The JSON between the command line and a node. */
     COMMANDS(1),
     /** A backup is the way from one disk format to the next, so whoever raises this must go on reading the last. */
-    BACKUP(1);
+    BACKUP(2);
 
     /** The connection's setting in which a client states its version of {@link #COMMANDS}. */
     public static final String COMMANDS_SETTING = "command_format";

@@ -118,6 +118,21 @@ class ChangedJoinsTest {
         assertThat(estimate.rowsWritten()).as("rows written").isBetween(written / 2, written * 2);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WHERE customer IN (SELECT customer FROM members)",
+                "JOIN customers c ON c.id = o.customer AND c.tier > 0"
+            })
+    void theEstimateForRemovingAJoinIsWithinAFactorOfTwo(String join) {
+        rig.migrate(rig.plan(GRAPH.formatted(join)));
+        Plan plan = rig.plan(GRAPH.formatted(""));
+        Estimate estimate = rig.forecast(plan).estimate();
+        long written = sum(rig.migrate(plan).rowsWrittenByStore());
+
+        assertThat(estimate.rowsWritten()).isBetween(written / 2, written * 2);
+    }
+
     /** Samples cannot tell which groups will come out the same. */
     @Test
     void groupsThatAreComputedAgainAreEstimatedAsIfAllDiffered() {

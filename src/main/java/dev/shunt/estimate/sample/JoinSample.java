@@ -20,6 +20,9 @@ import java.util.stream.IntStream;
  * @param partners the most rows that one row of either side is paired with, as far as common keys show
  */
 public record JoinSample(Sample rows, double pairs, double indivisiblePairs, double partners) {
+    /** Rare keys are taken to match, so some share must be allowed for those that do not. */
+    private static final double LEAST_UNMATCHED = 0.01;
+
     public static JoinSample of(
             Source.Joined join, Store leftStore, Sample leftRows, Store rightStore, Sample rightRows) {
         Side left = Side.of(join.left(), leftStore, leftRows, join.keyWidth());
@@ -50,7 +53,8 @@ public record JoinSample(Sample rows, double pairs, double indivisiblePairs, dou
         if (!join.kind().keepsRightColumns()) {
             // The search for a match ends at the first.
             double matched = Math.min(1, paired.where(join.condition()).size() / left.size());
-            Sample kept = left.columns.scaled(join.kind() == JoinKind.SEMI ? matched : Math.max(0.05, 1 - matched));
+            Sample kept = left.columns.scaled(
+                    join.kind() == JoinKind.SEMI ? matched : Math.max(LEAST_UNMATCHED, 1 - matched));
             return new JoinSample(kept, left.columns.size(), 0, partners);
         }
         Sample rows = paired.where(join.condition());

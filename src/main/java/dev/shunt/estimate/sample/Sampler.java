@@ -106,7 +106,7 @@ final class Sampler {
         }
         int bits = bit + 1;
         int lower = (int) branch.head.keys().stream()
-                .takeWhile(key -> commonBits(first, key) >= bits)
+                .takeWhile(key -> !bitAt(key, bits - 1))
                 .count();
         return List.of(
                 new Branch(slice(branch.head, 0, lower, 1), bits, branch.weight),

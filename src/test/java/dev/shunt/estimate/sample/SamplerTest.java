@@ -65,6 +65,16 @@ class SamplerTest {
         assertThat(late).isCloseTo(ROWS / 10.0, withinPercentage(25));
     }
 
+    @Test
+    void takesAKeyThatManyOthersBeginWith() {
+        StateSnapshot state = filled(1_000, row -> row == 0 ? new Object[] {7L} : new Object[] {7L, row});
+
+        assertThat(Sampler.sample(state, SPACE, 100, 1).stream()
+                        .mapToDouble(SamplerTest::entries)
+                        .sum())
+                .isCloseTo(1_000, withinPercentage(50));
+    }
+
     private static double entries(EntryRun run) {
         return run.weight() * run.keys().size();
     }
