@@ -53,5 +53,14 @@ their hashes. The slower way stays for a backup in which some row makes a view f
 
 ## Unfinished restores
 An `apply` that changes nothing records nothing, so a comment in the graph could not mark a restore as unfinished: in a
-graph without views it would have stayed for good. A table does. One hole is left: a batch whose outcome was unknown is
-sent again, and its first copy could commit much later, from a node that had frozen, over a newer change of that row.
+graph without views it would have stayed for good. A table does.
+
+## A batch that commits late
+A batch whose outcome was unknown is sent again. Its first copy could commit much later, from a node that had frozen,
+over a newer change of that row. We found this by reasoning, and never saw it happen. Of three ways, only the last was built:
+
+- **Fail the restore** after any unknown outcome. A failover would then cost the whole restore, and a new cluster.
+- **A bookmark** with each batch, as sources have. SQL would need a way to set one, and they would stay in the ledger for good.
+- **A table that each batch also writes to,** and that is dropped when the load ends (`LoadGate`). The log already refuses
+  a transaction on a table that is not live, so the nodes need nothing new. It cannot be the table that marks the restore as
+  unfinished, as sources start writing before that one goes.

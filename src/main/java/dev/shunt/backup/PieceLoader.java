@@ -9,10 +9,11 @@ import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.function.LongConsumer;
-import org.postgresql.PGConnection;
-import org.postgresql.copy.CopyIn;
 
-/** Sends files of rows until none is left. COPY replaces rows by key, so a batch whose fate is unknown is sent again. */
+/**
+ * Sends files of rows until none is left. COPY replaces rows by key, so a batch whose fate is unknown is sent again, and
+ * the {@link LoadGate} keeps its first copy from committing after the load.
+ */
 final class PieceLoader implements Callable<Void> {
     /** With the largest row on top, this fits in a transaction on the smallest node. */
     private static final int BATCH_BYTES = 2 << 20;
@@ -26,6 +27,7 @@ final class PieceLoader implements Callable<Void> {
     private final AdminClient cluster;
     private final String address;
     private final BackupFolder folder;
+    private final LoadGate gate;
     private final Queue<Manifest.Piece> waiting;
     private final LongConsumer progress;
     /** Null until it is needed, and after a failure. */
@@ -35,11 +37,13 @@ final class PieceLoader implements Callable<Void> {
             AdminClient cluster,
             String address,
             BackupFolder folder,
+            LoadGate gate,
             Queue<Manifest.Piece> waiting,
             LongConsumer progress) {
         this.cluster = cluster;
         this.address = address;
         this.folder = folder;
+        this.gate = gate;
         this.waiting = waiting;
         this.progress = progress;
     }
@@ -74,9 +78,8 @@ final class PieceLoader implements Callable<Void> {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         while (true) {
             try {
-                CopyIn copy = connected().getCopyAPI().copyIn("COPY %s FROM STDIN".formatted(Jobs.quote(table)));
-                copy.writeToCopy(text, start, end - start);
-                copy.endCopy();
+                gate.stage(connected(), table, text, start, end);
+                connection.commit();
                 return;
             } catch (SQLException failure) {
                 if (!Jobs.isPassing(failure) || System.nanoTime() - deadline > 0) {
@@ -88,12 +91,12 @@ final class PieceLoader implements Callable<Void> {
         }
     }
 
-    private PGConnection connected() throws SQLException {
+    private Connection connected() throws SQLException {
         if (connection == null) {
             connection = cluster.open(address);
             connection.setNetworkTimeout(Runnable::run, (int) PATIENCE.toMillis());
         }
-        return connection.unwrap(PGConnection.class);
+        return connection;
     }
 
     private void disconnect() throws SQLException {

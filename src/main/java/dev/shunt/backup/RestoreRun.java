@@ -46,6 +46,7 @@ public final class RestoreRun {
     private final Backup.Contents contents;
     private final Consumer<String> commentary;
     private final SourceFile marker;
+    private final LoadGate gate;
     private final String author = System.getProperty("user.name");
 
     /** Throws unless the backup is whole. */
@@ -57,6 +58,7 @@ public final class RestoreRun {
         contents = manifest.contents();
         String name = "shunt_restoring_" + manifest.id();
         marker = new SourceFile(name + ".sql", "CREATE TABLE %s (unfinished BOOLEAN PRIMARY KEY);".formatted(name));
+        gate = LoadGate.of(manifest);
     }
 
     public Manifest restore(int jobsPerNode) throws IOException {
@@ -70,10 +72,11 @@ public final class RestoreRun {
         // Sources come last, and once they run the backup's rows would undo their changes.
         if (status.sources().isEmpty()) {
             // No migration fills a view over a row that fails it, so such a graph must be there before its rows.
-            apply(marked(contents.hasFailingViews() ? contents.graph() : tablesOnly()));
+            apply(with(contents.hasFailingViews() ? contents.graph() : tablesOnly(), marker, gate.definition()));
             load(status, jobsPerNode);
             commentary.accept("Filling the views.");
-            apply(marked(contents.graph()));
+            // This also drops the gate, before a source or a client can write a newer row.
+            apply(with(contents.graph(), marker));
             restoreUsers();
         }
         cluster.restoreSources(new Backup.RestoreSources(contents.sources(), contents.tables(), manifest.slots()))
@@ -92,8 +95,8 @@ public final class RestoreRun {
                         .collect(Collectors.joining())));
     }
 
-    private List<SourceFile> marked(List<SourceFile> graph) {
-        return Stream.concat(graph.stream(), Stream.of(marker)).toList();
+    private static List<SourceFile> with(List<SourceFile> graph, SourceFile... more) {
+        return Stream.concat(graph.stream(), Stream.of(more)).toList();
     }
 
     private void apply(List<SourceFile> graph) throws Refused {
@@ -122,7 +125,7 @@ public final class RestoreRun {
         var tally = new Tally(commentary);
         Jobs.runAll(addresses.stream()
                 .flatMap(address -> Collections.nCopies(jobsPerNode, address).stream())
-                .map(address -> new PieceLoader(cluster, address, folder, waiting, tally))
+                .map(address -> new PieceLoader(cluster, address, folder, gate, waiting, tally))
                 .toList());
         Jobs.runAll(List.<Callable<Void>>of(() -> {
             compareCounts(addresses.getFirst());

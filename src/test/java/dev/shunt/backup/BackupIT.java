@@ -2,7 +2,9 @@ package dev.shunt.backup;
 
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.shunt.admin.Protocol;
 import dev.shunt.client.AdminClient;
@@ -10,6 +12,7 @@ import dev.shunt.client.ClusterUrl;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Postgres;
 import dev.shunt.testing.Repeater;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -116,6 +119,31 @@ class BackupIT {
             assertThat(again.exit()).isEqualTo(3);
             assertThat(again.err()).contains("not empty");
             assertThat(query(restored, "SELECT id FROM bulk WHERE id = 0")).isEmpty();
+        }
+    }
+
+    @Test
+    void aBatchThatCommitsAfterTheRestoreHasEndedCannotUndoANewerWrite() throws Exception {
+        succeed(original.shunt("backup", backup()));
+        var backup = new BackupFolder(Path.of(backup()));
+        LoadGate gate = LoadGate.of(backup.check());
+        byte[] row = "0\tnote 0\n".getBytes(StandardCharsets.UTF_8);
+
+        try (LocalCluster restored = emptyCluster();
+                var client = new AdminClient(ClusterUrl.parse(restored.url()));
+                Connection late = restored.connect(0)) {
+            new RestoreRun(client, backup, line -> {
+                        if (line.startsWith("Loading")) {
+                            assertThatCode(() -> gate.stage(late, "bulk", row, 0, row.length))
+                                    .doesNotThrowAnyException();
+                        }
+                    })
+                    .restore(1);
+            execute(restored, "UPDATE bulk SET note = 'newer' WHERE id = 0");
+
+            Throwable refusal = catchThrowable(late::commit);
+            assertThat(query(restored, "SELECT note FROM bulk WHERE id = 0")).containsExactly(List.of("newer"));
+            assertThat(refusal).hasMessageContaining("a table was redefined");
         }
     }
 

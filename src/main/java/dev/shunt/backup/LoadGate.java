@@ -1,0 +1,37 @@
+package dev.shunt.backup;
+
+import dev.shunt.algebra.SourceFile;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
+
+/**
+ * A table that is there only while a restore loads rows, and that every batch writes to. The log refuses a transaction
+ * that has written to a table which is no longer live. So once this one is dropped, a batch that was given up on cannot
+ * commit, however long a frozen node has held it.
+ */
+record LoadGate(String name) {
+    static LoadGate of(Manifest manifest) {
+        return new LoadGate("shunt_loading_" + manifest.id());
+    }
+
+    SourceFile definition() {
+        return new SourceFile(name + ".sql", "CREATE TABLE %s (passed BOOLEAN PRIMARY KEY);".formatted(name));
+    }
+
+    /** Puts rows in COPY's text format into a transaction, which the caller commits. */
+    void stage(Connection connection, String table, byte[] text, int start, int end) throws SQLException {
+        connection.setAutoCommit(false);
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("INSERT INTO %s VALUES (true)".formatted(name));
+        }
+        CopyIn copy = connection
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn("COPY %s FROM STDIN".formatted(Jobs.quote(table)));
+        copy.writeToCopy(text, start, end - start);
+        copy.endCopy();
+    }
+}
