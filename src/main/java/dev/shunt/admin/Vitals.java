@@ -27,6 +27,8 @@ public record Vitals(
     }
 
     /**
+     * How writes move through the cluster.
+     *
      * @param committedRows written or deleted, since the cluster began
      * @param backlogBytes the writes that no checkpoint holds yet
      * @param epoch the published one's number in its generation

@@ -32,6 +32,7 @@ final class LayeredLayout {
 
     static Drawing draw(Sketch sketch) {
         ElkNode graph = emptyGraph();
+        graph.setProperty(LayeredOptions.SPACING_NODE_NODE, 0.4 * sketch.height());
         graph.setProperty(
                 LayeredOptions.NODE_PLACEMENT_STRATEGY,
                 sketch.links().size() <= MOST_LINKS_PACKED_TIGHTLY
@@ -66,7 +67,6 @@ final class LayeredLayout {
         graph.setProperty(LayeredOptions.SEPARATE_CONNECTED_COMPONENTS, false);
         // Tables are then all at the left, and a view's column is its depth.
         graph.setProperty(LayeredOptions.LAYERING_STRATEGY, LayeringStrategy.LONGEST_PATH_SOURCE);
-        graph.setProperty(LayeredOptions.SPACING_NODE_NODE, 8.0);
         graph.setProperty(LayeredOptions.SPACING_EDGE_NODE, 6.0);
         graph.setProperty(LayeredOptions.SPACING_EDGE_EDGE, 4.0);
         graph.setProperty(LayeredOptions.SPACING_NODE_NODE_BETWEEN_LAYERS, 24.0);

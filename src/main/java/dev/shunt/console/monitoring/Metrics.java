@@ -26,18 +26,21 @@ public final class Metrics {
     private Metrics() {}
 
     public static Response scrape(Database cluster) {
+        return Response.of(Status.OK, "text/plain; version=0.0.4", of(Reading.of(cluster), cluster.recentCatalog()));
+    }
+
+    static String of(Optional<Vitals> reading, Catalog catalog) {
         var metrics = new Metrics();
-        Optional<Vitals> reading = Reading.of(cluster);
         metrics.process(reading.isPresent());
         reading.ifPresent(vitals -> {
             metrics.cluster(vitals);
             metrics.flow(vitals);
-            metrics.views(vitals.status(), cluster.recentCatalog());
+            metrics.views(vitals.status(), catalog);
             metrics.nodes(vitals);
             metrics.migration(vitals);
             metrics.sources(vitals.status().sources());
         });
-        return Response.of(Status.OK, "text/plain; version=0.0.4", metrics.sheet.text());
+        return metrics.sheet.text();
     }
 
     private void process(boolean inTouch) {

@@ -18,13 +18,13 @@ final class Sheet {
 
     private final MetricSnapshots.Builder metrics = MetricSnapshots.builder();
 
-    void gauge(String name, String help, double value) {
-        each(List.of(value), _ -> Labels.EMPTY).gauge(name, help, Double::doubleValue);
+    void gauge(String name, String help, Number value) {
+        each(List.of(value), _ -> Labels.EMPTY).gauge(name, help, number -> number);
     }
 
     /** Its name gets the suffix {@code _total}. */
-    void counter(String name, String help, double value) {
-        each(List.of(value), _ -> Labels.EMPTY).counter(name, help, Double::doubleValue);
+    void counter(String name, String help, Number value) {
+        each(List.of(value), _ -> Labels.EMPTY).counter(name, help, number -> number);
     }
 
     <T> Series<T> each(Collection<T> things, Function<T, Labels> labels) {
@@ -41,22 +41,22 @@ final class Sheet {
             this.labels = labels;
         }
 
-        void gauge(String name, String help, ToDoubleFunction<T> value) {
+        void gauge(String name, String help, Function<T, Number> value) {
             GaugeSnapshot.Builder gauge =
                     GaugeSnapshot.builder().name(PREFIX + name).help(help);
             things.forEach(thing -> gauge.dataPoint(GaugeDataPointSnapshot.builder()
                     .labels(labels.apply(thing))
-                    .value(value.applyAsDouble(thing))
+                    .value(value.apply(thing).doubleValue())
                     .build()));
             metrics.metricSnapshot(gauge.build());
         }
 
-        void counter(String name, String help, ToDoubleFunction<T> value) {
+        void counter(String name, String help, Function<T, Number> value) {
             CounterSnapshot.Builder counter =
                     CounterSnapshot.builder().name(PREFIX + name).help(help);
             things.forEach(thing -> counter.dataPoint(CounterDataPointSnapshot.builder()
                     .labels(labels.apply(thing))
-                    .value(value.applyAsDouble(thing))
+                    .value(value.apply(thing).doubleValue())
                     .build()));
             metrics.metricSnapshot(counter.build());
         }

@@ -33,7 +33,7 @@ function summary({ status, vitals }) {
     vitals.failing_checks > 0 && h('p.problem', {}, 'A row makes a view fail. Reading that view shows the row.'));
 }
 
-function charts({ samples, vitals, migrations }) {
+function charts({ samples, vitals, migrations, ingest }) {
   const setting = {
     now: vitals.at_millis,
     spans: migrations.map(({ id, started_at_millis: from, elapsed_millis }) =>
@@ -46,7 +46,7 @@ function charts({ samples, vitals, migrations }) {
   return [
     card('Lag', `worst ${duration(Math.max(0, ...lags.map(({ value }) => value)))}; migrations are shaded`,
       chart(lags, { ...setting, least: 1, label: (value) => `${value} s` })),
-    card('Ingest', 'rows a second', chart(rates, { ...setting, least: 10, label: amount })),
+    card('Ingest', `rows a second; now ${amount(ingest)}`, chart(rates, { ...setting, least: 10, label: amount })),
   ];
 }
 

@@ -18,7 +18,7 @@ export function relationPanel(cluster, { relation, column, migration }) {
     effect && change.action === 'create' ? h('p', {}, 'It cannot be read until the swap.') : vitals(cluster, name),
     change && section(`In migration ${migration.id}`,
       h('p', {}, classTag(change.class), ' ', change.reason),
-      change.obstacle !== '' && h('p.quiet', {}, `Not cheaper, as ${change.obstacle}`),
+      change.obstacle !== '' && h('p.quiet', {}, `Not cheaper: ${change.obstacle}`),
       effect?.diff.length > 0 && diffBlock(effect.diff)),
     section('Columns', h('ul.columns', {}, relation.columns.map((each) =>
       columnRow(graph, { relation: name, column: each.name }, each.type, each.name === column, effect)))),

@@ -1,5 +1,5 @@
 // Chooses what the canvas draws. Hundreds of views cannot all be read at once, so each scope gets a layout of its own.
-import { hasEnded, progressOf } from '../model/progress.js';
+import { progressOf } from '../model/progress.js';
 
 /** With more boxes than this, each has only one line. */
 const MOST_ROOMY_BOXES = 60;
@@ -32,9 +32,10 @@ export function sceneOf(cluster, focus, scope) {
     selected: name === focus.relation?.name,
     faded: Boolean(lineage) && !lineage.has(name),
   }));
+  const stressed = lineage ?? changes;
   const links = relations.flatMap(({ name, inputs }, to) => inputs
-    .filter((input) => positions.get(input) < to)
-    .map((input) => ({ from: positions.get(input), to, lit: Boolean(lineage?.has(input) && lineage.has(name)) })));
+    .filter((input) => positions.get(input) < to && (scope !== 'migration' || changes.has(input) || changes.has(name)))
+    .map((input) => ({ from: positions.get(input), to, lit: stressed.has(input) && stressed.has(name) })));
   return { boxes, links, roomy };
 }
 
@@ -61,11 +62,13 @@ function namesIn(graph, { migration, relation }, scope, lineage) {
   }
 }
 
-/** What changes and what that reads; and if there is room, the readers at which the change stops. */
+/** What changes; and as far as there is room, what that reads, and the readers at which the change stops. */
 function around(graph, changes) {
-  const needed = changes.flatMap(({ name, reads_from }) => [name, ...reads_from, ...(graph.get(name)?.inputs ?? [])]);
-  const withReaders = new Set([...needed, ...changes.flatMap(({ name }) => graph.readersOf(name))]);
-  return withReaders.size <= MOST_ROOMY_BOXES ? withReaders : new Set(needed);
+  const changed = changes.map(({ name }) => name);
+  const inputs = changes.flatMap(({ name, reads_from }) => [...reads_from, ...(graph.get(name)?.inputs ?? [])]);
+  const readers = changed.flatMap((name) => graph.readersOf(name));
+  return [new Set([...changed, ...inputs, ...readers]), new Set([...changed, ...inputs])]
+    .find((names) => names.size <= MOST_ROOMY_BOXES) ?? new Set(changed);
 }
 
 function look(cluster, migration, change, isView) {
@@ -74,7 +77,7 @@ function look(cluster, migration, change, isView) {
     return { kind, caption: isView && migration ? 'untouched' : kind };
   }
   const { done, expected } = progressOf(migration, change.name);
-  const working = expected > 0 && !hasEnded(migration.phase);
+  const working = expected > 0 && migration.phase === 'filling';
   const state = cluster.lagOf(change.name).stopped ? 'catching up' : change.class;
   return {
     kind: change.class,

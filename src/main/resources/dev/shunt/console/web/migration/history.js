@@ -26,7 +26,7 @@ function row(migration) {
   const { rows, expected } = progressOf(migration);
   const quiet = (text) => h('span.quiet', {}, text);
   return [
-    [h('a', { href: link({ page: 'graph', migration: id }) }, h('b', {}, id), ` ${subjects(tables)}`),
+    [h('a', { href: link({ page: 'graph', migration: id }) }, h('b.serial', {}, id), subjects(tables)),
       h('div.quiet', {}, `${author}, ${date(migration.started_at_millis)}`)],
     h('span', { title: migration.detail }, phasePill(migration), late && [' ', h('span.pill.warn', {}, 'late')]),
     classTags(tables),
