@@ -37,7 +37,7 @@ const scenarios = {
   async browse() {
     await page.goto(url);
     await page.click(box('by_shop'));
-    assert.deepEqual(await drawn(), ['big_shops', 'by_shop', 'sale', 'sale_count']);
+    assert.deepEqual(await drawn(), ['big_shops', 'by_shop', 'sale', 'sale_count', 'turnover']);
     await see(box('sale_count', '.faded'));
     await see('aside .facts', /Rows, about\s*\d/);
     await see('aside pre', '<img src=x>');

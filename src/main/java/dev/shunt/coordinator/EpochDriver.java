@@ -228,7 +228,7 @@ final class EpochDriver {
         List<EpochOutcome> outcomes = reports.stream().map(EpochReport::outcome).toList();
         List<RowFailure> failures = oneForEachCheck(outcomes);
         boolean publishable = writes.endsTransaction() && reachesFrontier(work.journal());
-        work.journal().filling().ifPresent(running -> trackFills(running, outcomes, publishable, failures));
+        work.journal().filling().ifPresent(running -> trackFills(running, reports, publishable, failures));
         if (publishable) {
             caughtUp = true;
             var publication = new Publication(
@@ -286,9 +286,9 @@ final class EpochDriver {
 
     /** Checks are judged only once all is filled and at the end of a transaction, as rows fail in passing before. */
     private void trackFills(
-            Journal.Running running, List<EpochOutcome> outcomes, boolean publishable, List<RowFailure> failures) {
+            Journal.Running running, List<EpochReport> reports, boolean publishable, List<RowFailure> failures) {
         Migration migration = running.migration();
-        scansEnded = outcomes.stream().allMatch(EpochOutcome::filled);
+        scansEnded = reports.stream().map(EpochReport::outcome).allMatch(EpochOutcome::filled);
         boolean justFilled = !filled && scansEnded && publishable && point.covers(judgedFrom);
         filled |= justFilled;
         // What was judged once is not judged again after a failover, or that alone could end a hold.
@@ -296,15 +296,13 @@ final class EpochDriver {
                 justFilled && !running.progress().finished() ? migration.obstacle(failures) : Optional.empty();
         obstacle.ifPresent(reason -> crew.attempt(
                 new Step.RollBack(migration.id(), reason, term.loop().wallMillis())));
-        for (EpochOutcome outcome : outcomes) {
-            countdown.ifPresent(left -> left.count(outcome.rowsScannedByFill(), outcome.rowsWrittenByStore()));
+        for (EpochReport report : reports) {
+            Map<Integer, Long> scanned = report.outcome().rowsScannedByFill();
+            Map<Integer, Long> written = report.rowsWrittenFor(
+                    running.plan().work().values().stream().flatMap(work -> work.stores().stream()));
+            countdown.ifPresent(left -> left.count(scanned, written));
             checkpoints.progressed(new FillProgress(
-                    migration.id(),
-                    running.isUndoing(),
-                    justFilled && obstacle.isEmpty(),
-                    outcome.rowsScannedByFill(),
-                    outcome.rowsWrittenByStore(),
-                    Map.of()));
+                    migration.id(), running.isUndoing(), justFilled && obstacle.isEmpty(), scanned, written, Map.of()));
         }
     }
 

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Orders from the coordinator, and what workers and gateways ask of a shard's leader. */
 public interface ToWorker {
@@ -92,7 +93,18 @@ public interface ToWorker {
             FillBudget fills) {}
 
     /** {@code rowsWritten} has the entries that the epoch wrote to each store, where it wrote any. */
-    record EpochReport(EpochOutcome outcome, double unsavedPressure, Map<StoreId, Long> rowsWritten) {}
+    record EpochReport(EpochOutcome outcome, double unsavedPressure, Map<StoreId, Long> rowsWritten) {
+        /**
+         * The entries written for a migration that builds these stores, by their numbers. The engine knows only forks and
+         * stores with a fill to be a migration's, and not those further down, which are filled by what their inputs pass on.
+         */
+        public Map<Integer, Long> rowsWrittenFor(Stream<StoreId> built) {
+            var written = new TreeMap<>(outcome.rowsWrittenByStore());
+            built.filter(rowsWritten::containsKey)
+                    .forEach(store -> written.putIfAbsent(store.number(), rowsWritten.get(store)));
+            return written;
+        }
+    }
 
     /** Asks about the shards that the node led in its newest epoch. It changes nothing, so it needs no fence. */
     record TakeSamples(List<StoreId> stores, Depth depth) {}

@@ -39,6 +39,7 @@ class ConsoleIT {
             SELECT shop, sum(amount) AS total FROM sale WHERE shop <> '<img src=x>' GROUP BY shop;
             CREATE MATERIALIZED VIEW big_shops AS SELECT shop, total AS takings FROM by_shop WHERE total > 10;
             CREATE MATERIALIZED VIEW sale_count AS SELECT count(*) AS sales FROM sale;
+            CREATE MATERIALIZED VIEW turnover AS SELECT sum(total) AS total FROM by_shop;
             """;
     private static final String SECOND = FIRST.replace("sum(amount)", "sum(amount) FILTER (WHERE amount > 5)")
             + "CREATE MATERIALIZED VIEW small_sales AS SELECT id FROM sale WHERE amount <= 5;";
@@ -107,6 +108,9 @@ class ConsoleIT {
             vitals().status().migration().ifPresent(seen::add);
         }
         long allRows = applying.join().rowsDone(_ -> true);
+        assertThat(applying.join().rowsDone("turnover"::equals))
+                .as("a view that has no fill of its own")
+                .isPositive();
         assertThat(seen.stream().map(report -> report.rowsDone(_ -> true)))
                 .isSorted()
                 .allMatch(rows -> rows <= allRows);
@@ -159,7 +163,7 @@ class ConsoleIT {
 
     private static long total() throws SQLException {
         try (Connection connection = cluster.connect(0);
-                ResultSet rows = connection.createStatement().executeQuery("SELECT sum(total) FROM by_shop")) {
+                ResultSet rows = connection.createStatement().executeQuery("SELECT total FROM turnover")) {
             rows.next();
             return rows.getLong(1);
         }

@@ -10,7 +10,6 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.ToDoubleFunction;
 
 /** One scrape's figures. They are all kept elsewhere, so there is no registry. Each name gets the prefix {@code shunt_}. */
 final class Sheet {
