@@ -39,7 +39,7 @@ const scenarios = {
     await page.click(box('by_shop'));
     assert.deepEqual(await drawn(), ['big_shops', 'by_shop', 'sale', 'sale_count', 'turnover']);
     await see(box('sale_count', '.faded'));
-    await see('aside .facts', /Rows, about\s*\d/);
+    await see('aside .facts', /Rows, about\s*[1-9]/);
     await see('aside pre', '<img src=x>');
     assert.equal(await page.locator('aside img').count(), 0);
 

@@ -14,9 +14,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Gathers what an estimate needs to know of the cluster. */
 final class Surveyor {
+    private static final Logger LOG = LoggerFactory.getLogger(Surveyor.class);
+
     private final Term term;
     private final Roster roster;
     private final TrafficMeter meter;
@@ -36,9 +40,13 @@ final class Surveyor {
         var calls = new ArrayList<CompletableFuture<ToWorker.Samples>>();
         for (NodeId node : term.state().generation().members()) {
             if (!stores.isEmpty() && roster.reports().containsKey(node)) {
-                calls.add(term.transport()
-                        .call(node, ToWorker.SAMPLE, request)
-                        .exceptionally(_ -> new ToWorker.Samples(Map.of())));
+                calls.add(term.transport().call(node, ToWorker.SAMPLE, request).exceptionally(failure -> {
+                    LOG.warn(
+                            "{} gave no samples: {}",
+                            node,
+                            Futures.cause(failure).getMessage());
+                    return new ToWorker.Samples(Map.of());
+                }));
             }
         }
         return Futures.all(calls).thenApplyAsync(replies -> combine(stores, replies), term.loop());
