@@ -65,6 +65,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [What Jazzer found, and what it missed](fuzzing-with-jazzer.md)
 
 ## SQL and clients
+- [The console: laid out on the node, and watched without the log](console.md)
 - [Giving PostgreSQL's answers, digit for digit](expressions-match-postgres.md)
 - [Turning subqueries into joins](subqueries.md)
 - [Ad-hoc queries run on one node, and never spill](ad-hoc-queries.md)

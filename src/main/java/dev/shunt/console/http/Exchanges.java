@@ -112,7 +112,9 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
 
     /** The deadline is for the whole request, so a client gains nothing by sending it a byte at a time. */
     private void awaitClient(ChannelHandlerContext context) {
-        Runnable hangUp = context::close;
+        Runnable hangUp = () -> {
+            var _ = context.close();
+        };
         deadline = Optional.of(context.executor().schedule(hangUp, patience.toMillis(), TimeUnit.MILLISECONDS));
     }
 
