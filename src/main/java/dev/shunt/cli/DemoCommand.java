@@ -40,6 +40,9 @@ final class DemoCommand implements Callable<Integer>, Demo.Narrator {
             description = "The first node's SQL port. The default is ${DEFAULT-VALUE}.")
     private int port;
 
+    @Option(names = "--stay", description = "At the end, leave the cluster and its console up until you press Enter.")
+    private boolean stay;
+
     @Override
     public Integer call() throws IOException, InterruptedException, SQLException {
         long seed = System.nanoTime();
@@ -52,6 +55,10 @@ final class DemoCommand implements Callable<Integer>, Demo.Narrator {
             say("While this runs, you can query it: psql " + layout.url());
             say("And watch it: " + layout.consoleUrl(0) + " (while that node is down, " + layout.consoleUrl(1) + ")");
             new Demo(cluster, layout.url(), admin, workload, this).play(rate, seed);
+            if (stay) {
+                say("\nLook around at " + layout.consoleUrl(0) + ", or with --url " + layout.url());
+                var _ = IO.readln("Press Enter when you have seen enough. ");
+            }
             say("\nDone. The cluster and its data are being removed.");
         }
         return Exit.DONE;

@@ -26,6 +26,7 @@ final class Help {
             Exit codes:
               0 done      1 bad input      2 changes, with plan --detailed-exitcode
               3 refused   4 rolled back    5 cluster unreachable; run it again
+              6 a check found a wrong answer   7 a check could not decide
 
             The cluster is --url, or SHUNT_URL, or PGHOST, PGPORT and PGUSER, or the one
             that up starts by default. NO_COLOR turns colour off.

@@ -7,6 +7,7 @@ import dev.shunt.admin.Inspection.Tally;
 import dev.shunt.admin.Inspection.Verdict;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.Inspections;
+import dev.shunt.sql.bind.Spelling;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -41,6 +42,15 @@ final class InspectionOptions {
             paramLabel = "COUNT",
             description = "Views that each node works on at once. Default: ${DEFAULT-VALUE}.")
     private int jobs = 1;
+
+    void requireAmong(List<String> views) {
+        for (String name : names) {
+            if (!views.contains(name)) {
+                throw new IllegalArgumentException(
+                        "view \"%s\" does not exist%s".formatted(name, Spelling.hint(name, views)));
+            }
+        }
+    }
 
     /** Runs the command for the named views, or else for {@code all}. */
     List<Finding> run(AdminClient client, String command, List<String> all, Consumer<Finding> progress) {

@@ -25,8 +25,9 @@ final class VerifyCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         try (AdminClient client = cluster.connect()) {
-            List<Finding> findings =
-                    options.run(client, Protocol.VERIFY, client.subjects().views(), this::show);
+            List<String> views = client.subjects().views();
+            options.requireAmong(views);
+            List<Finding> findings = options.run(client, Protocol.VERIFY, views, this::show);
             long wrong = InspectionOptions.count(findings, Verdict.DIFFERENT);
             long undecided = InspectionOptions.count(findings, Verdict.UNDECIDED);
             cluster.result(

@@ -11,6 +11,7 @@ import dev.shunt.admin.Protocol.PlanReply;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.value.SqlState;
 import java.io.FileNotFoundException;
+import java.net.ConnectException;
 import java.security.GeneralSecurityException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -235,7 +236,9 @@ public final class AdminClient implements AutoCloseable {
                 }
                 // A node that answered knows more than a connection that failed.
                 if (trouble.isEmpty() || SqlState.CLUSTER_UNAVAILABLE.code().equals(failure.getSQLState())) {
-                    trouble = String.valueOf(failure.getMessage());
+                    trouble = failure.getCause() instanceof ConnectException
+                            ? "nothing listens there. Check --url, or start a cluster with shunt up."
+                            : String.valueOf(failure.getMessage());
                 }
                 close();
                 node = (node + 1) % url.addresses().size();

@@ -6,6 +6,9 @@ import dev.shunt.node.NodeFolder;
 import dev.shunt.topology.Standing;
 import java.io.File;
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -25,6 +28,9 @@ import java.util.TreeSet;
 public final class LocalNodes {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
     private static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(30);
+    /** A node that was just killed may give up its folder a moment before its port. */
+    private static final Duration PORT_TIMEOUT = Duration.ofSeconds(2);
+
     private static final Duration POLL = Duration.ofMillis(100);
 
     private final Path launcher;
@@ -47,13 +53,18 @@ public final class LocalNodes {
 
     /** Starts the nodes that are down and not drained, and returns when those serve. {@code memory} is each node's budget. */
     public List<Integer> up(LocalLayout layout, Optional<String> memory) throws IOException, InterruptedException {
-        save(layout);
         Set<Integer> drained = drained(layout);
-        var started = new TreeMap<Integer, Process>();
+        var down = new ArrayList<Integer>();
         for (int number = 0; number < layout.nodes(); number++) {
             if (!drained.contains(number) && !node(number).isInUse()) {
-                started.put(number, start(layout, number, memory.orElseGet(layout::defaultMemory)));
+                requireFree(layout.port() + number);
+                down.add(number);
             }
+        }
+        save(layout);
+        var started = new TreeMap<Integer, Process>();
+        for (int number : down) {
+            started.put(number, start(layout, number, memory.orElseGet(layout::defaultMemory)));
         }
         long deadline = System.nanoTime() + START_TIMEOUT.toNanos();
         for (int number : started.keySet()) {
@@ -120,6 +131,22 @@ public final class LocalNodes {
             }
         }
         return stopped;
+    }
+
+    /** Another cluster would answer in the node's place, and pass for it until the node had failed to listen. */
+    private static void requireFree(int port) throws IOException, InterruptedException {
+        long deadline = System.nanoTime() + PORT_TIMEOUT.toNanos();
+        do {
+            try {
+                new Socket(InetAddress.getLoopbackAddress(), port).close();
+            } catch (ConnectException _) {
+                return;
+            }
+            Thread.sleep(POLL);
+        } while (System.nanoTime() - deadline < 0);
+        throw new IOException(
+                "Port %d is taken, so nothing was started. Stop what listens there, or give a new cluster another --port."
+                        .formatted(port));
     }
 
     private Process start(LocalLayout layout, int number, String memory) throws IOException {

@@ -93,7 +93,7 @@ record Facts(Listing listing, Database database) {
                 report.phase(),
                 new Timestamp(1000 * report.startedAtMillis()),
                 report.elapsedMillis() / 1000.0,
-                report.estimate().seconds(),
+                Math.round(1000 * report.estimate().seconds()) / 1000.0,
                 report.work().stream().mapToLong(Protocol.TableWork::rowsRead).sum(),
                 report.work().stream()
                         .mapToLong(Protocol.TableWork::rowsWritten)

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
@@ -74,6 +75,37 @@ class CommandLineIT {
         assertThat(cluster.shunt("apply", fresh).exit()).isZero();
         assertThat(admin.subjects().views()).containsExactly("sums");
         assertThat(cluster.shunt("apply", fresh)).isEqualTo(new Result(0, "No changes.\n", ""));
+    }
+
+    @Test
+    void upDoesNotTakeAnotherClusterOnItsPortForItsOwn() {
+        Path second = folder.resolve("second");
+        Result refused = LocalCluster.run(
+                folder,
+                Map.of(),
+                List.of(
+                        Path.of("shunt").toAbsolutePath().toString(),
+                        "up",
+                        "--dir",
+                        second.toString(),
+                        "--nodes",
+                        "1",
+                        "--port",
+                        Integer.toString(cluster.port(0))));
+
+        assertThat(refused.exit()).isEqualTo(Exit.BAD_INPUT);
+        assertThat(refused.err()).contains("is taken");
+        assertThat(second).doesNotExist();
+    }
+
+    @Test
+    void aMistypedViewIsBadInputToVerify() {
+        apply(TABLE + SUMS, Optional.empty());
+        cluster.shunt("wait");
+
+        Result mistyped = cluster.shunt("verify", "sumz");
+        assertThat(mistyped.exit()).isEqualTo(Exit.BAD_INPUT);
+        assertThat(mistyped.err()).contains("did you mean \"sums\"?");
     }
 
     @Test

@@ -74,7 +74,7 @@ final class PlanDigest {
                                         Units.size(estimate.diskBytes()),
                                         Units.size(estimate.memoryBytes())),
                                 Words.format(
-                                        "The present writes keep the cluster busy %.0f%% of the time, and would %.0f%%.",
+                                        "Writes keep the cluster busy %.0f%% of the time now, and would keep it busy %.0f%% afterwards.",
                                         100 * estimate.upkeep().loadBefore(),
                                         100 * estimate.upkeep().loadAfter())),
                         estimate.upkeep().hotRow().map(PlanDigest::warning).stream()))
