@@ -58,3 +58,4 @@ rows written, as a sample of a live index says little of how many rows find no m
 were caught at once, and two once a scenario was added: a key taken to survive a left join that repeats rows, and a removed
 join's wire not following a fork above it. One is not caught: a column that is not NULL for a missing row, moved above a
 left join. We know of no way to reach that but through a view so large that it is stored for its readers.
+[That case, and the views left green above, were seen to later](edits-together.md).

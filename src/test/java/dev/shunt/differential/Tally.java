@@ -42,7 +42,10 @@ final class Tally {
         dearestClassByEdit.computeIfAbsent(edit, _ -> new TreeMap<>()).merge(dearest, 1, Integer::sum);
         for (TableChange table : plan.tables()) {
             for (String rule : table.reason().split("; ", -1)) {
-                rules.merge(table.changeClass() + ": " + rule, 1, Integer::sum);
+                rules.merge(
+                        table.changeClass() + ": " + rule.replaceAll("^\\S+ was \\S+$", "it is renamed"),
+                        1,
+                        Integer::sum);
             }
         }
         if (dearest != ChangeClass.METADATA

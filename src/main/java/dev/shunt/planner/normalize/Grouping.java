@@ -155,9 +155,7 @@ final class Grouping {
     }
 
     private boolean isNullTestThatNonePass(Term filter) {
-        return filter instanceof Term.Call test
-                && test.function() == Function.IS_NULL
-                && isNullTestThatAllPass(Terms.test(Function.NOT, test));
+        return isNullTestThatAllPass(Terms.test(Function.NOT, filter));
     }
 
     /** DISTINCT measures finer groups, one for each value. */
