@@ -29,6 +29,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LarkspurChangesTest {
     private static final Path FOLDER = Path.of("examples/larkspur");
@@ -113,6 +115,31 @@ class LarkspurChangesTest {
                 rig.verify("after all changes, and deletes");
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "JOIN (SELECT id AS cid FROM customers WHERE credit_limit > 5) c ON cid = customer_id WHERE",
+                "WHERE id NOT IN (SELECT shipment_id FROM claims WHERE cause = 'lost') AND",
+                "WHERE status NOT IN (SELECT industry FROM customers WHERE credit_limit < 5) AND"
+            })
+    void aJoinThatOnlyDropsShipmentsLeavesNoReaderGreen(String join) throws IOException {
+        List<SourceFile> graph = Workload.read(FOLDER, 0, 1).graph();
+        var planner = new Planner();
+        Plan live = planner.plan(GraphVersion.EMPTY, graph, PlannerRig.USUAL, 1);
+        List<SourceFile> edited = graph.stream()
+                .map(file -> file.path().contains("stg_shipments")
+                        ? new SourceFile(file.path(), file.text().replace("WHERE", join))
+                        : file)
+                .toList();
+
+        Plan plan = planner.plan(live.next(), edited, PlannerRig.USUAL, live.nextFreeNumber());
+
+        assertThat(plan.tables())
+                .extracting(TableChange::changeClass)
+                .contains(ChangeClass.BACKFILL)
+                .doesNotContain(ChangeClass.GREEN);
     }
 
     @Test
