@@ -1,37 +1,36 @@
 package dev.shunt.coordinator;
 
-import dev.shunt.admin.SourceHost;
+import dev.shunt.coordinator.command.Administration;
+import dev.shunt.coordinator.command.Membership;
+import dev.shunt.coordinator.command.Monitor;
+import dev.shunt.coordinator.epoch.Generations;
+import dev.shunt.coordinator.epoch.Pace;
+import dev.shunt.coordinator.migration.Admissions;
+import dev.shunt.coordinator.migration.Explanations;
+import dev.shunt.coordinator.migration.Migrations;
+import dev.shunt.coordinator.migration.Retention;
+import dev.shunt.coordinator.migration.Surveyor;
+import dev.shunt.coordinator.placement.Prober;
+import dev.shunt.coordinator.placement.ReplicaKeeper;
+import dev.shunt.coordinator.placement.SeatKeeper;
+import dev.shunt.coordinator.term.Roster;
+import dev.shunt.coordinator.term.Surroundings;
+import dev.shunt.coordinator.term.Term;
+import dev.shunt.coordinator.traffic.Layouts;
+import dev.shunt.coordinator.traffic.LoadKeeper;
+import dev.shunt.coordinator.traffic.ReadPoints;
+import dev.shunt.coordinator.traffic.WriteIntake;
 import dev.shunt.database.CommitPoint;
-import dev.shunt.ledger.Ledger;
-import dev.shunt.log.ReplicatedLog;
-import dev.shunt.loop.EventLoop;
-import dev.shunt.planner.Planner;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
 import dev.shunt.security.Users;
-import dev.shunt.topology.ClusterShape;
-import dev.shunt.transport.Transport;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /** The coordinator of one term. After anything has happened, each of its parts gets to take its next step. */
 final class Coordinator {
-    record Surroundings(
-            EventLoop loop,
-            Transport transport,
-            ReplicatedLog log,
-            Ledger ledger,
-            ClusterShape shape,
-            Limits limits,
-            Planner planner,
-            Executor background,
-            SourceHost sources) {}
-
-    static final Duration TICK = Duration.ofMillis(50);
 
     private final Term term;
     private final Roster roster;
@@ -105,7 +104,7 @@ final class Coordinator {
         return layouts.encoded(request);
     }
 
-    CompletableFuture<ToCoordinator.Sources> sources(long version) {
+    public CompletableFuture<ToCoordinator.Sources> sources(long version) {
         return CompletableFuture.completedFuture(
                 new ToCoordinator.Sources(layouts.graph(version).sources()));
     }
@@ -130,7 +129,7 @@ final class Coordinator {
         if (!term.hasEnded()) {
             term.wake();
             term.sources().review();
-            term.loop().schedule(TICK, this::tick);
+            term.loop().schedule(Term.TICK, this::tick);
         }
     }
 

@@ -1,6 +1,9 @@
 package dev.shunt.coordinator;
 
 import dev.shunt.admin.SourceHost;
+import dev.shunt.coordinator.term.Limits;
+import dev.shunt.coordinator.term.Surroundings;
+import dev.shunt.coordinator.term.Term;
 import dev.shunt.ledger.Ledger;
 import dev.shunt.log.ReplicatedLog;
 import dev.shunt.loop.EventLoop;
@@ -22,7 +25,7 @@ public final class CoordinatorService implements Ledger.Leadership {
 
     private final EventLoop loop;
     private final Ledger ledger = new Ledger(this);
-    private Coordinator.Surroundings surroundings;
+    private Surroundings surroundings;
     private Optional<Coordinator> coordinator = Optional.empty();
 
     public CoordinatorService(EventLoop loop) {
@@ -42,8 +45,8 @@ public final class CoordinatorService implements Ledger.Leadership {
             Limits limits,
             Executor background,
             SourceHost sources) {
-        surroundings = new Coordinator.Surroundings(
-                loop, transport, log, ledger, shape, limits, new Planner(), background, sources);
+        surroundings =
+                new Surroundings(loop, transport, log, ledger, shape, limits, new Planner(), background, sources);
         transport.serve(
                 ToCoordinator.WRITE,
                 (_, part) -> loop.submit(() -> coordinator

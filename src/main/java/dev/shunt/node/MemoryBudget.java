@@ -1,6 +1,6 @@
 package dev.shunt.node;
 
-import dev.shunt.coordinator.Limits;
+import dev.shunt.coordinator.term.Limits;
 import dev.shunt.topology.ClusterShape;
 
 /**

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.Protocol.MigrationReport;
 import dev.shunt.admin.Protocol.Phase;
-import dev.shunt.coordinator.Limits;
+import dev.shunt.coordinator.term.Limits;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.dataflow.Partitioner;
 import dev.shunt.simulation.disk.SimulatedReplicas;

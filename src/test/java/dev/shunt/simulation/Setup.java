@@ -2,7 +2,7 @@ package dev.shunt.simulation;
 
 import static java.time.Duration.ofMillis;
 
-import dev.shunt.coordinator.Limits;
+import dev.shunt.coordinator.term.Limits;
 import dev.shunt.simulation.disk.SimulatedReplicas;
 import dev.shunt.simulation.world.World;
 import dev.shunt.topology.ClusterShape;

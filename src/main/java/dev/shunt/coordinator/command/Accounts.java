@@ -1,0 +1,52 @@
+package dev.shunt.coordinator.command;
+
+import dev.shunt.admin.Protocol;
+import dev.shunt.coordinator.term.Term;
+import dev.shunt.ledger.Step;
+import dev.shunt.security.UserChange;
+import dev.shunt.security.Users;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Lists and changes the users in the ledger. */
+final class Accounts {
+    private static final Logger LOG = LoggerFactory.getLogger(Accounts.class);
+
+    private final Term term;
+
+    Accounts(Term term) {
+        this.term = term;
+    }
+
+    Protocol.UserList list() {
+        return new Protocol.UserList(term.state().users().accounts().stream()
+                .map(account -> new Protocol.User(account.name(), account.role()))
+                .toList());
+    }
+
+    CompletableFuture<Protocol.Changed> changeOwnPassword(Protocol.OwnPassword request) {
+        return change(
+                new Protocol.ChangeUser(request.author(), UserChange.ofPassword(request.author(), request.verifier())));
+    }
+
+    CompletableFuture<Protocol.Changed> change(Protocol.ChangeUser request) {
+        UserChange change = request.change();
+        Users next = term.state().users().after(change);
+        return term.append(new Step.ChangeUsers(next)).thenApply(verdict -> {
+            if (!verdict.applied()) {
+                throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "the users were changed meanwhile; try again");
+            }
+            LOG.info(
+                    "{} changed user {}, who {}",
+                    request.author(),
+                    change.name(),
+                    next.find(change.name())
+                            .map(account -> "has the role " + account.role().sqlName())
+                            .orElse("is gone"));
+            return new Protocol.Changed(next.version());
+        });
+    }
+}

@@ -1,0 +1,40 @@
+package dev.shunt.coordinator.command;
+
+import dev.shunt.coordinator.term.Term;
+import dev.shunt.database.CommitPoint;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** Remembers when the writes that are not yet published were committed. */
+final class LagMeter {
+    /** Bounds the marks, however many writes wait. */
+    private static final Duration GRAIN = Duration.ofMillis(20);
+
+    /** The writes up to {@code end} that no earlier mark has came no earlier than {@code at}. */
+    private record Mark(Duration at, CommitPoint end) {}
+
+    private final Term term;
+    private final Deque<Mark> marks = new ArrayDeque<>();
+
+    LagMeter(Term term) {
+        this.term = term;
+    }
+
+    private void review() {
+        CommitPoint committed = term.ledger().committed();
+        if (marks.isEmpty() || !marks.getLast().end.covers(committed)) {
+            boolean recent =
+                    !marks.isEmpty() && term.loop().since(marks.getLast().at).compareTo(GRAIN) < 0;
+            marks.add(new Mark(recent ? marks.removeLast().at : term.loop().now(), committed));
+        }
+        while (!marks.isEmpty() && term.state().published().point().covers(marks.getFirst().end)) {
+            marks.removeFirst();
+        }
+    }
+
+    double seconds() {
+        review();
+        return marks.isEmpty() ? 0 : term.loop().since(marks.getFirst().at).toMillis() / 1000.0;
+    }
+}

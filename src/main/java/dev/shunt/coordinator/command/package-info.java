@@ -1,0 +1,2 @@
+/** Answers the command line and the console: status, users and membership. */
+package dev.shunt.coordinator.command;

@@ -1,0 +1,66 @@
+package dev.shunt.coordinator.epoch;
+
+import dev.shunt.coordinator.term.Limits;
+import dev.shunt.ledger.Migration;
+import java.time.Duration;
+
+/** Sizes epochs by how long the last ones took, so that a write appears soon however costly the graph is. */
+public final class Pace {
+    /** Two such epochs may be waiting when a node fails, and add to the failover both as they wait and as they replay. */
+    private static final Duration EPOCH_TARGET = Duration.ofSeconds(1);
+
+    private static final long LEAST_EPOCH_ROWS = 5_000;
+    private static final long FIRST_EPOCH_ROWS = 100_000;
+
+    /** Every write that is taken during a failover lengthens the replay that earlier ones are waiting for. */
+    private static final long UNPUBLISHED_ROWS_DURING_RECOVERY = 20_000;
+
+    private final Limits limits;
+    private final TrafficMeter meter;
+    private long epochRows;
+    private Duration plainEpoch = Duration.ZERO;
+
+    public Pace(Limits limits, Duration now) {
+        this.limits = limits;
+        meter = new TrafficMeter(now);
+        epochRows = Math.min(FIRST_EPOCH_ROWS, limits.epochRows());
+    }
+
+    public TrafficMeter meter() {
+        return meter;
+    }
+
+    /** What was learnt of one dataflow says little about the next. */
+    FillPace begin(Migration migration, Duration now) {
+        epochRows = Math.min(FIRST_EPOCH_ROWS, epochRows);
+        return new FillPace(migration.pacing(), limits.fillRowsPerShard(), plainEpoch, now);
+    }
+
+    /** What an epoch of writes has been taking. */
+    public Duration plainEpoch() {
+        return plainEpoch;
+    }
+
+    long epochRows() {
+        return epochRows;
+    }
+
+    /** Writers wait beyond this, as more could not be shown within the promised time. */
+    public long unpublishedRows(boolean recovering) {
+        return Math.min(2 * epochRows, recovering ? UNPUBLISHED_ROWS_DURING_RECOVERY : Long.MAX_VALUE);
+    }
+
+    void observe(Duration took, long rowsWritten) {
+        double headroom = (double) EPOCH_TARGET.toNanos() / Math.max(1, took.toNanos());
+        if (headroom < 1) {
+            resize(Math.min(epochRows, rowsWritten * headroom));
+        } else if (2 * rowsWritten >= epochRows) {
+            resize(epochRows * Math.clamp(headroom, 0.5, 2));
+        }
+        plainEpoch = plainEpoch.plus(took).dividedBy(2);
+    }
+
+    private void resize(double rows) {
+        epochRows = Math.clamp((long) rows, Math.min(LEAST_EPOCH_ROWS, limits.epochRows()), limits.epochRows());
+    }
+}

@@ -1,0 +1,2 @@
+/** Plans, admits and swaps in migrations, and frees what they retained. */
+package dev.shunt.coordinator.migration;

@@ -1,0 +1,199 @@
+package dev.shunt.coordinator.term;
+
+import dev.shunt.ledger.Journal;
+import dev.shunt.protocol.Retention;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.protocol.ToWorker.Report;
+import dev.shunt.storage.CheckpointId;
+import dev.shunt.topology.ClusterShape;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.ShardId;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What the coordinator knows of the nodes: which answer, and which hold the recorded checkpoint of each shard. */
+public final class Roster {
+    private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
+
+    /** How long a new coordinator waits for nodes that have not answered, before it plans without them. */
+    private static final Duration GRACE = Duration.ofSeconds(1);
+
+    /** Longer than a restart or a long pause, after which copying everything would have been a waste. */
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    private static final Duration GRACE_IN_FAILOVER = Duration.ofMillis(200);
+
+    /** Room for the log, a checkpoint and a compaction, all of which must go on for space ever to be freed. */
+    private static final long LEAST_FREE_DISK_BYTES = 256 << 20;
+
+    private final Term term;
+    private final Duration startedAt;
+    private final SortedMap<NodeId, Report> up = new TreeMap<>();
+    private final Map<NodeId, Duration> lastHeard = new HashMap<>();
+    private final Map<NodeId, Holdings> holdings = new HashMap<>();
+
+    /** Those whose silence has been logged. */
+    private final Set<NodeId> missed = new HashSet<>();
+
+    private final Map<NodeId, Told> told = new HashMap<>();
+
+    private record Told(long incarnation, long shapeVersion) {}
+
+    private record Holdings(CheckpointId checkpoint, Set<ShardId> shards) {}
+
+    public Roster(Term term) {
+        this.term = term;
+        startedAt = term.loop().now();
+    }
+
+    public void heard(NodeId node, Report report) {
+        Report before = up.put(node, report);
+        if (missed.remove(node)) {
+            LOG.info("{} is back", node);
+        }
+        lastHeard.put(node, term.loop().now());
+        boolean sameProcess = before != null && before.incarnation() == report.incarnation();
+        if (!sameProcess || report.checkpoint().equals(term.state().checkpoint().id())) {
+            holdings.put(node, new Holdings(report.checkpoint(), report.held()));
+        }
+    }
+
+    public void lost(NodeId node, Throwable why) {
+        up.remove(node);
+        if (missed.add(node)) {
+            LOG.warn("{} does not answer: {}", node, why.getMessage());
+        }
+    }
+
+    public void forget(NodeId removed) {
+        up.remove(removed);
+    }
+
+    public void told(NodeId node, long incarnation, ClusterShape shape) {
+        told.put(node, new Told(incarnation, shape.version()));
+    }
+
+    /** Whether a node that is up has the cluster's shape on its disk. Its command line gave it the founders. */
+    public boolean knowsShape(NodeId node) {
+        long version = term.shape().version();
+        return version == 0 || new Told(up.get(node).incarnation(), version).equals(told.get(node));
+    }
+
+    public boolean allKnowShape() {
+        return up.keySet().stream().allMatch(this::knowsShape);
+    }
+
+    /** Knows the holders of a new checkpoint at once, and not only after the next round of reports. */
+    public void saved(CheckpointId checkpoint, Map<ShardId, SortedSet<NodeId>> holders) {
+        for (NodeId node : term.shape().nodes()) {
+            holdings.put(
+                    node,
+                    new Holdings(
+                            checkpoint,
+                            holders.keySet().stream()
+                                    .filter(shard -> holders.get(shard).contains(node))
+                                    .collect(Collectors.toSet())));
+        }
+    }
+
+    /** One node missing from a cluster that has run before is most likely the coordinator that has just died. */
+    public boolean isSettled() {
+        long missing = term.shape().nodes().stream()
+                .filter(node -> !up.containsKey(node))
+                .count();
+        Duration grace = missing == 1 && term.state().generation().number() > 0 ? GRACE_IN_FAILOVER : GRACE;
+        return missing == 0 || term.loop().since(startedAt).compareTo(grace) > 0;
+    }
+
+    /** Whether every node that is up has said what it holds of the recorded checkpoint. */
+    public boolean isCurrent() {
+        CheckpointId recorded = term.state().checkpoint().id();
+        return up.keySet().stream()
+                .allMatch(node -> holdings.get(node).checkpoint.equals(recorded));
+    }
+
+    public SortedMap<NodeId, Report> reports() {
+        return Collections.unmodifiableSortedMap(up);
+    }
+
+    public boolean isGone(NodeId node) {
+        return !up.containsKey(node)
+                && term.loop().since(lastHeard.getOrDefault(node, startedAt)).compareTo(PATIENCE) > 0;
+    }
+
+    public ToWorker.Fence fence(NodeId node) {
+        return new ToWorker.Fence(term.number(), up.get(node).incarnation());
+    }
+
+    public boolean holds(NodeId node, ShardId shard) {
+        if (!up.containsKey(node)) {
+            return false;
+        }
+        CheckpointId recorded = term.state().checkpoint().id();
+        Holdings known = holdings.get(node);
+        return recorded.equals(CheckpointId.ORIGIN)
+                || (known.checkpoint.equals(recorded) && known.shards.contains(shard));
+    }
+
+    public List<NodeId> holders(ShardId shard, Collection<NodeId> among) {
+        return among.stream().filter(node -> holds(node, shard)).toList();
+    }
+
+    /** Nodes that are up and can all reach each other. Where links are cut, the worst connected are left out. */
+    public SortedSet<NodeId> usable() {
+        var usable = new TreeSet<>(up.keySet());
+        while (usable.stream()
+                .anyMatch(node -> !Collections.disjoint(up.get(node).silentPeers(), usable))) {
+            usable.remove(Collections.max(
+                    usable,
+                    Comparator.<NodeId>comparingLong(node -> cutLinks(node, usable))
+                            .thenComparing(node -> !node.equals(term.transport().self()))
+                            // Others go on calling a newcomer silent for a moment, which must not cost a generation.
+                            .thenComparing(
+                                    node -> !term.state().generation().leaders().contains(node))));
+        }
+        return usable;
+    }
+
+    /** Whether any node would be short of room after {@code moreBytes}. */
+    public boolean isDiskFull(long moreBytes) {
+        Journal journal = term.state().journal();
+        return up.entrySet().stream()
+                .anyMatch(node -> node.getValue().pressure().freeDiskBytes()
+                        < LEAST_FREE_DISK_BYTES + journal.reservedDiskBytes(node.getKey()) + moreBytes);
+    }
+
+    public double unsavedPressure() {
+        return up.values().stream()
+                .mapToDouble(report -> report.pressure().unsaved())
+                .max()
+                .orElse(0);
+    }
+
+    public Retention retention() {
+        return up.values().stream()
+                .map(Report::retention)
+                .reduce(new Retention(term.state().published().epoch(), new TreeSet<>()), Retention::and);
+    }
+
+    private long cutLinks(NodeId node, Set<NodeId> among) {
+        return among.stream()
+                .filter(other -> up.get(node).silentPeers().contains(other)
+                        || up.get(other).silentPeers().contains(node))
+                .count();
+    }
+}

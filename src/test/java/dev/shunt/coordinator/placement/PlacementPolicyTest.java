@@ -1,0 +1,65 @@
+package dev.shunt.coordinator.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.ledger.Placement;
+import dev.shunt.topology.ClusterShape;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.Peer;
+import java.util.Collections;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PlacementPolicyTest {
+    @ParameterizedTest
+    @CsvSource({"1, 1, 16", "3, 1, 6", "5, 1, 30", "40, 1, 40", "40, 5, 40", "40, 40, 160", "6, 3, 12"})
+    void spreadsReplicasAndLeadersEvenlyOverDistinctHosts(int nodes, int hosts, int shards) {
+        ClusterShape shape = shape(nodes, hosts, shards);
+        Placement placement = PlacementPolicy.place(shape, Placement.NONE, new TreeSet<>(shape.nodes()));
+
+        for (List<NodeId> replicas : placement.replicas()) {
+            assertThat(replicas).hasSize(Math.min(3, nodes)).doesNotHaveDuplicates();
+            assertThat(replicas.stream().map(shape::hostOf).distinct()).hasSize(Math.min(3, hosts));
+        }
+        List<NodeId> leaders = placement.replicas().stream().map(List::getFirst).toList();
+        List<NodeId> copies =
+                placement.replicas().stream().flatMap(List::stream).toList();
+        for (NodeId node : shape.nodes()) {
+            assertThat(Collections.frequency(leaders, node)).isEqualTo(shards / nodes);
+            assertThat(Collections.frequency(copies, node) - copies.size() / nodes)
+                    .isBetween(-1, 1);
+        }
+        assertThat(PlacementPolicy.place(shape, placement, new TreeSet<>(shape.nodes())))
+                .isEqualTo(placement);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 1, 30", "40, 5, 40"})
+    void aLostNodeCostsLittleMoreThanItsOwnReplicas(int nodes, int hosts, int shards) {
+        ClusterShape shape = shape(nodes, hosts, shards);
+        var eligible = new TreeSet<>(shape.nodes());
+        Placement before = PlacementPolicy.place(shape, Placement.NONE, eligible);
+        NodeId lost = eligible.removeFirst();
+        Placement after = PlacementPolicy.place(shape, before, eligible);
+
+        long moved = shape.shards().stream()
+                .mapToLong(shard -> after.of(shard).stream()
+                        .filter(node -> !before.of(shard).contains(node))
+                        .count())
+                .sum();
+        assertThat(after.replicas())
+                .allSatisfy(replicas -> assertThat(replicas).hasSize(3).doesNotContain(lost));
+        assertThat(moved).isLessThanOrEqualTo(3L * shards / nodes + 2);
+    }
+
+    private static ClusterShape shape(int nodes, int hosts, int shards) {
+        return new ClusterShape(
+                IntStream.range(0, nodes)
+                        .mapToObj(node -> new Peer(new NodeId(node), "host-" + node % hosts, "127.0.0.1", node))
+                        .toList(),
+                shards);
+    }
+}
