@@ -10,6 +10,8 @@ import dev.shunt.bench.peer.PostgresPeer;
 import dev.shunt.bench.report.Report;
 import dev.shunt.bench.report.ReportChart;
 import dev.shunt.bench.report.ReportTable;
+import dev.shunt.cli.common.Exit;
+import dev.shunt.cli.common.Installation;
 import dev.shunt.client.ClusterUrl;
 import dev.shunt.client.LocalLayout;
 import dev.shunt.client.ThrowawayCluster;
@@ -39,7 +41,7 @@ final class BenchCommand implements Callable<Integer> {
     private record Measured(Report report, Optional<Contents> contents) {}
 
     @Option(names = "--workload", paramLabel = "FOLDER", description = "As in examples/FORMAT.md.")
-    private Path folder = Main.launcher().resolveSibling("examples/larkspur");
+    private Path folder = Installation.launcher().resolveSibling("examples/larkspur");
 
     @Option(names = "--rows", description = "Base rows to load.")
     private long rows = 1_000_000;
@@ -119,7 +121,8 @@ final class BenchCommand implements Callable<Integer> {
         Workload workload =
                 Workload.read(folder, rows, chosenSeed).firstChanges(changes == null ? Integer.MAX_VALUE : changes);
         if (part != null) {
-            FirstLoad.Loaded done = new FirstLoad(workload, chosenSeed, url, Main.launcher()).run(Part.parse(part));
+            FirstLoad.Loaded done =
+                    new FirstLoad(workload, chosenSeed, url, Installation.launcher()).run(Part.parse(part));
             System.out.println(
                     json
                             ? Json.write(done)
@@ -137,7 +140,7 @@ final class BenchCommand implements Callable<Integer> {
                 checkTotals);
         LocalLayout layout = LocalLayout.fresh(nodes, port, Optional.ofNullable(shards));
         var benchmark = new Benchmark(
-                workload, settings, url == null ? layout.url() : url, Main.launcher(), System.err::println);
+                workload, settings, url == null ? layout.url() : url, Installation.launcher(), System.err::println);
         // The peers are opened first, so that a mistake in naming them does not cost a whole run.
         try (Peer postgresPeer = postgres == null ? null : new PostgresPeer(postgres);
                 Peer duckDbPeer = duckDb == null ? null : new DuckDbPeer(duckDb)) {
@@ -175,7 +178,7 @@ final class BenchCommand implements Callable<Integer> {
             throws IOException, InterruptedException, SQLException {
         Path data = Files.createTempDirectory(Files.createDirectories(scratch), "shunt-bench");
         System.err.println("Starting " + nodes + " nodes in " + data + ".");
-        try (var cluster = ThrowawayCluster.start(Main.launcher(), data, layout, Optional.ofNullable(memory))) {
+        try (var cluster = ThrowawayCluster.start(Installation.launcher(), data, layout, Optional.ofNullable(memory))) {
             return measure(benchmark, cluster.nodes());
         }
     }

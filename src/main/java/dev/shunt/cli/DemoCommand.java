@@ -1,6 +1,8 @@
 package dev.shunt.cli;
 
 import dev.shunt.admin.Protocol;
+import dev.shunt.cli.common.Exit;
+import dev.shunt.cli.common.Installation;
 import dev.shunt.cli.show.Palette;
 import dev.shunt.cli.show.PlanText;
 import dev.shunt.cli.show.Progress;
@@ -46,11 +48,11 @@ final class DemoCommand implements Callable<Integer>, Demo.Narrator {
     @Override
     public Integer call() throws IOException, InterruptedException, SQLException {
         long seed = System.nanoTime();
-        Workload workload = Workload.read(Main.launcher().resolveSibling("examples/larkspur"), rows, seed);
+        Workload workload = Workload.read(Installation.launcher().resolveSibling("examples/larkspur"), rows, seed);
         say("Starting " + NODES + " nodes.");
         LocalLayout layout = LocalLayout.fresh(NODES, port, Optional.empty());
         try (var cluster = ThrowawayCluster.start(
-                        Main.launcher(), Files.createTempDirectory("shunt-demo"), layout, Optional.empty());
+                        Installation.launcher(), Files.createTempDirectory("shunt-demo"), layout, Optional.empty());
                 var admin = new AdminClient(layout.url())) {
             say("While this runs, you can query it: psql " + layout.url());
             say("And watch it: " + layout.consoleUrl(0) + " (while that node is down, " + layout.consoleUrl(1) + ")");

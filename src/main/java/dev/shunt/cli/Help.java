@@ -1,5 +1,6 @@
 package dev.shunt.cli;
 
+import dev.shunt.cli.common.Exit;
 import java.io.PrintWriter;
 import java.util.List;
 import picocli.CommandLine;

@@ -2,10 +2,31 @@ package dev.shunt.cli;
 
 import dev.shunt.admin.Json;
 import dev.shunt.cli.Help.Topic;
+import dev.shunt.cli.change.ApplyCommand;
+import dev.shunt.cli.change.CancelCommand;
+import dev.shunt.cli.change.PlanCommand;
+import dev.shunt.cli.change.PromoteCommand;
+import dev.shunt.cli.change.RevertCommand;
+import dev.shunt.cli.change.WaitCommand;
+import dev.shunt.cli.common.Exit;
+import dev.shunt.cli.look.DiffCommand;
+import dev.shunt.cli.look.ExportCommand;
+import dev.shunt.cli.look.HistoryCommand;
+import dev.shunt.cli.look.LineageCommand;
+import dev.shunt.cli.look.StatusCommand;
+import dev.shunt.cli.look.VerifyCommand;
+import dev.shunt.cli.operate.AddNodeCommand;
+import dev.shunt.cli.operate.BackupCommand;
+import dev.shunt.cli.operate.CredentialsCommand;
+import dev.shunt.cli.operate.DownCommand;
+import dev.shunt.cli.operate.DrainCommand;
+import dev.shunt.cli.operate.NodeCommand;
+import dev.shunt.cli.operate.ResetSourceCommand;
+import dev.shunt.cli.operate.RestoreCommand;
+import dev.shunt.cli.operate.UpCommand;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
 import dev.shunt.client.Unreachable;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -90,11 +111,6 @@ public final class Main {
 
     private static Stream<Class<?>> commands() {
         return TOPICS.stream().flatMap(topic -> topic.commands().stream());
-    }
-
-    /** The launcher script, which starts nodes with the right JVM and options. */
-    static Path launcher() {
-        return Path.of(System.getProperty("shunt.home"), "shunt");
     }
 
     private static int report(Exception failure, CommandLine command, ParseResult parsed) {

@@ -7,6 +7,7 @@ import dev.shunt.admin.Expectation;
 import dev.shunt.admin.PlanOptions;
 import dev.shunt.admin.Protocol;
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.cli.common.Exit;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
 import dev.shunt.testing.LocalCluster;

@@ -1,0 +1,37 @@
+package dev.shunt.cli.change;
+
+import dev.shunt.admin.Budget;
+import java.util.Optional;
+import picocli.CommandLine.Option;
+
+/** The flags that say what a migration may take. */
+final class BudgetFlags {
+    @Option(
+            names = "--window",
+            paramLabel = "DURATION",
+            description = "Refuse a change that could take longer, a failover included, such as 90s or 10m.")
+    private Optional<String> window = Optional.empty();
+
+    @Option(
+            names = "--max-disk",
+            paramLabel = "SIZE",
+            description = "Refuse a change that could take more extra disk on any node, such as 20GB.")
+    private Optional<String> disk = Optional.empty();
+
+    @Option(
+            names = "--max-memory",
+            paramLabel = "SIZE",
+            description = "Refuse a change that could take more extra memory on any node, such as 500MB.")
+    private Optional<String> memory = Optional.empty();
+
+    @Option(
+            names = "--cpu-share",
+            paramLabel = "SHARE",
+            description =
+                    "Keep the change to this part of the cluster, such as 25%%. The default is all that is spare.")
+    private Optional<String> cpuShare = Optional.empty();
+
+    Budget budget() {
+        return new BudgetFile(window, disk, memory, cpuShare, Optional.empty()).budget();
+    }
+}

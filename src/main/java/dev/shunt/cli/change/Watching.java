@@ -1,0 +1,49 @@
+package dev.shunt.cli.change;
+
+import dev.shunt.admin.Protocol.MigrationReport;
+import dev.shunt.admin.Protocol.Phase;
+import dev.shunt.cli.common.ClusterOptions;
+import dev.shunt.cli.common.Exit;
+import dev.shunt.cli.show.Progress;
+import dev.shunt.cli.show.Reports;
+import dev.shunt.client.AdminClient;
+
+/** While this is open a migration may be running, and a command that is interrupted says that it goes on. */
+final class Watching implements AutoCloseable {
+    private final ClusterOptions cluster;
+    private final Progress progress;
+    private final Thread farewell = new Thread(this::detach);
+    private volatile String state = "The migration may have begun, and then it goes on.";
+
+    Watching(ClusterOptions cluster) {
+        this.cluster = cluster;
+        this.progress = new Progress(cluster.commentary());
+        Runtime.getRuntime().addShutdownHook(farewell);
+    }
+
+    /** Shows the migration until it has ended, and gives the exit code. */
+    int follow(MigrationReport migration, AdminClient client) {
+        state = "Migration " + migration.id() + " goes on.";
+        MigrationReport outcome = client.follow(migration, progress);
+        progress.close();
+        cluster.result(outcome, () -> Reports.migration(outcome));
+        return outcome.phase() == Phase.ROLLED_BACK ? Exit.ROLLED_BACK : Exit.DONE;
+    }
+
+    @Override
+    public void close() {
+        progress.close();
+        try {
+            Runtime.getRuntime().removeShutdownHook(farewell);
+        } catch (IllegalStateException _) {
+            // It is running already.
+        }
+    }
+
+    private void detach() {
+        progress.close();
+        System.err.printf(
+                "%nDetached. %s%n  To watch it again:  shunt wait%s%n  To roll it back:    shunt cancel%2$s%n",
+                state, cluster.asArguments());
+    }
+}

@@ -1,0 +1,24 @@
+package dev.shunt.cli.common;
+
+import dev.shunt.admin.Protocol;
+
+/** The exit codes that scripts may rely on. */
+public final class Exit {
+    public static final int DONE = 0;
+    public static final int BAD_INPUT = 1;
+    public static final int CHANGES_PLANNED = 2;
+    public static final int REFUSED = 3;
+    public static final int ROLLED_BACK = 4;
+    public static final int UNREACHABLE = 5;
+    public static final int WRONG_ANSWER = 6;
+    public static final int UNDECIDED = 7;
+
+    private Exit() {}
+
+    public static int of(Protocol.Problem problem) {
+        return switch (problem.kind()) {
+            case BAD_INPUT -> BAD_INPUT;
+            case REFUSED -> REFUSED;
+        };
+    }
+}

@@ -1,0 +1,2 @@
+/** What commands share: how they reach a cluster and how they exit. */
+package dev.shunt.cli.common;

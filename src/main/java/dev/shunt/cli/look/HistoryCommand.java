@@ -1,0 +1,22 @@
+package dev.shunt.cli.look;
+
+import dev.shunt.admin.Protocol;
+import dev.shunt.cli.common.ClusterOptions;
+import dev.shunt.cli.show.Reports;
+import dev.shunt.client.AdminClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "history", description = "Show past migrations, oldest first.")
+public final class HistoryCommand implements Runnable {
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Override
+    public void run() {
+        try (AdminClient client = cluster.connect()) {
+            Protocol.History history = client.history();
+            cluster.result(history, () -> Reports.history(history));
+        }
+    }
+}

@@ -1,0 +1,58 @@
+package dev.shunt.cli.operate;
+
+import dev.shunt.admin.Protocol;
+import dev.shunt.backup.BackupFolder;
+import dev.shunt.backup.BackupRun;
+import dev.shunt.backup.Manifest;
+import dev.shunt.cli.common.ClusterOptions;
+import dev.shunt.cli.common.Exit;
+import dev.shunt.client.AdminClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "backup",
+        description = "Copy the cluster, at one committed point, into a folder. Writes and migrations go on meanwhile."
+                + " Exits with 3 if the cluster could not keep a point for long enough.")
+public final class BackupCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "FOLDER", description = "A new or empty folder.")
+    private Path folder;
+
+    @Option(
+            names = "--jobs",
+            defaultValue = "2",
+            description = "How many connections read from each node. The default is ${DEFAULT-VALUE}.")
+    private int jobs;
+
+    @Option(
+            names = "--keep-slots",
+            description = "Copy the slot of each PostgreSQL source, so that a restored cluster can follow on from the"
+                    + " backup. The server keeps its log until you restore the backup or drop the copy.")
+    private boolean keepSlots;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Override
+    public Integer call() throws IOException {
+        long start = System.nanoTime();
+        try (AdminClient client = cluster.connect()) {
+            Manifest manifest = new BackupRun(client, new BackupFolder(folder), cluster::say).take(jobs, keepSlots);
+            manifest.slots()
+                    .copies()
+                    .values()
+                    .forEach(slot ->
+                            cluster.say("Kept slot %s. Drop it when this backup is no longer needed.".formatted(slot)));
+            BackupSummary summary = BackupSummary.of(manifest, start);
+            cluster.result(summary, () -> summary.text("Backed up"));
+            return Exit.DONE;
+        } catch (BackupRun.PointLost lost) {
+            return cluster.fail(new Protocol.Problem(Protocol.Problem.Kind.REFUSED, lost.getMessage()));
+        }
+    }
+}
