@@ -12,10 +12,13 @@ import dev.shunt.protocol.ToWorker.Report;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.topology.Standing;
+import dev.shunt.transport.TransportException;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -28,6 +31,7 @@ public final class Prober {
     private final Term term;
     private final Roster roster;
     private final Set<NodeId> beingTold = new HashSet<>();
+    private final Map<NodeId, Long> brokenWhenHeard = new HashMap<>();
     private int peersProbed;
 
     public Prober(Term term, Roster roster) {
@@ -35,8 +39,14 @@ public final class Prober {
         this.roster = roster;
     }
 
-    /** Begins to probe the nodes that are new. */
+    /** Begins to probe the nodes that are new, and gives up on those whose connections have broken. */
     public void review() {
+        // The next probe of a killed node would wait seconds to connect, and a generation might start on it.
+        for (NodeId node : List.copyOf(roster.reports().keySet())) {
+            if (term.transport().brokenConnections(node) != brokenWhenHeard.get(node)) {
+                roster.lost(node, new TransportException("the connection to it broke"));
+            }
+        }
         while (peersProbed < term.shape().places().size()) {
             probe(new NodeId(peersProbed++));
         }
@@ -50,6 +60,7 @@ public final class Prober {
         term.await(
                 term.transport().call(node, ToWorker.PROBE, probeFor(node)),
                 report -> {
+                    brokenWhenHeard.put(node, term.transport().brokenConnections(node));
                     roster.heard(node, report);
                     tellShape(node, report.incarnation());
                     countRefusals(report);
