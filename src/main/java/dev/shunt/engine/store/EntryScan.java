@@ -1,33 +1,28 @@
 package dev.shunt.engine.store;
 
-import dev.shunt.engine.row.RowScan;
 import dev.shunt.storage.StateReader;
 import java.util.function.BiFunction;
 
-final class EntryScan implements RowScan {
+final class EntryScan extends LimitedScan {
     private final BiFunction<byte[], byte[], Object[]> decoder;
     private final StateReader.Entries entries;
-    private final long limit;
-    private long entriesRead;
-    private byte[] stoppedAt;
     private byte[] position;
     private Object[] row;
 
     EntryScan(EntryLayout layout, StateReader.Entries entries, long limit) {
+        super(limit);
         this.decoder = layout.decoder();
         this.entries = entries;
-        this.limit = limit;
     }
 
     @Override
     public boolean next() {
         while (entries.next()) {
             position = entries.key();
-            if (entriesRead >= limit) {
-                stoppedAt = position;
+            if (stopsHere()) {
                 return false;
             }
-            entriesRead++;
+            countEntry();
             row = decoder.apply(position, entries.value());
             if (row != null) {
                 return true;
@@ -49,16 +44,6 @@ final class EntryScan implements RowScan {
     @Override
     public long count() {
         return 1;
-    }
-
-    @Override
-    public long entriesRead() {
-        return entriesRead;
-    }
-
-    @Override
-    public byte[] stoppedAt() {
-        return stoppedAt;
     }
 
     @Override

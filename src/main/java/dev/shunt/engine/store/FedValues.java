@@ -5,7 +5,6 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.Keys;
-import dev.shunt.engine.row.RowScan;
 import dev.shunt.storage.StateReader;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.KeyCodec;
@@ -77,7 +76,7 @@ public final class FedValues {
     }
 
     /** Merges the values in the groups' records and packs with those that have entries of their own. */
-    private final class Scan implements RowScan {
+    private final class Scan extends LimitedScan {
         private final StateReader state;
         private final int overflowSpace;
         private final Range range;
@@ -92,10 +91,9 @@ public final class FedValues {
         private boolean overflowHasEntry;
         private byte[] position;
         private long count;
-        private long entriesRead;
-        private byte[] stoppedAt;
 
         Scan(StateReader state, int overflowSpace, Range range) {
+            super(range.limit());
             this.state = state;
             this.overflowSpace = overflowSpace;
             this.range = range;
@@ -110,11 +108,10 @@ public final class FedValues {
                 if (Arrays.compareUnsigned(position, range.from()) < 0) {
                     continue;
                 }
-                if (entriesRead >= range.limit()) {
-                    stoppedAt = position;
+                if (stopsHere()) {
                     return false;
                 }
-                entriesRead++;
+                countEntry();
                 if (count > 0) {
                     return true;
                 }
@@ -188,16 +185,6 @@ public final class FedValues {
         @Override
         public long count() {
             return count;
-        }
-
-        @Override
-        public long entriesRead() {
-            return entriesRead;
-        }
-
-        @Override
-        public byte[] stoppedAt() {
-            return stoppedAt;
         }
 
         @Override

@@ -1,12 +1,11 @@
 package dev.shunt.engine.store;
 
 import dev.shunt.engine.row.Keys;
-import dev.shunt.engine.row.RowScan;
 import dev.shunt.storage.StateReader;
 import java.util.Arrays;
 
 /** Gives the rows in heads and those that are spread alike, and counts each as an entry. */
-final class MultisetScan implements RowScan {
+final class MultisetScan extends LimitedScan {
     private final MultisetLayout layout;
     private final Range range;
 
@@ -17,10 +16,9 @@ final class MultisetScan implements RowScan {
     private int keyLength;
     private byte[] position;
     private long count;
-    private long entriesRead;
-    private byte[] stoppedAt;
 
     MultisetScan(MultisetLayout layout, StateReader state, Range range) {
+        super(range.limit());
         this.layout = layout;
         this.range = range;
         byte[] from = range.from();
@@ -36,11 +34,10 @@ final class MultisetScan implements RowScan {
     @Override
     public boolean next() {
         while (advance()) {
-            if (entriesRead >= range.limit()) {
-                stoppedAt = position;
+            if (stopsHere()) {
                 return false;
             }
-            entriesRead++;
+            countEntry();
             if (count > 0) {
                 return true;
             }
@@ -68,7 +65,7 @@ final class MultisetScan implements RowScan {
         while (head != null && head.next()) {
             position = head.position();
             count = head.count();
-            if (entriesRead > 0 || Arrays.compareUnsigned(position, range.from()) >= 0) {
+            if (entriesRead() > 0 || Arrays.compareUnsigned(position, range.from()) >= 0) {
                 return true;
             }
         }
@@ -88,16 +85,6 @@ final class MultisetScan implements RowScan {
     @Override
     public long count() {
         return count;
-    }
-
-    @Override
-    public long entriesRead() {
-        return entriesRead;
-    }
-
-    @Override
-    public byte[] stoppedAt() {
-        return stoppedAt;
     }
 
     @Override

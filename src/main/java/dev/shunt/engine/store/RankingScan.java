@@ -3,20 +3,17 @@ package dev.shunt.engine.store;
 import dev.shunt.algebra.RankKind;
 import dev.shunt.dataflow.Store;
 import dev.shunt.engine.row.Keys;
-import dev.shunt.engine.row.RowScan;
 import dev.shunt.storage.StateReader;
 import java.util.Arrays;
 
 /** Counts ranks along each partition, and skips what lies beyond the limit. A row's position is its partition. */
-final class RankingScan implements RowScan {
+final class RankingScan extends LimitedScan {
     private final Store.Ranking ranking;
     private final RankingLayout layout;
     private final StateReader state;
     private final Range range;
     private final long lastRank;
     private StateReader.Entries entries;
-    private long entriesRead;
-    private byte[] stoppedAt;
 
     private byte[] partition;
     private byte[] entryKey;
@@ -29,6 +26,7 @@ final class RankingScan implements RowScan {
     private long unnumbered;
 
     RankingScan(Store.Ranking ranking, RankingLayout layout, StateReader state, Range range) {
+        super(range.limit());
         this.layout = layout;
         this.ranking = ranking;
         this.state = state;
@@ -59,7 +57,7 @@ final class RankingScan implements RowScan {
             if ((partition == null || !Keys.startsWith(key, partition)) && !enterPartition(key)) {
                 return false;
             }
-            entriesRead++;
+            countEntry();
             long copies = Counts.of(entries.value());
             if (copies > 0) {
                 rank(key, copies);
@@ -74,8 +72,7 @@ final class RankingScan implements RowScan {
         entryKey = null;
         rowsBefore = 0;
         rank = 0;
-        stoppedAt = entriesRead >= range.limit() ? partition : null;
-        return stoppedAt == null;
+        return !stopsHere();
     }
 
     private void rank(byte[] key, long copies) {
@@ -124,16 +121,6 @@ final class RankingScan implements RowScan {
     @Override
     public long count() {
         return count;
-    }
-
-    @Override
-    public long entriesRead() {
-        return entriesRead;
-    }
-
-    @Override
-    public byte[] stoppedAt() {
-        return stoppedAt;
     }
 
     @Override

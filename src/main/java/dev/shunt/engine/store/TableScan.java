@@ -1,24 +1,20 @@
 package dev.shunt.engine.store;
 
-import dev.shunt.engine.row.RowScan;
 import dev.shunt.engine.table.Segment;
 import dev.shunt.engine.table.Segments;
 import java.util.Arrays;
 
 /** A table's rows one by one. Each counts as an entry. */
-final class TableScan implements RowScan {
+final class TableScan extends LimitedScan {
     private final TableLayout layout;
     private final Segments segments;
-    private final long limit;
     private Segment segment;
     private int place;
-    private long entriesRead;
-    private byte[] stoppedAt;
 
     TableScan(TableLayout layout, Segments segments, long limit) {
+        super(limit);
         this.layout = layout;
         this.segments = segments;
-        this.limit = limit;
     }
 
     @Override
@@ -30,11 +26,10 @@ final class TableScan implements RowScan {
         if (segment == null) {
             return false;
         }
-        if (entriesRead >= limit) {
-            stoppedAt = position();
+        if (stopsHere()) {
             return false;
         }
-        entriesRead++;
+        countEntry();
         return true;
     }
 
@@ -68,16 +63,6 @@ final class TableScan implements RowScan {
     @Override
     public long count() {
         return 1;
-    }
-
-    @Override
-    public long entriesRead() {
-        return entriesRead;
-    }
-
-    @Override
-    public byte[] stoppedAt() {
-        return stoppedAt;
     }
 
     @Override
