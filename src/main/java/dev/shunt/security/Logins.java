@@ -27,11 +27,6 @@ public final class Logins {
                 : Optional.empty();
     }
 
-    /** For clients that send the password itself. {@code origin} is their address, for the log. */
-    public Optional<Login> checkPassword(String name, String password, String origin) {
-        return trusted(name).or(() -> check(name, verifier -> verifier.matches(password), origin));
-    }
-
     /** Whether there is no such user, and no need to hide that, as the founder is let in unasked. */
     public boolean isKnownToBeMissing(String name) {
         return firstPassword.isEmpty() && account(name).isEmpty();

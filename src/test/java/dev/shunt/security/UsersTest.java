@@ -37,21 +37,19 @@ class UsersTest {
     @Test
     void theFirstPasswordIsOnlyTheFoundersAndOnlyUntilItIsChanged() {
         var before = new Logins(_ -> WITH_ANA, Optional.of(FIRST));
-        assertThat(before.checkPassword("shunt", "first", "here").flatMap(Login::role))
-                .contains(Role.ADMIN);
-        assertThat(before.checkPassword("ana", "secret", "here").flatMap(Login::role))
-                .contains(Role.READ);
-        assertThat(before.checkPassword("ana", "first", "here")).isEmpty();
-        assertThat(before.checkPassword("nobody", "first", "here")).isEmpty();
+        assertThat(logIn(before, "shunt", "first").flatMap(Login::role)).contains(Role.ADMIN);
+        assertThat(logIn(before, "ana", "secret").flatMap(Login::role)).contains(Role.READ);
+        assertThat(logIn(before, "ana", "first")).isEmpty();
+        assertThat(logIn(before, "nobody", "first")).isEmpty();
 
         Users changed = WITH_ANA.after(UserChange.ofPassword("shunt", Verifier.of("second")));
         var after = new Logins(_ -> changed, Optional.of(FIRST));
-        assertThat(after.checkPassword("shunt", "first", "here")).isEmpty();
-        assertThat(after.checkPassword("shunt", "second", "here")).isPresent();
+        assertThat(logIn(after, "shunt", "first")).isEmpty();
+        assertThat(logIn(after, "shunt", "second")).isPresent();
 
         var recovering = new Logins(_ -> changed.withFirstPassword(), Optional.of(FIRST));
-        assertThat(recovering.checkPassword("shunt", "first", "here")).isPresent();
-        assertThat(recovering.checkPassword("ana", "first", "here")).isEmpty();
+        assertThat(logIn(recovering, "shunt", "first")).isPresent();
+        assertThat(logIn(recovering, "ana", "first")).isEmpty();
     }
 
     @Test
@@ -77,5 +75,9 @@ class UsersTest {
 
     private static UserChange create(String name) {
         return new UserChange(Kind.CREATE, name, Optional.empty(), Optional.of(Verifier.of("secret")));
+    }
+
+    private static Optional<Login> logIn(Logins logins, String name, String password) {
+        return logins.trusted(name).or(() -> logins.check(name, verifier -> verifier.matches(password), "here"));
     }
 }
