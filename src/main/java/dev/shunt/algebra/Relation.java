@@ -1,8 +1,8 @@
 package dev.shunt.algebra;
 
 import dev.shunt.expression.Expression;
+import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -34,7 +34,7 @@ public sealed interface Relation {
     record Join(JoinKind kind, Relation left, Relation right, Expression condition) implements Relation {
         @Override
         public List<Type> types() {
-            return kind.keepsRightColumns() ? concatenate(left.types(), right.types()) : left.types();
+            return kind.keepsRightColumns() ? Lists.concatenate(left.types(), right.types()) : left.types();
         }
     }
 
@@ -42,7 +42,7 @@ public sealed interface Relation {
     record Aggregate(Relation input, List<Expression> keys, List<AggregateCall> calls) implements Relation {
         @Override
         public List<Type> types() {
-            return concatenate(
+            return Lists.concatenate(
                     keys.stream().map(Expression::type).toList(),
                     calls.stream().map(AggregateCall::type).toList());
         }
@@ -52,7 +52,7 @@ public sealed interface Relation {
     record Rank(Relation input, RankKind kind, List<Expression> partition, List<SortKey> order) implements Relation {
         @Override
         public List<Type> types() {
-            return concatenate(input.types(), List.of(Type.BIGINT));
+            return Lists.concatenate(input.types(), List.of(Type.BIGINT));
         }
     }
 
@@ -70,11 +70,5 @@ public sealed interface Relation {
         public List<Type> types() {
             return input.types();
         }
-    }
-
-    private static List<Type> concatenate(List<Type> first, List<Type> second) {
-        var types = new ArrayList<>(first);
-        types.addAll(second);
-        return List.copyOf(types);
     }
 }

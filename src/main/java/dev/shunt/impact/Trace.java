@@ -6,13 +6,13 @@ import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.SetOperator;
 import dev.shunt.algebra.SortKey;
 import dev.shunt.expression.Expression;
+import dev.shunt.value.Lists;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** The input columns that each of a relation's columns is computed from, and those that decide which rows it has. */
 record Trace(List<Set<Origin>> columns, Set<Origin> rows) {
@@ -41,7 +41,7 @@ record Trace(List<Set<Origin>> columns, Set<Origin> rows) {
     }
 
     private static Trace join(Relation.Join join, Trace left, Trace right) {
-        Trace both = new Trace(concatenate(left.columns, right.columns), union(List.of(left.rows, right.rows)))
+        Trace both = new Trace(Lists.concatenate(left.columns, right.columns), union(List.of(left.rows, right.rows)))
                 .selectedBy(List.of(join.condition()));
         return join.kind().keepsRightColumns() ? both : new Trace(left.columns, both.rows);
     }
@@ -68,12 +68,14 @@ record Trace(List<Set<Origin>> columns, Set<Origin> rows) {
         List<Set<Origin>> calls = aggregate.calls().stream()
                 .map(call -> origins(List.of(call.argument(), call.filter())))
                 .toList();
-        return new Trace(concatenate(project(aggregate.keys()).columns, calls), selectedBy(aggregate.keys()).rows);
+        return new Trace(
+                Lists.concatenate(project(aggregate.keys()).columns, calls), selectedBy(aggregate.keys()).rows);
     }
 
     private Trace rank(Relation.Rank rank) {
         return new Trace(
-                concatenate(columns, List.of(origins(concatenate(rank.partition(), values(rank.order()))))), rows);
+                Lists.concatenate(columns, List.of(origins(Lists.concatenate(rank.partition(), values(rank.order()))))),
+                rows);
     }
 
     private Set<Origin> origins(List<Expression> expressions) {
@@ -94,9 +96,5 @@ record Trace(List<Set<Origin>> columns, Set<Origin> rows) {
         var all = new TreeSet<Origin>();
         sets.forEach(all::addAll);
         return all;
-    }
-
-    private static <T> List<T> concatenate(List<T> first, List<T> second) {
-        return Stream.concat(first.stream(), second.stream()).toList();
     }
 }

@@ -11,6 +11,7 @@ import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.query.QueryRunner;
 import dev.shunt.sql.decorrelate.Relations;
+import dev.shunt.value.Lists;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
@@ -41,7 +42,7 @@ final class Comparison {
         this.first = first;
         this.second = second;
         columns = Expressions.identity(first.types());
-        hash = Calls.of(Function.HASH, Relations.concatenate(columns, List.of(Expression.ONE)));
+        hash = Calls.of(Function.HASH, Lists.concatenate(columns, List.of(Expression.ONE)));
     }
 
     /** The sample is drawn by the columns that let {@code first} read the least. */
@@ -59,7 +60,7 @@ final class Comparison {
         if (!unequal.isEmpty()) {
             if (unequal.size() < BUCKETS / 2) {
                 Expression bucket = Calls.of(Function.BIT_AND, hash, number(BUCKETS - 1));
-                conditions.add(Calls.of(Function.IN, Relations.concatenate(List.of(bucket), unequal)));
+                conditions.add(Calls.of(Function.IN, Lists.concatenate(List.of(bucket), unequal)));
             }
             read(surpluses(conditions), differences::add);
         }
@@ -86,7 +87,7 @@ final class Comparison {
 
     private Relation signed(Relation rows, List<Expression> conditions, int sign) {
         return new Relation.Project(
-                Relations.filter(rows, conditions), Relations.concatenate(columns, List.of(number(sign))));
+                Relations.filter(rows, conditions), Lists.concatenate(columns, List.of(number(sign))));
     }
 
     private long read(Relation query, Consumer<Object[]> reader) {

@@ -7,6 +7,7 @@ import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Function;
 import dev.shunt.sql.decorrelate.Relations;
+import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
 import java.util.List;
 import java.util.stream.Stream;
@@ -34,8 +35,7 @@ final class Definitions {
         return parts(query).flatMap(part -> switch (part) {
             case Relation.Rank rank
             when rank.kind() == RankKind.ROW_NUMBER ->
-                Stream.of(repeated(
-                        rank.input(), Relations.concatenate(rank.partition(), Relations.values(rank.order()))));
+                Stream.of(repeated(rank.input(), Lists.concatenate(rank.partition(), Relations.values(rank.order()))));
             case Relation.Sort sort
             when sort.limit().isPresent() || sort.offset() > 0 ->
                 Stream.of(repeated(sort.input(), Relations.values(sort.order())));

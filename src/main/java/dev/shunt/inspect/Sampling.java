@@ -6,7 +6,7 @@ import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
-import dev.shunt.sql.decorrelate.Relations;
+import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,7 +47,7 @@ final class Sampling {
     }
 
     private static Expression test(List<Expression> columns, double share, long seed) {
-        Expression hash = Calls.of(Function.HASH, Relations.concatenate(columns, List.of(number(seed))));
+        Expression hash = Calls.of(Function.HASH, Lists.concatenate(columns, List.of(number(seed))));
         return Calls.of(
                 Function.LESS, Calls.of(Function.BIT_AND, hash, number(RANGE - 1)), number((long) (share * RANGE)));
     }

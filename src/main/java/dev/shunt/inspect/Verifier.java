@@ -9,7 +9,7 @@ import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.database.Snapshot;
 import dev.shunt.query.QueryRunner;
-import dev.shunt.sql.decorrelate.Relations;
+import dev.shunt.value.Lists;
 import dev.shunt.value.RowCursor;
 import java.util.Collections;
 import java.util.List;
@@ -20,7 +20,7 @@ import java.util.List;
  */
 public record Verifier(QueryRunner runner, Snapshot snapshot) {
     public Finding verify(ViewDefinition view, Request request) {
-        List<String> read = Relations.concatenate(List.of(view.name()), Definitions.inputs(view.query()));
+        List<String> read = Lists.concatenate(List.of(view.name()), Definitions.inputs(view.query()));
         if (snapshot.freeze()
                 .filter(freeze -> !Collections.disjoint(freeze.views(), read))
                 .isPresent()) {

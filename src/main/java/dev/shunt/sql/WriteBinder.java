@@ -25,6 +25,7 @@ import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.sql.syntax.Statement;
 import dev.shunt.sql.syntax.Statement.Assignment;
 import dev.shunt.sql.syntax.Term;
+import dev.shunt.value.Lists;
 import dev.shunt.value.SqlState;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,7 +70,7 @@ final class WriteBinder {
         pipeline.keep(where);
         return new BoundStatement.Update(
                 target.table(),
-                pipeline.project(Relations.concatenate(target.columns(), newRow)),
+                pipeline.project(Lists.concatenate(target.columns(), newRow)),
                 returning(update.returning(), update.from()),
                 binding.parameters().types(),
                 binding.usedExecution());
@@ -92,8 +93,7 @@ final class WriteBinder {
 
     /** A scope in which the target's columns come first. */
     private Block targetWith(List<From> others) {
-        return new Block(
-                environment, new FromBinder(environment).bind(Relations.concatenate(List.of(written), others)));
+        return new Block(environment, new FromBinder(environment).bind(Lists.concatenate(List.of(written), others)));
     }
 
     private Relation newRows(Query source, List<Name> columns) {

@@ -15,10 +15,10 @@ import dev.shunt.algebra.SetOperator;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.logic.Facts;
+import dev.shunt.value.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 
 /**
  * Moves each predicate to the lowest place where it is safe, and turns comma joins into a connected tree. The result
@@ -39,7 +39,7 @@ public final class PushDownFilters {
         Relation rewritten = switch (relation) {
             case Scan _, Values _ -> relation;
             case Filter(Relation input, Expression condition) ->
-                push(input, concatenate(Predicates.split(condition), takeAll(predicates)));
+                push(input, Lists.concatenate(Predicates.split(condition), takeAll(predicates)));
             case Project(Relation input, List<Expression> columns) ->
                 new Project(push(input, substituted(takeAll(predicates), columns)), columns);
             case Join join -> intoJoin(join, predicates);
@@ -106,9 +106,9 @@ public final class PushDownFilters {
             return new Join(kind, apply(join.left()), apply(join.right()), Expressions.and(condition));
         }
         List<Expression> toLeft = takeSafe(predicates, column -> column < leftWidth);
-        List<Expression> concluded = ConstantCarrier.conclusions(concatenate(toLeft, condition));
+        List<Expression> concluded = ConstantCarrier.conclusions(Lists.concatenate(toLeft, condition));
         // A right row that can match nothing plays no part in the result, but such a left row does, unless in a SEMI.
-        List<Expression> toRight = concatenate(
+        List<Expression> toRight = Lists.concatenate(
                 takeSafe(condition, column -> column >= leftWidth), takeSafe(concluded, column -> column >= leftWidth));
         if (kind == JoinKind.SEMI) {
             toLeft.addAll(takeSafe(condition, column -> column < leftWidth));
@@ -143,9 +143,5 @@ public final class PushDownFilters {
         return predicates.stream()
                 .flatMap(predicate -> Predicates.split(Expressions.substitute(predicate, columns)).stream())
                 .toList();
-    }
-
-    private static List<Expression> concatenate(List<Expression> first, List<Expression> second) {
-        return Stream.concat(first.stream(), second.stream()).toList();
     }
 }

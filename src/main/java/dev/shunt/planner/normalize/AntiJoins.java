@@ -14,6 +14,7 @@ import dev.shunt.planner.form.Logic;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
+import dev.shunt.value.Lists;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -60,7 +61,7 @@ final class AntiJoins {
                     && isPresentInEveryMatch(leaf, join)) {
                 var others = new ArrayList<>(block.rows().conjuncts());
                 others.remove(condition);
-                if (!isRead(leaf.instance(), block.rows(), Draft.concatenate(used, others))) {
+                if (!isRead(leaf.instance(), block.rows(), Lists.concatenate(used, others))) {
                     var anti = Attachment.of(JoinKind.ANTI, join.right(), join.condition(), join.unique());
                     return replace(block, used, leaf.instance(), List.of(Instance.of(anti)), others);
                 }
@@ -74,7 +75,7 @@ final class AntiJoins {
         Rows rows = block.rows();
         return rows.instances().stream()
                 .filter(instance -> tested.contains(instance.atom().id())
-                        && !isRead(instance, rows, Draft.concatenate(used, rows.conjuncts())))
+                        && !isRead(instance, rows, Lists.concatenate(used, rows.conjuncts())))
                 .findFirst()
                 .map(idle -> replace(block, used, idle, List.of(), rows.conjuncts()))
                 .orElse(block);

@@ -1,9 +1,9 @@
 package dev.shunt.planner.normalize;
 
 import dev.shunt.planner.form.Term;
+import dev.shunt.value.Lists;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * A relation within a view, with what it has not yet had to evaluate. PostgreSQL merges subqueries into the query
@@ -19,7 +19,7 @@ record Draft(Block carried, List<Boolean> risky) {
     }
 
     static Draft of(Block block, List<Boolean> risky, List<Term> pending) {
-        return new Draft(block.with(concatenate(block.columns(), pending)), risky);
+        return new Draft(block.with(Lists.concatenate(block.columns(), pending)), risky);
     }
 
     Block block() {
@@ -32,9 +32,5 @@ record Draft(Block carried, List<Boolean> risky) {
 
     List<Term> pending() {
         return carried.columns().subList(risky.size(), carried.columns().size());
-    }
-
-    static <T> List<T> concatenate(List<? extends T> first, List<? extends T> second) {
-        return Stream.<T>concat(first.stream(), second.stream()).toList();
     }
 }

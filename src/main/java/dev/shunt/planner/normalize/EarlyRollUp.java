@@ -12,6 +12,7 @@ import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Substitution;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
+import dev.shunt.value.Lists;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -73,7 +74,7 @@ final class EarlyRollUp {
         rows.conjuncts().forEach(conjunct -> (isOwn(conjunct) ? own : joining).add(conjunct));
         List<Term> used = used(joining);
         Rows alone = Rows.of(finer.atom()).where(own);
-        if (!isOfKeys(Draft.concatenate(used, own))
+        if (!isOfKeys(Lists.concatenate(used, own))
                 || used.isEmpty()
                 || Dependencies.of(alone, used).fixesRow()) {
             return Optional.empty();
@@ -124,7 +125,7 @@ final class EarlyRollUp {
                 .map(exchange::apply)
                 .forEach(instances::add);
         var canonical =
-                new Canonical(instances, Draft.concatenate(coarser.rows().conjuncts(), exchange.apply(joining)));
+                new Canonical(instances, Lists.concatenate(coarser.rows().conjuncts(), exchange.apply(joining)));
         List<Term> outerKeys = keys.stream()
                 .map(key -> isOwn(key) ? coarser.columns().get(used.indexOf(key)) : exchange.apply(key))
                 .toList();

@@ -12,6 +12,7 @@ import dev.shunt.planner.form.Logic;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
+import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -79,7 +80,7 @@ final class Grouping {
 
     private static Optional<Group> collapsed(Rows rows, List<Term> keys) {
         Rows needed = inputFor(rows, keys);
-        List<Term> used = Draft.concatenate(keys, needed.conditions());
+        List<Term> used = Lists.concatenate(keys, needed.conditions());
         if (!needed.classes().isEmpty()
                 || !(needed.soleAtom().orElse(null) instanceof Group finer)
                 || finer.global()
@@ -92,11 +93,11 @@ final class Grouping {
             return Optional.empty();
         }
         Rows input = finer.input()
-                .where(Draft.concatenate(
+                .where(Lists.concatenate(
                         finer.input().conditions(), Logic.conjuncts(beneath(Terms.and(needed.conditions())))));
         Group group = over(input, beneath, keys.isEmpty(), Optional.of(finer));
         boolean coarser = group.global() || !finer.keys().stream().allMatch(group.fixed()::determines);
-        boolean restated = Draft.concatenate(group.keys(), input.conditionsBeyond(finer.input())).stream()
+        boolean restated = Lists.concatenate(group.keys(), input.conditionsBeyond(finer.input())).stream()
                         .allMatch(term -> finer.restate(term).isPresent())
                 && beneath.stream().allMatch(key -> group.restate(key).isPresent());
         return coarser && restated ? Optional.of(group) : Optional.empty();
@@ -160,7 +161,7 @@ final class Grouping {
 
     /** DISTINCT measures finer groups, one for each value. */
     Values distinct(Term argument) {
-        List<Term> finerKeys = Draft.concatenate(keys, List.of(argument));
+        List<Term> finerKeys = Lists.concatenate(keys, List.of(argument));
         if (Dependencies.of(written, finerKeys).fixesRow()) {
             return new Values(argument, this::measure);
         }
@@ -175,8 +176,8 @@ final class Grouping {
                         .orElse(key))
                 .toList();
         Rows input = group.finer().isPresent() ? written : group.input();
-        Group level = over(input, Draft.concatenate(ownKeys, List.of(argument)), false, Optional.empty());
-        List<Group> levels = Draft.concatenate(group.finer().stream().toList(), List.of(level));
+        Group level = over(input, Lists.concatenate(ownKeys, List.of(argument)), false, Optional.empty());
+        List<Group> levels = Lists.concatenate(group.finer().stream().toList(), List.of(level));
         return new Values(level.restate(argument).orElseThrow(), (kind, value) -> leaf(kind, value, levels));
     }
 

@@ -1,6 +1,6 @@
 package dev.shunt.planner.normalize;
 
-import static dev.shunt.planner.normalize.Draft.concatenate;
+import static dev.shunt.value.Lists.concatenate;
 
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.expression.Expression;

@@ -10,6 +10,7 @@ import dev.shunt.planner.form.Instance;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
+import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,7 +53,7 @@ final class Rankings {
      */
     private static List<Order> withoutTies(Block input, List<Term> partition, List<Order> order) {
         List<Term> given =
-                Draft.concatenate(partition, order.stream().map(Order::value).toList());
+                Lists.concatenate(partition, order.stream().map(Order::value).toList());
         Dependencies fixed = Dependencies.of(input.rows(), given);
         var complete = new ArrayList<>(order);
         for (Term term : Terms.sorted(Dependencies.keyOf(input.rows()).orElseGet(input::columns))) {

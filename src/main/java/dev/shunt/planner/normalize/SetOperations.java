@@ -9,6 +9,7 @@ import dev.shunt.planner.form.Attribute;
 import dev.shunt.planner.form.Logic;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
+import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
 import java.util.List;
 
@@ -31,7 +32,7 @@ final class SetOperations {
         int width = operation.types().size();
         Block both = Unions.of(
                 List.of(marked(left, Terms.TRUE), marked(right, Terms.FALSE)),
-                Draft.concatenate(operation.types(), List.of(Type.BOOLEAN)));
+                Lists.concatenate(operation.types(), List.of(Type.BOOLEAN)));
         Term isLeft = both.columns().getLast();
         Block counted = Aggregation.of(
                 both.rows(),
@@ -45,7 +46,7 @@ final class SetOperations {
         Term shown = operation.operator() == SetOperator.EXCEPT && !operation.all()
                 ? Terms.test(Function.EQUAL, inRight, Terms.ZERO)
                 : Terms.test(Function.LESS, Terms.ZERO, copies);
-        Block kept = counted.with(Draft.concatenate(counted.columns().subList(0, width), List.of(copies)))
+        Block kept = counted.with(Lists.concatenate(counted.columns().subList(0, width), List.of(copies)))
                 .where(shown);
         Block rows = kept.with(kept.columns().subList(0, width));
         return operation.all() ? Unions.repeated(rows, kept.columns().getLast()) : rows;
@@ -68,7 +69,7 @@ final class SetOperations {
     }
 
     private static Block marked(Block block, Term mark) {
-        return block.with(Draft.concatenate(block.columns(), List.of(mark)));
+        return block.with(Lists.concatenate(block.columns(), List.of(mark)));
     }
 
     private static Aggregation.Call count(Term filter) {

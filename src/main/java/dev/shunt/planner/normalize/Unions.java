@@ -10,6 +10,7 @@ import dev.shunt.planner.form.Logic;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
+import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -70,7 +71,7 @@ final class Unions {
     }
 
     private static Block counted(Block block, Term copies) {
-        return block.with(Draft.concatenate(block.columns(), List.of(copies))).trimmed();
+        return block.with(Lists.concatenate(block.columns(), List.of(copies))).trimmed();
     }
 
     private static void addFlattened(Block block, Map<List<Term>, List<Block>> branches) {
@@ -84,7 +85,7 @@ final class Unions {
                     .map(column -> inBranch(branch, column))
                     .toList();
             Atom.Union.Branch inner = union.branches().get(branch);
-            Block unfiltered = new Block(inner.rows(), Draft.concatenate(columns, List.of(inner.copies())));
+            Block unfiltered = new Block(inner.rows(), Lists.concatenate(columns, List.of(inner.copies())));
             add(
                     unfiltered
                             .where(inBranch(branch, Terms.and(block.rows().conjuncts())))

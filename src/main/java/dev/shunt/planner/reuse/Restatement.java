@@ -2,9 +2,9 @@ package dev.shunt.planner.reuse;
 
 import dev.shunt.expression.Expression;
 import dev.shunt.planner.wiring.Wire;
+import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Some wires in other words: they give the rows of {@code main}, less those of {@code removed}, and those of {@code
@@ -20,7 +20,8 @@ record Restatement(List<Wire> main, List<Wire> removed, List<Wire> added) {
 
     /** With other words for all of {@code main}. */
     Restatement then(Restatement further) {
-        return new Restatement(further.main, both(removed, further.removed), both(added, further.added));
+        return new Restatement(
+                further.main, Lists.concatenate(removed, further.removed), Lists.concatenate(added, further.added));
     }
 
     static Restatement sum(List<Restatement> parts) {
@@ -32,15 +33,11 @@ record Restatement(List<Wire> main, List<Wire> removed, List<Wire> added) {
 
     /** What must be added to {@code main} to give the wires. */
     List<Wire> corrections() {
-        return both(removed.stream().map(Wire::negated).toList(), added);
+        return Lists.concatenate(removed.stream().map(Wire::negated).toList(), added);
     }
 
     /** What must be added to the wires to give {@code main}. */
     List<Wire> reversal() {
         return new Restatement(main, added, removed).corrections();
-    }
-
-    private static List<Wire> both(List<Wire> first, List<Wire> second) {
-        return Stream.concat(first.stream(), second.stream()).toList();
     }
 }

@@ -7,6 +7,7 @@ import dev.shunt.algebra.SortKey;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Parameter;
 import dev.shunt.sql.decorrelate.Relations;
+import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +40,7 @@ sealed interface Deferred {
 
         @Override
         public List<Expression> inputs() {
-            return Relations.concatenate(partition, Relations.values(order));
+            return Lists.concatenate(partition, Relations.values(order));
         }
     }
 
@@ -51,7 +52,7 @@ sealed interface Deferred {
 
         @Override
         public List<Expression> inputs() {
-            return Relations.concatenate(partition, Relations.operands(call).toList());
+            return Lists.concatenate(partition, Relations.operands(call).toList());
         }
     }
 

@@ -15,6 +15,7 @@ import dev.shunt.sql.syntax.From;
 import dev.shunt.sql.syntax.From.Side;
 import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.SourceError;
+import dev.shunt.value.Lists;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
@@ -98,7 +99,7 @@ final class JoinBinder {
                         : firstSide.resolve(leaf));
         return new Relation.Project(
                 new Relation.Join(kind(), firstSide.relation(), secondSide.relation(), resolved),
-                Relations.concatenate(Relations.columns(first), Relations.shift(Relations.columns(second), grown)));
+                Lists.concatenate(Relations.columns(first), Relations.shift(Relations.columns(second), grown)));
     }
 
     private static boolean needsSecond(Block block, Expression leaf, int boundary) {

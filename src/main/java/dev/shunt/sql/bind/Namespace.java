@@ -5,6 +5,7 @@ import dev.shunt.expression.Expressions;
 import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.SourceError;
+import dev.shunt.value.Lists;
 import dev.shunt.value.SqlState;
 import java.util.List;
 import java.util.Optional;
@@ -78,7 +79,6 @@ public record Namespace(List<Entry> columns, List<Range> ranges) {
                         "table name \"" + name.text() + "\" specified more than once");
             }
         }
-        return new Namespace(
-                Relations.concatenate(columns, other.columns), Relations.concatenate(ranges, other.ranges));
+        return new Namespace(Lists.concatenate(columns, other.columns), Lists.concatenate(ranges, other.ranges));
     }
 }

@@ -3,6 +3,7 @@ package dev.shunt.sql.decorrelate;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
+import dev.shunt.value.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -45,7 +46,7 @@ record Keyed(List<Key> keys, List<Expression> guards) {
 
     /** An operator's own keys, then these, without repeats. */
     List<Expression> addedTo(List<Expression> own) {
-        return Relations.concatenate(own, keys.stream().map(Key::inner).toList()).stream()
+        return Lists.concatenate(own, keys.stream().map(Key::inner).toList()).stream()
                 .distinct()
                 .toList();
     }
@@ -55,6 +56,6 @@ record Keyed(List<Key> keys, List<Expression> guards) {
         List<Expression> equalities = keys.stream()
                 .map(key -> Logic.test(key.equality(), newPlace.apply(key.inner()), key.outer()))
                 .toList();
-        return Relations.concatenate(equalities, guards);
+        return Lists.concatenate(equalities, guards);
     }
 }

@@ -1,8 +1,8 @@
 package dev.shunt.sql.decorrelate;
 
-import static dev.shunt.sql.decorrelate.Relations.concatenate;
 import static dev.shunt.sql.decorrelate.Relations.shift;
 import static dev.shunt.sql.decorrelate.Relations.width;
+import static dev.shunt.value.Lists.concatenate;
 
 import dev.shunt.algebra.AggregateCall;
 import dev.shunt.algebra.JoinKind;

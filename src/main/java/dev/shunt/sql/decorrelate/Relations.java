@@ -7,6 +7,7 @@ import dev.shunt.algebra.SortKey;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Parameter;
 import dev.shunt.expression.Expressions;
+import dev.shunt.value.Lists;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -51,10 +52,6 @@ public final class Relations {
         return new Relation.SetOperation(SetOperator.UNION, true, left, unionAll(parts.subList(middle, parts.size())));
     }
 
-    public static <T> List<T> concatenate(List<? extends T> first, List<? extends T> second) {
-        return Stream.<T>concat(first.stream(), second.stream()).toList();
-    }
-
     public static List<Expression> shift(List<Expression> expressions, int offset) {
         return expressions.stream()
                 .map(expression -> Expressions.shift(expression, offset))
@@ -97,10 +94,10 @@ public final class Relations {
             case Relation.Project project -> project.columns();
             case Relation.Join join -> List.of(join.condition());
             case Relation.Aggregate aggregate ->
-                concatenate(
+                Lists.concatenate(
                         aggregate.keys(),
                         aggregate.calls().stream().flatMap(Relations::operands).toList());
-            case Relation.Rank rank -> concatenate(rank.partition(), values(rank.order()));
+            case Relation.Rank rank -> Lists.concatenate(rank.partition(), values(rank.order()));
             case Relation.Sort sort -> values(sort.order());
         };
     }

@@ -8,6 +8,7 @@ import dev.shunt.algebra.SortKey;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
+import dev.shunt.value.Lists;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -42,7 +43,7 @@ public final class Rows {
     /** Adds an aggregate over all the rows of each row's partition. */
     public Expression addTotal(AggregateCall call, List<Expression> partition) {
         List<Expression> used =
-                Relations.concatenate(partition, Relations.operands(call).toList());
+                Lists.concatenate(partition, Relations.operands(call).toList());
         var totals = new Relation.Aggregate(enoughFor(used), partition, List.of(call));
         List<Expression> added = Relations.shift(Relations.columns(totals), width());
         List<Expression> samePartition = IntStream.range(0, partition.size())
