@@ -81,3 +81,4 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [How ingest statements are bound](ingest-statements.md)
 - [Transactions without locks](transactions-without-locks.md)
 - [Large writes travel as files](loads-as-files.md)
+- [A new user's trial: what was awkward, and what was mended](a-new-users-trial.md)

@@ -10,9 +10,10 @@ export const date = (millis) => dateAndTime.format(millis);
 /** For the server's constants, such as rolled_back. */
 export const plain = (constant) => constant.replaceAll('_', ' ');
 
+/** In powers of 1,024, as on the command line. */
 export function bytes(number) {
-  const power = Math.min(4, Math.floor(Math.log10(Math.max(1, number)) / 3));
-  return `${Number((number / 1000 ** power).toPrecision(3))} ${['B', 'kB', 'MB', 'GB', 'TB'][power]}`;
+  const power = Math.min(4, Math.floor(Math.log2(Math.max(1, number)) / 10));
+  return `${Number((number / 1024 ** power).toPrecision(3))} ${['B', 'kB', 'MB', 'GB', 'TB'][power]}`;
 }
 
 export function duration(seconds) {

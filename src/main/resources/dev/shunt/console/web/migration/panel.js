@@ -22,7 +22,7 @@ export function migrationPanel(cluster, migration) {
     h('div.actions', {}, actionsFor(cluster, migration)),
     section('Journal', journal(migration, cluster.journalOf(migration))),
     section('Changes',
-      h('p', {}, classTags(tables), !ended && h('span.quiet', {}, ` ${untouched(cluster.graph, tables)} untouched`)),
+      h('p', {}, classTags(tables), !ended && h('span.quiet', {}, ` ${untouched(cluster.graph, tables)} untouched in the whole graph`)),
       h('ul.rows', {}, byClass(tables).reverse().map(([, changes]) => changes.map((each) => changeRow(migration, each))))),
   ];
 }
