@@ -23,6 +23,7 @@ import dev.shunt.planner.Planner;
 import dev.shunt.planner.Rebuild;
 import dev.shunt.planner.Refusal;
 import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -39,6 +40,7 @@ import org.slf4j.LoggerFactory;
 public final class Admissions {
     private static final Logger LOG = LoggerFactory.getLogger(Admissions.class);
     private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+    private static final Duration PATIENCE_FOR_SAMPLES = Duration.ofSeconds(20);
 
     /** Long enough for the {@link TrafficMeter} to have forgotten a burst. */
     private static final Duration SECOND_LOOK = Duration.ofSeconds(3);
@@ -187,6 +189,10 @@ public final class Admissions {
 
     /** A budget is judged only on samples of all shards, so it waits out a failover. */
     private CompletableFuture<Ruling> rule(Candidate candidate, Look look, Duration delay) {
+        return rule(candidate, look, delay, term.loop().now().plus(delay).plus(PATIENCE_FOR_SAMPLES));
+    }
+
+    private CompletableFuture<Ruling> rule(Candidate candidate, Look look, Duration delay, Duration deadline) {
         int shards = term.shape().shardCount();
         Depth depth = look == Look.CLOSE ? candidate.scope.closeLook(shards) : candidate.scope.glance(shards);
         List<StoreId> stores = candidate.scope.sampled();
@@ -198,13 +204,18 @@ public final class Admissions {
                             if (term.hasEnded()) {
                                 throw Term.notCoordinator();
                             }
+                            if (start.compareTo(deadline) > 0) {
+                                throw new SqlException(
+                                        SqlState.CLUSTER_UNAVAILABLE,
+                                        "some shards give no samples, so the budget cannot be judged; see the coordinator's log");
+                            }
                             return surveyor.survey(stores, depth);
                         },
                         term.loop())
                 .thenComposeAsync(
                         survey -> survey.complete() || candidate.budget.isUnlimited()
                                 ? CompletableFuture.completedFuture(rule(candidate, survey.observations()))
-                                : rule(candidate, look, RETRY_DELAY),
+                                : rule(candidate, look, RETRY_DELAY, deadline),
                         background)
                 .whenComplete((_, _) -> LOG.debug(
                         "estimated from {} stores at {} in {} ms",
