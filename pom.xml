@@ -285,7 +285,13 @@
               <compilerArgs>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
-                <arg>-Xplugin:ErrorProne</arg>
+                <!--
+                  ArrayRecordComponent: rows and keys are arrays throughout. Compare such records by their parts.
+                  JdkObsolete: it asks for NavigableSet where SortedSet says all that is needed.
+                  LongDoubleConversion: the longs that become doubles are counts and times for estimates and display.
+                  MissingSummary: a record whose name says enough documents only its components.
+                -->
+                <arg>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:JdkObsolete:OFF -Xep:LongDoubleConversion:OFF -Xep:MissingSummary:OFF</arg>
               </compilerArgs>
               <annotationProcessorPaths>
                 <path>

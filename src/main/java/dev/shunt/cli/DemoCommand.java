@@ -82,6 +82,7 @@ final class DemoCommand implements Callable<Integer>, Demo.Narrator {
     }
 
     @Override
+    @SuppressWarnings("ClosingStandardOutputStreams") // Closing a Progress leaves its stream open.
     public Protocol.MigrationReport watch(Protocol.MigrationReport migration, AdminClient admin) {
         Protocol.MigrationReport outcome;
         try (var progress = new Progress(System.out)) {

@@ -45,6 +45,7 @@ public record Catalog(Map<String, Writable> tables, Map<String, Readable> relati
      *
      * @param checks the checks of this view and of all above it; while one holds a row, reads fail
      */
+    @SuppressWarnings("JavaLangClash") // Outside this file it is always Catalog.Readable.
     public record Readable(List<Field> fields, List<Flow> flows, List<StoreId> checks) {
         /** The same, from other stores of the same shapes. */
         public Readable over(UnaryOperator<StoreId> stores) {

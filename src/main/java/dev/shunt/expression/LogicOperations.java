@@ -1,7 +1,5 @@
 package dev.shunt.expression;
 
-import static dev.shunt.expression.Evaluator.valueOf;
-
 import dev.shunt.expression.Operands.Fixed;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.SqlException;
@@ -25,8 +23,8 @@ final class LogicOperations {
         return switch (operands.call().function()) {
             case AND -> connective(operands.all(), false);
             case OR -> connective(operands.all(), true);
-            case NOT -> row -> valueOf(first, row) instanceof Boolean truth ? !truth : null;
-            case IS_NULL -> row -> valueOf(first, row) == null;
+            case NOT -> row -> Evaluator.valueOf(first, row) instanceof Boolean truth ? !truth : null;
+            case IS_NULL -> row -> Evaluator.valueOf(first, row) == null;
             case EQUAL -> equality(first, operands.get(1), true);
             case NOT_EQUAL -> equality(first, operands.get(1), false);
             case LESS -> ordering(first, operands.get(1), 0, true);
@@ -51,7 +49,7 @@ final class LogicOperations {
             SqlException failure = null;
             for (Evaluator operand : operands) {
                 try {
-                    Boolean truth = (Boolean) valueOf(operand, row);
+                    Boolean truth = (Boolean) Evaluator.valueOf(operand, row);
                     if (truth == null) {
                         result = null;
                     } else if (truth == deciding) {
@@ -70,11 +68,11 @@ final class LogicOperations {
 
     private static Evaluator equality(Evaluator left, Evaluator right, boolean wanted) {
         if (right instanceof Fixed(String constant)) {
-            return row -> valueOf(left, row) instanceof String text ? text.equals(constant) == wanted : null;
+            return row -> Evaluator.valueOf(left, row) instanceof String text ? text.equals(constant) == wanted : null;
         }
         return row -> {
-            Object a = valueOf(left, row);
-            Object b = valueOf(right, row);
+            Object a = Evaluator.valueOf(left, row);
+            Object b = Evaluator.valueOf(right, row);
             return (a == null || b == null) ? null : (equal(a, b) == wanted);
         };
     }
@@ -86,21 +84,21 @@ final class LogicOperations {
         }
         if (right instanceof Fixed(Object constant) && constant != null) {
             return row -> {
-                Object value = valueOf(left, row);
+                Object value = Evaluator.valueOf(left, row);
                 return value == null ? null : (Values.compare(value, constant) < limit) == below;
             };
         }
         return row -> {
-            Object a = valueOf(left, row);
-            Object b = valueOf(right, row);
+            Object a = Evaluator.valueOf(left, row);
+            Object b = Evaluator.valueOf(right, row);
             return (a == null || b == null) ? null : ((Values.compare(a, b) < limit) == below);
         };
     }
 
     private static Evaluator notDistinct(Evaluator left, Evaluator right) {
         return row -> {
-            Object a = valueOf(left, row);
-            Object b = valueOf(right, row);
+            Object a = Evaluator.valueOf(left, row);
+            Object b = Evaluator.valueOf(right, row);
             return a == null ? b == null : (b != null && equal(a, b));
         };
     }
@@ -114,7 +112,7 @@ final class LogicOperations {
         items.forEach(item -> members.add(KeyCodec.canonical(((Fixed) item).value())));
         Boolean absent = members.contains(null) ? null : Boolean.FALSE;
         return row -> {
-            Object sought = valueOf(value, row);
+            Object sought = Evaluator.valueOf(value, row);
             return sought == null ? null : members.contains(KeyCodec.canonical(sought)) ? Boolean.TRUE : absent;
         };
     }
@@ -123,18 +121,18 @@ final class LogicOperations {
         int otherwise = arguments.length - 1;
         return row -> {
             for (int i = 0; i < otherwise; i += 2) {
-                if (valueOf(arguments[i], row) instanceof Boolean truth && truth) {
-                    return valueOf(arguments[i + 1], row);
+                if (Evaluator.valueOf(arguments[i], row) instanceof Boolean truth && truth) {
+                    return Evaluator.valueOf(arguments[i + 1], row);
                 }
             }
-            return valueOf(arguments[otherwise], row);
+            return Evaluator.valueOf(arguments[otherwise], row);
         };
     }
 
     private static Evaluator coalesce(Evaluator[] arguments) {
         return row -> {
             for (Evaluator argument : arguments) {
-                Object value = valueOf(argument, row);
+                Object value = Evaluator.valueOf(argument, row);
                 if (value != null) {
                     return value;
                 }
@@ -145,8 +143,8 @@ final class LogicOperations {
 
     private static Evaluator nullIf(Evaluator left, Evaluator right) {
         return row -> {
-            Object a = valueOf(left, row);
-            Object b = valueOf(right, row);
+            Object a = Evaluator.valueOf(left, row);
+            Object b = Evaluator.valueOf(right, row);
             return a != null && b != null && equal(a, b) ? null : a;
         };
     }
@@ -156,7 +154,7 @@ final class LogicOperations {
         return row -> {
             Object best = null;
             for (Evaluator argument : arguments) {
-                Object value = valueOf(argument, row);
+                Object value = Evaluator.valueOf(argument, row);
                 if (value != null && (best == null || direction * Values.compare(value, best) > 0)) {
                     best = value;
                 }

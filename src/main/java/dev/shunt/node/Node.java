@@ -47,8 +47,11 @@ public final class Node {
         var folder = new NodeFolder(settings.folder());
         FileLock lock = folder.claim(settings);
         new OutputRotation(folder.output(), MOST_OUTPUT_BYTES).repeatOn(new ThreadLoop("output"));
-        start(settings, folder).join();
-        Reference.reachabilityFence(lock);
+        try {
+            start(settings, folder).join();
+        } finally {
+            Reference.reachabilityFence(lock);
+        }
         LOG.info("{} has been drained, and stops. Its folder can be deleted.", settings.self());
         Runtime.getRuntime().halt(0);
     }

@@ -6,7 +6,6 @@ package dev.shunt.transport;
  * @param lane the endpoint's number; messages of one lane keep their order
  * @param call pairs a reply with its request
  */
-@SuppressWarnings("ArrayRecordComponent")
 record Message(Kind kind, int lane, long call, byte[] body) {
     static final int MAX_BODY_BYTES = 65 << 20;
     static final byte[] NO_BODY = new byte[0];

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
  * values of one form are equal and ordered exactly as their longs are. Each form is one object, so {@code ==} tells
  * them apart.
  */
+@SuppressWarnings("EnumOrdinal") // A form's number is its kind's place, plus its scale.
 public final class LongForm {
     public enum Kind {
         INTEGER,

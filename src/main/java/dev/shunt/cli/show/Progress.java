@@ -36,6 +36,7 @@ public final class Progress implements Consumer<MigrationReport>, AutoCloseable 
     }
 
     @Override
+    @SuppressWarnings("SystemConsoleNull") // Since Java 25 it is null again without a terminal.
     public synchronized void accept(MigrationReport report) {
         if (closed || report.elapsedMillis() < QUIET_MILLIS) {
             return;

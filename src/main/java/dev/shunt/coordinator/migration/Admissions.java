@@ -122,6 +122,7 @@ public final class Admissions {
                 });
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored") // The inner future is composed, not dropped.
     private CompletableFuture<Admission> judge(Journal journal, PlanRequest request, Look look) {
         return CompletableFuture.supplyAsync(() -> plan(journal, request, look), background)
                 .thenCompose(admission -> admission);

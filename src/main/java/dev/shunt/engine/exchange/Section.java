@@ -5,7 +5,6 @@ import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
 
 /** Packed tallies for one inlet. Each is its key and then its amounts, both after their length. */
-@SuppressWarnings("ArrayRecordComponent") // Sections are never compared.
 public record Section(byte[] bytes, int offset, int length, int tallies) {
     /** {@code tally} holds an entry's key, and after it the amounts. */
     static void write(ByteWriter out, ByteWriter tally, int keyLength) {

@@ -15,7 +15,6 @@ final class Bucket implements AutoCloseable {
     static final int KEPT_ROWS = 4096;
     static final Bucket EMPTY = of(new ArrayList<>());
 
-    @SuppressWarnings("ArrayRecordComponent") // Never compared.
     record Copies(byte[] position, Object[] row, long count) {}
 
     private final List<Copies> kept;

@@ -72,6 +72,7 @@ public final class Change {
     }
 
     /** {@link Objects#equals}, with no virtual call for the classes that mostly change. */
+    @SuppressWarnings("BigDecimalEquals") // 1.0 and 1.00 are shown differently, so that is a change.
     public static boolean same(Object first, Object second) {
         if (first == second) {
             return true;

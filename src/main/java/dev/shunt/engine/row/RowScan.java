@@ -33,7 +33,6 @@ public interface RowScan extends AutoCloseable {
      *
      * @param limit once it has read this many entries, the scan stops ahead of the next position
      */
-    @SuppressWarnings("ArrayRecordComponent") // Ranges are never compared.
     record Range(byte[] prefix, byte[] from, long limit) {
         public static Range within(byte[] prefix) {
             return within(prefix, prefix);

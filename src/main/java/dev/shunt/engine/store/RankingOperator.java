@@ -93,6 +93,5 @@ final class RankingOperator implements Operator {
         return layout.row(ranked.entryKey, ranked.rank);
     }
 
-    @SuppressWarnings("ArrayRecordComponent") // Only the components are compared.
     private record Ranked(byte[] entryKey, long rank, long count) {}
 }

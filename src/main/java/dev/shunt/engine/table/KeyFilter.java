@@ -41,6 +41,6 @@ final class KeyFilter {
 
     private static int bit(byte[] filter, long hash, int probe) {
         long drawn = (hash >>> 40) + probe * (hash >>> Short.SIZE & 0xFFFFFF);
-        return (int) (drawn % (filter.length * Byte.SIZE));
+        return (int) (drawn % ((long) filter.length * Byte.SIZE));
     }
 }

@@ -14,7 +14,6 @@ import java.util.Arrays;
  * @param filtered whether the block has a {@link KeyFilter}
  * @param greatest no key in the block or pending for it is greater, so new keys at a table's end need no reading
  */
-@SuppressWarnings("ArrayRecordComponent") // Listings are never compared.
 record Listing(byte[] fence, long number, int rows, int pending, boolean filtered, byte[] greatest) {
     /** All the directory's keys start with this. Storage takes a scan with no prefix to be long, and caches none of it. */
     static final byte[] PREFIX = {0};

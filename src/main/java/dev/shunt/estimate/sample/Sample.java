@@ -24,7 +24,6 @@ public record Sample(List<Row> rows) {
      * @param weight how many rows it stands for
      * @param run the same for rows that were drawn together, and so are no evidence that a value is common
      */
-    @SuppressWarnings("ArrayRecordComponent") // Rows are never compared.
     public record Row(Object[] values, double weight, int run) {
         Row scaled(double factor) {
             return new Row(values, weight * factor, run);

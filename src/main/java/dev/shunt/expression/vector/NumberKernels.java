@@ -15,6 +15,7 @@ final class NumberKernels {
     private NumberKernels() {}
 
     /** {@code outcomes} has the results for less, equal and greater in its three lowest bits. */
+    @SuppressWarnings("CompareToZero") // Long.compare gives -1, 0 or 1, which picks a bit without a branch.
     static Vector compare(int outcomes, Longs left, Longs right, int size) {
         if (left.form().kind() != right.form().kind()) {
             return null;

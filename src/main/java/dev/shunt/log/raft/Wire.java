@@ -21,10 +21,8 @@ public final class Wire {
     private Wire() {}
 
     /** Ratis's reply, and whether the follower may vote and stand without conditions. */
-    @SuppressWarnings("ArrayRecordComponent")
     public record Appended(byte[] reply, boolean trusted) {}
 
     /** Part of the file of the snapshot that ends at the entry {@code last}. */
-    @SuppressWarnings("ArrayRecordComponent")
     public record SnapshotPiece(Position last, long offset, byte[] bytes, boolean ends) {}
 }

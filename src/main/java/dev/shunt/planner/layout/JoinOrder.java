@@ -55,7 +55,7 @@ final class JoinOrder {
     private final Map<Instance, Set<Instance>> reaches = new HashMap<>();
 
     /** By the left side and then the right, as most candidates outlive a step. */
-    private final Map<Set<Instance>, Map<Set<Instance>, Step>> joins = new IdentityHashMap<>();
+    private final IdentityHashMap<Set<Instance>, Map<Set<Instance>, Step>> joins = new IdentityHashMap<>();
 
     private JoinOrder(Rows rows) {
         this.rows = rows;

@@ -38,6 +38,6 @@ record Restatement(List<Wire> main, List<Wire> removed, List<Wire> added) {
 
     /** What must be added to the wires to give {@code main}. */
     List<Wire> reversal() {
-        return new Restatement(main, added, removed).corrections();
+        return new Restatement(main, /* removed= */ added, /* added= */ removed).corrections();
     }
 }

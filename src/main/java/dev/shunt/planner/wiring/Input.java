@@ -51,7 +51,7 @@ public sealed interface Input {
 
         /** With its sides exchanged. */
         public Join mirrored() {
-            return new Join(kind, keyWidth, right, left, Port.mirror(condition));
+            return new Join(kind, keyWidth, /* left= */ right, /* right= */ left, Port.mirror(condition));
         }
     }
 

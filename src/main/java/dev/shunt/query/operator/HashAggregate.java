@@ -13,7 +13,6 @@ public final class HashAggregate implements RowCursor {
     private static final long STATE_BYTES = 96;
 
     /** A group shows its key as the first of its rows had it. */
-    @SuppressWarnings("ArrayRecordComponent") // Never compared.
     private record Group(Object[] key, AggregateFunction.State[] states) {}
 
     private final RowCursor input;

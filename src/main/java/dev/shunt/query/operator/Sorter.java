@@ -9,7 +9,6 @@ import java.util.List;
 
 /** The first rows of an order. It never holds more than twice as many as are wanted. */
 public final class Sorter implements RowCursor {
-    @SuppressWarnings("ArrayRecordComponent") // Never compared by equals.
     record Keyed(Object[] key, Object[] row) {}
 
     private final RowCursor input;

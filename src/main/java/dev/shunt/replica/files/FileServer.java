@@ -84,7 +84,6 @@ public final class FileServer {
 
     record Read(long offer, int file, long offset, int length) {}
 
-    @SuppressWarnings("ArrayRecordComponent") // Only carried, never compared.
     record Chunk(byte[] bytes, int checksum) {}
 
     private static final class Offered {

@@ -97,7 +97,7 @@ final class MessageLimit extends FilterInputStream {
                     return at;
                 }
                 headerBytesSeen = 0;
-                bodyBytesLeft = length - Integer.BYTES;
+                bodyBytesLeft = (long) length - Integer.BYTES;
             }
             at++;
         }

@@ -3,9 +3,9 @@ package dev.shunt.sql.bind;
 import dev.shunt.algebra.Relation;
 import dev.shunt.expression.Expression;
 import dev.shunt.sql.syntax.SourceError;
+import dev.shunt.value.Lists;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -68,13 +68,13 @@ final class Expansion {
                 computed(aggregate.input(), aggregate.keys(), aggregate.calls().size());
             case Relation.Rank rank -> {
                 Size input = sizeOf(rank.input());
-                yield above(input, joined(input.columns, simple(1)));
+                yield above(input, Lists.concatenate(input.columns, simple(1)));
             }
             case Relation.Sort sort -> above(sizeOf(sort.input()), sizeOf(sort.input()).columns);
             case Relation.Join join -> {
                 Size left = sizeOf(join.left());
                 Size right = sizeOf(join.right());
-                List<Long> both = joined(left.columns, right.columns);
+                List<Long> both = Lists.concatenate(left.columns, right.columns);
                 writtenOut(join.condition(), both);
                 yield new Size(
                         left.operators + right.operators + 1, join.kind().keepsRightColumns() ? both : left.columns);
@@ -95,7 +95,7 @@ final class Expansion {
         List<Long> terms = columns.stream()
                 .map(column -> writtenOut(column, input.columns))
                 .toList();
-        return above(input, joined(terms, simple(aggregates)));
+        return above(input, Lists.concatenate(terms, simple(aggregates)));
     }
 
     private static long writtenOut(Expression expression, List<Long> columns) {
@@ -126,12 +126,6 @@ final class Expansion {
 
     private static List<Long> simple(int columns) {
         return Collections.nCopies(columns, 1L);
-    }
-
-    private static List<Long> joined(List<Long> first, List<Long> second) {
-        var all = new ArrayList<>(first);
-        all.addAll(second);
-        return all;
     }
 
     private static SqlException tooLarge() {

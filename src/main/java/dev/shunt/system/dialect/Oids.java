@@ -14,7 +14,8 @@ public final class Oids {
 
     public static long of(String schema, String name) {
         byte[] key = KeyCodec.encode(List.of(schema, name));
-        return FIRST_OF_USERS + Math.floorMod(Partitioner.hash(key, key.length), Integer.MAX_VALUE - FIRST_OF_USERS);
+        return (long) FIRST_OF_USERS
+                + Math.floorMod(Partitioner.hash(key, key.length), Integer.MAX_VALUE - FIRST_OF_USERS);
     }
 
     /** For a name as SQL writes it, or for the OID itself. */

@@ -6,7 +6,6 @@ import dev.shunt.value.LongForm;
 import dev.shunt.value.RowCodec;
 
 /** One column's values for some rows. Its arrays never change, and may be longer than there are rows. */
-@SuppressWarnings("ArrayRecordComponent") // Vectors are never compared.
 public sealed interface Vector {
     /** No batch has more rows. */
     int MOST_ROWS = 1024;

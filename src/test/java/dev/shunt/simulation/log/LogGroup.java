@@ -37,10 +37,8 @@ public final class LogGroup {
     private static final Duration SLOWEST_FLUSH = ofMillis(12);
     private static final Duration SLOWEST_NEWS = ofSeconds(3);
 
-    @SuppressWarnings("ArrayRecordComponent") // Their bytes are never compared.
     record Proposal(long term, byte[] bytes, Entry entry) {}
 
-    @SuppressWarnings("ArrayRecordComponent") // Their bytes are never compared.
     record Committed(Proposal proposal, byte[] verdict) {}
 
     private final World world;
