@@ -1,5 +1,6 @@
 package dev.shunt.audit;
 
+import dev.shunt.audit.faults.Aim;
 import dev.shunt.audit.checks.Checker;
 import dev.shunt.audit.clients.Load;
 import dev.shunt.audit.clients.Pause;
@@ -41,10 +42,11 @@ public final class Audit {
             @Option(names = "--nodes", defaultValue = "3") int nodes,
             @Option(names = "--hosts", description = "The default is one for each node.") Integer hosts,
             @Option(names = "--seed", required = true) long seed,
+            @Option(names = "--aim", split = ",", defaultValue = "migration", description = "What each fault waits for, drawn from these: ${COMPLETION-CANDIDATES}") List<Aim> aims,
             @Parameters(paramLabel = "FAULT", arity = "1..*", description = "${COMPLETION-CANDIDATES}")
                     List<Fault> faults)
             throws IOException {
-        return check(recordLocally(folder, nodes, hosts == null ? nodes : hosts, seed, faults));
+        return check(recordLocally(folder, nodes, hosts == null ? nodes : hosts, seed, aims, faults));
     }
 
     @Command(
@@ -80,12 +82,12 @@ public final class Audit {
         return checker.violations().isEmpty() ? 0 : 1;
     }
 
-    static Path recordLocally(Path folder, int nodes, int hosts, long seed, List<Fault> faults) throws IOException {
+    static Path recordLocally(Path folder, int nodes, int hosts, long seed, List<Aim> aims, List<Fault> faults) throws IOException {
         Files.createDirectories(folder.toAbsolutePath().getParent());
         Path record = Files.createDirectory(folder).resolve("record.jsonl");
         try (var recorder = new Recorder(record);
                 var fleet = new Fleet(folder, nodes, hosts)) {
-            var stage = new Stage(fleet, recorder, new Random(seed));
+            var stage = new Stage(fleet, recorder, new Random(seed), aims);
             stage.startCluster(faults);
             new Load(fleet.target(), recorder, seed).during(folder.resolve("commands"), () -> stage.play(faults));
         }

@@ -1,5 +1,6 @@
 package dev.shunt.audit;
 
+import dev.shunt.audit.faults.Aim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.audit.checks.Checker;
@@ -21,7 +22,7 @@ class PromisesIT {
     void promisesHoldThroughACrashAPartitionAndLostDisks(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path scratch)
             throws IOException {
         var faults = List.of(Fault.KILL_COORDINATOR, Fault.CUT_OFF, Fault.WIPED_DISK, Fault.OLD_DISK_IN_A_MAJORITY);
-        Path record = Audit.recordLocally(scratch.resolve("audit"), 3, 3, SEED, faults);
+        Path record = Audit.recordLocally(scratch.resolve("audit"), 3, 3, SEED, List.of(Aim.MIGRATION), faults);
 
         History history = History.read(record);
         var checker = new Checker(history);

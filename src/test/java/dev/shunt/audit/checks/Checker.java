@@ -3,11 +3,13 @@ package dev.shunt.audit.checks;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.shunt.audit.history.Claim;
 import dev.shunt.audit.history.Event;
 import dev.shunt.audit.history.History;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -29,6 +31,9 @@ public final class Checker {
         service = new Service(history, lanes);
         new Points(history, lanes, findings).check();
         new Contents(lanes, findings).check(history, new Versions(history, findings).check());
+        new StoppedViews(history, lanes, findings).check();
+        new Admissions(history, findings).check();
+        new Holds(history, findings).check();
         new Tickets(history, findings).check();
         new Errors(history, findings).check();
         service.check(findings);
@@ -48,10 +53,13 @@ public final class Checker {
         lines.add("Seed %d, %d nodes, %s under load"
                 .formatted(run.seed(), run.nodes(), History.seconds(run.end() - run.start())));
         lines.add("Requests: " + count(history.all(Event.Request.class).stream().map(Checker::outcome)));
-        lines.add("Answers compared: "
-                + history.snapshots().stream()
-                        .mapToInt(read -> read.answers().size())
-                        .sum());
+        lines.add("Answers compared: %d, of which stopped %d and held %d"
+                .formatted(
+                        answers(history.claims()),
+                        answers(history.all(Event.StoppedRead.class)),
+                        answers(history.all(Event.HeldRead.class))));
+        lines.add("Faults that began during: "
+                + count(history.all(Event.Fault.class).stream().flatMap(fault -> underWay(fault.start()))));
         lines.add("Commands by exit code: "
                 + count(history.all(Event.Migration.class).stream()
                         .flatMap(migration -> migration.commands().stream()
@@ -69,6 +77,23 @@ public final class Checker {
                 .values()
                 .forEach(alike -> alike.stream().limit(EXAMPLES).forEach(violation -> lines.add("  " + violation)));
         return lines.toString();
+    }
+
+    private static int answers(List<? extends Claim> claims) {
+        return claims.stream().mapToInt(claim -> claim.answers().size()).sum();
+    }
+
+    /** The command that was running or had last ended, and the large copies in flight. */
+    private Stream<String> underWay(long time) {
+        Optional<String> command = history.all(Event.Migration.class).stream()
+                .filter(migration -> migration.commands().getFirst().start() <= time)
+                .reduce((_, later) -> later)
+                .map(migration -> migration.kind().name());
+        Stream<String> copies = history.all(Event.Write.class).stream()
+                .filter(write ->
+                        write.call().start() <= time && time <= write.call().end() && write.copies())
+                .map(_ -> "COPY");
+        return Stream.concat(command.stream(), copies.limit(1));
     }
 
     private String longest(String purpose, List<Service.Wait> waits) {
@@ -95,8 +120,9 @@ public final class Checker {
     }
 
     private static String outcome(Event.Request request) {
-        return (request.getClass().getSimpleName() + " " + request.call().outcome() + " "
-                        + request.call().sqlState())
+        boolean copies = request instanceof Event.Write write && write.copies();
+        return ((copies ? "Copy" : request.getClass().getSimpleName()) + " "
+                        + request.call().outcome() + " " + request.call().sqlState())
                 .strip();
     }
 

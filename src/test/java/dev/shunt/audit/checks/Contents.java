@@ -4,8 +4,8 @@ import static dev.shunt.audit.checks.Violation.Promise.NO_LOST_UPDATE;
 import static dev.shunt.audit.checks.Violation.Promise.ONE_POINT_AND_ONE_VERSION;
 
 import dev.shunt.audit.history.Call;
+import dev.shunt.audit.history.Claim;
 import dev.shunt.audit.history.Event.Point;
-import dev.shunt.audit.history.Event.Read;
 import dev.shunt.audit.history.Event.Write;
 import dev.shunt.audit.history.History;
 import dev.shunt.audit.model.Answer;
@@ -35,10 +35,10 @@ final class Contents {
     }
 
     void check(History history, Map<Integer, Graph> editions) {
-        var reads = history.snapshots().stream()
+        var reads = history.claims().stream()
                 .sorted(Comparator.comparingLong(read -> read.point().size()))
                 .toList();
-        for (Read read : reads) {
+        for (Claim read : reads) {
             Graph graph = editions.get(read.point().edition());
             if (!read.point().includes(reached)) {
                 findings.add(
@@ -63,7 +63,7 @@ final class Contents {
         reached = point;
     }
 
-    private void compare(Read read, Question question, Answer answer) {
+    private void compare(Claim read, Question question, Answer answer) {
         Answer expected = answersAtPoint.computeIfAbsent(question, _ -> oracle.answer(question.probe, question.graph));
         if (!answer.equals(expected)) {
             findings.add(

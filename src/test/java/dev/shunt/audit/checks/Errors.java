@@ -4,6 +4,7 @@ import static dev.shunt.audit.checks.Violation.Promise.CLEAR_ERRORS;
 import static dev.shunt.audit.checks.Violation.Promise.DURABLE;
 
 import dev.shunt.audit.history.Call;
+import dev.shunt.audit.history.Event.Command;
 import dev.shunt.audit.history.Event.Fault;
 import dev.shunt.audit.history.Event.Minority;
 import dev.shunt.audit.history.Event.Request;
@@ -15,14 +16,16 @@ import java.util.Set;
 /** Whether all errors are those that a client is told to expect, and a node without a majority gives them. */
 record Errors(History history, Findings findings) {
     private static final Set<String> EXPECTED = Set.of("40001", "40003", "57P03");
+    private static final String STOPPED_BESIDE_FRESH = "55000";
     private static final String DISK_FULL = "53100";
     private static final Set<String> FILLING_DISKS = Set.of("FULL_DISK", "ALL_DISKS_FULL");
 
     void check() {
         List<Call> calls =
                 history.all(Request.class).stream().map(Request::call).toList();
+        List<Command> rebuilds = history.admittedRebuilds();
         calls.stream()
-                .filter(call -> !call.done() && !call.lostItsConnection() && !isExpected(call))
+                .filter(call -> !call.done() && !call.lostItsConnection() && !isExpected(call, rebuilds))
                 .forEach(call -> findings.add(CLEAR_ERRORS, "an unexpected error " + call));
         for (Minority minority : history.all(Minority.class)) {
             for (int node : minority.nodes()) {
@@ -41,7 +44,10 @@ record Errors(History history, Findings findings) {
         }
     }
 
-    private boolean isExpected(Call call) {
+    private boolean isExpected(Call call, List<Command> rebuilds) {
+        if (STOPPED_BESIDE_FRESH.equals(call.sqlState())) {
+            return rebuilds.stream().anyMatch(rebuild -> rebuild.overlaps(call));
+        }
         if (!DISK_FULL.equals(call.sqlState())) {
             return EXPECTED.contains(call.sqlState());
         }

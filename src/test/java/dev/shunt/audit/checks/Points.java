@@ -34,9 +34,9 @@ record Points(History history, Lanes lanes, Findings findings) {
     }
 
     private void holdsItsPoint(Read read) {
-        Point last = read.points().getLast();
-        if (last.edition() != read.point().edition()
-                || !last.heads().equals(read.point().heads())) {
+        Point first = read.point();
+        if (read.points().stream()
+                .anyMatch(it -> it.edition() != first.edition() || !it.heads().equals(first.heads()))) {
             findings.add(REPEATABLE_READ, "the read " + read.call() + " moved: " + read.points());
         }
         Call call = read.call();

@@ -36,7 +36,7 @@ final class Versions {
             migration.commands().forEach(command -> editions.put(command.graph().edition(), command.graph()));
             checkExits(migration);
             migration.commands().stream()
-                    .filter(command -> command.exit() == 0)
+                    .filter(command -> command.exit() == 0 && migration.kind() != Migration.Kind.HOLD)
                     .sorted(Comparator.comparing(command -> command.graph().edition() == migration.liveAfter()))
                     .forEach(succeeded::add);
         }
@@ -46,11 +46,12 @@ final class Versions {
 
     private void checkExits(Migration migration) {
         Set<Integer> allowed = switch (migration.kind()) {
-            case APPLY, REVERT, ATTACH -> Set.of(0);
+            case APPLY, REVERT, ATTACH, HOLD, PROMOTE, DISCARD -> Set.of(0);
             case CANCEL -> Set.of(0, 4);
-            case RACE -> Set.of(0, 3);
+            case CANCELLED_REBUILD -> Set.of(0, 3, 4);
+            case RACE, REBUILD -> Set.of(0, 3);
             case FAILING_ROW -> Set.of(4);
-            case DATA_LOSS -> Set.of(3);
+            case DATA_LOSS, OVER_BUDGET, BLOCKED -> Set.of(3);
             case BAD_INPUT -> Set.of(1);
         };
         for (Command command : migration.commands()) {

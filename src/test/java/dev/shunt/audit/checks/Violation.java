@@ -14,6 +14,10 @@ public record Violation(Promise promise, String evidence) {
         AVAILABLE,
         CLEAR_ERRORS,
         COMMANDS,
+        REFUSED_MEANS_UNCHANGED,
+        ADMITTED_MEANS_FINISHED,
+        STOPPED_VIEWS,
+        HELD_VERSION,
         SELF_REPAIR
     }
 

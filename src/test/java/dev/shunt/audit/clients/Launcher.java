@@ -55,11 +55,13 @@ public record Launcher(Target target, Path folder) {
         }
     }
 
-    public Running apply(String sql) {
+    public Running apply(String sql, String... flags) {
         try {
             Path graph = Files.createTempDirectory(folder, "graph");
             Files.writeString(graph.resolve("graph.sql"), sql);
-            return start("apply", graph.toString(), "--yes", "--json");
+            var arguments = new ArrayList<>(List.of("apply", graph.toString(), "--yes", "--json"));
+            arguments.addAll(List.of(flags));
+            return start(arguments.toArray(String[]::new));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

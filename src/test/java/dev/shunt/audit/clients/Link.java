@@ -4,20 +4,30 @@ import dev.shunt.audit.history.Call;
 import dev.shunt.audit.history.Call.Outcome;
 import dev.shunt.audit.history.Recorder;
 import dev.shunt.audit.model.Answer;
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.UncheckedIOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.postgresql.PGConnection;
 
 /** One client's connection to one node, made again when it breaks. It times calls and sorts their outcomes. */
 final class Link implements AutoCloseable {
     /** Longer than any freeze, so that what a node answers on waking is recorded too. */
     private static final int TIMEOUT_SECONDS = 100;
 
+    private static final Pattern NAMED_POINT = Pattern.compile("catching up.* commit point (\\d+)");
     private static final AtomicInteger CONNECTIONS = new AtomicInteger();
 
     private final Target target;
@@ -26,6 +36,7 @@ final class Link implements AutoCloseable {
     private Connection connection;
     private int number;
     private boolean committing;
+    private OptionalLong stoppedAt = OptionalLong.empty();
 
     interface Work {
         void run() throws SQLException;
@@ -82,8 +93,42 @@ final class Link implements AutoCloseable {
                     rows.add(Answer.row(values));
                 }
             }
+            stoppedAt = namedPoint(statement.getWarnings());
         }
         return rows;
+    }
+
+    /** The commit point in the last statement's warning that a view is catching up. */
+    OptionalLong stoppedAt() {
+        return stoppedAt;
+    }
+
+    private static OptionalLong namedPoint(SQLWarning first) throws SQLException {
+        var points = new HashSet<Long>();
+        for (SQLWarning warning = first; warning != null; warning = warning.getNextWarning()) {
+            Matcher named = NAMED_POINT.matcher(warning.getMessage());
+            if (!"01U01".equals(warning.getSQLState()) || !named.find()) {
+                throw warning;
+            }
+            points.add(Long.valueOf(named.group(1)));
+        }
+        if (points.size() > 1) {
+            throw first;
+        }
+        return points.stream().mapToLong(Long::longValue).findAny();
+    }
+
+    void copy(String sql, String lines) throws SQLException {
+        try {
+            connection.unwrap(PGConnection.class).getCopyAPI().copyIn(sql, new StringReader(lines));
+ recorder.endOfACopy();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (SQLException e) {
+            // The driver may still hold the connection for the COPY, and would wait for ever to roll back.
+            close();
+            throw e;
+        }
     }
 
     private void recover() {

@@ -11,7 +11,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Two writers and two readers on every node, and one migration after another. The cluster must be empty. */
+/** Three writers and two readers on every node, and one migration after another. The cluster must be empty. */
 public final class Load {
     private static final int FIRST_ORDERS = 30_000;
     private static final int LAST_READ_PATIENCE_SECONDS = 120;
@@ -76,6 +76,9 @@ public final class Load {
             repeat(new Writer(link(node), random(), lanes)::contend);
             repeat(new Reader(link(node), random())::readBriskly);
             repeat(new Reader(link(node), random())::readSlowly);
+        }
+        for (int node = 0; node < target.size(); node++) {
+            repeat(new Writer(link(node), random(), lanes)::copy);
         }
         repeat(migrator::migrate);
     }

@@ -9,15 +9,30 @@ import dev.shunt.audit.model.Edit;
 import dev.shunt.audit.model.Graph;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Changes the graph again and again, in every way that the command line offers. */
 final class Migrator {
     private static final int UNREACHABLE = 5;
     private static final int MOST_RUNS = 10;
+    private static final Pattern REMEDY = Pattern.compile("would be admitted with (--[a-z-]+) (\\w+)");
+    private static final List<String> IMPOSSIBLE_LIMITS = List.of("--window=1s", "--max-disk=1kB");
+
+    /** The small ones stretch a rebuild, so that faults and cancels meet it halfway. */
+    private static final List<String> SHARES = List.of("--cpu-share=100%", "--cpu-share=20%", "--cpu-share=5%");
+
+    private static final List<Edit> EDITS = List.copyOf(EnumSet.complementOf(EnumSet.of(Edit.OTHER_JOIN_KEY)));
+
+    /** The other kinds only follow a hold. */
+    private static final List<Kind> OPENINGS = List.copyOf(EnumSet.range(Kind.APPLY, Kind.HOLD));
 
     private final Launcher launcher;
     private final Recorder recorder;
@@ -44,7 +59,7 @@ final class Migrator {
 
     void migrate() {
         Graph next = nextGraph();
-        Kind kind = draw(kindsLeft, Kind.values());
+        Kind kind = draw(kindsLeft, OPENINGS);
         switch (kind) {
             case APPLY -> settle(kind, apply(next, next.sql()));
             case REVERT -> applyAndRevert(next);
@@ -54,6 +69,60 @@ final class Migrator {
             case FAILING_ROW -> settle(kind, apply(next, next.failingSql()));
             case DATA_LOSS -> settle(kind, apply(next, next.sqlWithoutATable()));
             case BAD_INPUT -> settle(kind, apply(next, next.invalidSql()));
+            case REBUILD -> settle(kind, rebuild(rejoined(next), anyOf(SHARES)).join());
+            case CANCELLED_REBUILD -> rebuildAndCancel(rejoined(next));
+            case OVER_BUDGET -> exceedALimitAndTakeItsRemedy(rejoined(next));
+            case HOLD -> hold(random.nextBoolean() ? rejoined(next) : next);
+            case BLOCKED, PROMOTE, DISCARD -> throw new IllegalStateException(kind + " without a hold");
+        }
+    }
+
+    private void rebuildAndCancel(Graph next) {
+        var applying = rebuild(next, anyOf(SHARES));
+        int node = anyNode();
+        Pause.until(10, () -> applying.isDone() || launcher.target().isMigrating(node));
+        Pause.millis(random.nextInt(300));
+        launcher.target().cancel(node);
+        settle(Kind.CANCELLED_REBUILD, applying.join());
+    }
+
+    /** The remedy is a limit that the change only just fits, so a fault can make it late. It must finish all the same. */
+    private void exceedALimitAndTakeItsRemedy(Graph next) {
+        Command refused = rebuild(next, anyOf(IMPOSSIBLE_LIMITS)).join();
+        settle(Kind.OVER_BUDGET, refused);
+        Matcher remedy = REMEDY.matcher(refused.output());
+        if (remedy.find()) {
+            Graph again = new Graph(++editions, next.edits());
+            settle(
+                    Kind.REBUILD,
+                    rebuild(again, remedy.group(1) + "=" + remedy.group(2)).join());
+        }
+    }
+
+    private CompletableFuture<Command> rebuild(Graph graph, String limit) {
+        return random.nextInt(3) == 0
+                ? inBackground(graph, "--allow-rebuild", "--full-refresh", limit)
+                : inBackground(graph, "--allow-rebuild", limit);
+    }
+
+    private void hold(Graph next) {
+        Command hold = apply(next, next.sql(), "--hold", "--allow-rebuild");
+        settle(Kind.HOLD, hold);
+        if (hold.exit() != 0) {
+            return;
+        }
+        Graph other = nextGraph();
+        settle(Kind.BLOCKED, apply(other, other.sql()));
+        for (int reads = 3 + random.nextInt(10); reads > 0; reads--) {
+            if (read(Reader::readHeld).isEmpty()) {
+                break;
+            }
+            Pause.millis(random.nextInt(500));
+        }
+        if (random.nextInt(3) == 0) {
+            settle(Kind.DISCARD, persist(live, recorder.now(), () -> launcher.start("cancel", "--json")));
+        } else {
+            settle(Kind.PROMOTE, persist(next, recorder.now(), () -> launcher.start("promote", "--json")));
         }
     }
 
@@ -93,12 +162,12 @@ final class Migrator {
         settle(Kind.RACE, first.join(), second.join());
     }
 
-    private CompletableFuture<Command> inBackground(Graph graph) {
-        return CompletableFuture.supplyAsync(() -> apply(graph, graph.sql()), Thread::startVirtualThread);
+    private CompletableFuture<Command> inBackground(Graph graph, String... flags) {
+        return CompletableFuture.supplyAsync(() -> apply(graph, graph.sql(), flags), Thread::startVirtualThread);
     }
 
-    private Command apply(Graph graph, String sql) {
-        return persist(graph, recorder.now(), () -> launcher.apply(sql));
+    private Command apply(Graph graph, String sql, String... flags) {
+        return persist(graph, recorder.now(), () -> launcher.apply(sql, flags));
     }
 
     private Command persist(Graph graph, long start, Supplier<Launcher.Running> command) {
@@ -113,31 +182,53 @@ final class Migrator {
     }
 
     private void settle(Kind kind, Command... commands) {
-        int edition = liveEdition();
+        int edition =
+                read(Reader::inOneStatement).map(read -> read.point().edition()).orElse(0);
         for (Command command : commands) {
             if (command.graph().edition() == edition) {
                 live = command.graph();
             }
         }
-        recorder.add(new Migration(kind, List.of(commands), edition));
+        recorder.add(new Migration(
+                kind, List.of(commands), edition, ask(Migrator::newestMigration).orElse(0L)));
     }
 
-    private int liveEdition() {
-        var reads = new ArrayList<Read>();
-        boolean answered = Pause.until(300, () -> {
+    /** Asks any node that is up until one answers. */
+    private <T> Optional<T> ask(Function<Link, Optional<T>> question) {
+        var answers = new ArrayList<T>();
+        Pause.until(300, () -> {
             int node = anyNode();
             if (launcher.target().status(node).isPresent()) {
                 try (var link = new Link(launcher.target(), node, recorder)) {
-                    reads.add(new Reader(link, random).inOneStatement());
+                    question.apply(link).ifPresent(answers::add);
                 }
             }
-            return !reads.isEmpty() && reads.getLast().call().done();
+            return !answers.isEmpty();
         });
-        return answered ? reads.getLast().point().edition() : 0;
+        return answers.stream().findAny();
+    }
+
+    private Optional<Read> read(Function<Reader, Read> how) {
+        return ask(link -> Optional.of(how.apply(new Reader(link, random)))
+                .filter(read -> read.call().done()));
+    }
+
+    private static Optional<Long> newestMigration(Link link) {
+        var rows = new ArrayList<String>();
+        link.call(() -> rows.addAll(link.run("SELECT max(id) FROM shunt.migrations")));
+        return rows.stream().map(Long::valueOf).findAny();
     }
 
     private Graph nextGraph() {
-        return live.toggled(draw(editsLeft, Edit.values()), ++editions);
+        return live.toggled(draw(editsLeft, EDITS), ++editions);
+    }
+
+    private static Graph rejoined(Graph graph) {
+        return graph.toggled(Edit.OTHER_JOIN_KEY, graph.edition());
+    }
+
+    private String anyOf(List<String> flags) {
+        return flags.get(random.nextInt(flags.size()));
     }
 
     private int anyNode() {
@@ -145,9 +236,9 @@ final class Migrator {
     }
 
     /** As from a deck of cards, so that even a short run meets every one. */
-    private <T> T draw(List<T> deck, T[] all) {
+    private <T> T draw(List<T> deck, List<T> all) {
         if (deck.isEmpty()) {
-            deck.addAll(List.of(all));
+            deck.addAll(all);
             Collections.shuffle(deck, random);
         }
         return deck.removeLast();

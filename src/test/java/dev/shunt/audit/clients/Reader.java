@@ -1,13 +1,16 @@
 package dev.shunt.audit.clients;
 
 import dev.shunt.audit.history.Call;
+import dev.shunt.audit.history.Event.HeldRead;
 import dev.shunt.audit.history.Event.Point;
 import dev.shunt.audit.history.Event.Read;
+import dev.shunt.audit.history.Event.StoppedRead;
 import dev.shunt.audit.model.Answer;
 import dev.shunt.audit.model.Probe;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -15,6 +18,8 @@ import java.util.Random;
 /** Reads several views together with the point that they must agree with. */
 final class Reader {
     private static final String POINT = "SELECT lane, seq, edition FROM point";
+    private static final String WITNESS = "SELECT lane, seq, edition FROM witness WHERE lane >= 0";
+    private static final String BEGIN = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 
     /** Only views whose columns are the same in every edition. */
     private static final String ONE_STATEMENT = """
@@ -64,22 +69,50 @@ final class Reader {
         return record(new Read(call, false, points, answers));
     }
 
+    /** Reads the held version and the live one in one snapshot. */
+    Read readHeld() {
+        var points = new ArrayList<Point>();
+        var held = new ArrayList<Point>();
+        var answers = new EnumMap<Probe, Answer>(Probe.class);
+        Call call = link.call(() -> {
+            link.run(BEGIN);
+            points.add(point(link.run(POINT)));
+            held.add(point(link.run("SELECT lane, seq, edition FROM held.point")));
+            for (Probe probe : someProbes(random.nextInt(4) == 0)) {
+                answers.put(probe, Answer.of(link.run(probe.sql("held."))));
+            }
+            link.run("COMMIT");
+        });
+        held.forEach(point -> link.recorder().add(new HeldRead(call, points.getFirst(), point, answers)));
+        return record(new Read(call, false, points, Map.of()));
+    }
+
     private Read inOneTransaction(List<Probe> probes, boolean flush, int pauseMillis) {
         var points = new ArrayList<Point>();
         var answers = new EnumMap<Probe, Answer>(Probe.class);
+        var stoppedAnswers = new EnumMap<Probe, Answer>(Probe.class);
+        var named = new HashSet<Long>();
+        var witnessed = new ArrayList<Point>();
         Call call = link.call(() -> {
             if (flush) {
                 link.run("FLUSH");
             }
-            link.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+            link.run(BEGIN);
             points.add(point(link.run(POINT)));
+            witnessed.add(point(link.run(WITNESS)));
+            link.stoppedAt().ifPresentOrElse(named::add, () -> points.addAll(witnessed));
             Pause.millis(pauseMillis);
             for (Probe probe : probes) {
-                answers.put(probe, Answer.of(link.run(probe.sql())));
+                Answer answer = Answer.of(link.run(probe.sql("")));
+                link.stoppedAt().ifPresent(named::add);
+                (link.stoppedAt().isPresent() ? stoppedAnswers : answers).put(probe, answer);
             }
             points.add(point(link.run(POINT)));
             link.run("COMMIT");
         });
+        if (!named.isEmpty()) {
+            link.recorder().add(new StoppedRead(call, points.getFirst(), witnessed.getFirst(), named, stoppedAnswers));
+        }
         return record(new Read(call, flush, points, answers));
     }
 

@@ -4,6 +4,7 @@ import dev.shunt.audit.history.Call;
 import dev.shunt.audit.history.Event;
 import dev.shunt.audit.model.Change;
 import dev.shunt.audit.model.Graph;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -16,6 +17,7 @@ final class Writer {
     private static final int ACCOUNTS_PER_LANE = 16;
     private static final int ORDERS_PER_LANE = 400;
     private static final long ORDER_IDS_PER_LANE = 1_000_000;
+    private static final int MOST_REPEATED_LINES = 30_000;
     private static final int LOAD_BATCH = 1000;
     private static final List<String> REGIONS = List.of("north", "south", "east", "west", "isles", "Abroad");
 
@@ -59,6 +61,22 @@ final class Writer {
         Pause.millis(random.nextInt(30));
     }
 
+    /** Small changes to the same keys come before and after the COPY, in its own transaction and in the next. */
+    void copy() {
+        List<Change> changes = someChanges();
+        changes.add(new Change.CopyOrders(
+                lane * ORDER_IDS_PER_LANE,
+                Change.CopyOrders.KEYS + skewed(MOST_REPEATED_LINES),
+                lanes.get() * ACCOUNTS_PER_LANE,
+                random.nextLong()));
+        changes.addAll(someChanges());
+        if (commit(changes).done() && random.nextBoolean()) {
+            reader.inOneStatement();
+        }
+        commit(someChanges());
+        Pause.millis(random.nextInt(5000));
+    }
+
     /** Fights the other nodes for the same few rows, so that conflicts are common. */
     void contend() {
         if (random.nextBoolean()) {
@@ -80,11 +98,8 @@ final class Writer {
 
     private Call commit(List<Change> changes) {
         seq++;
-        var statements = new StringJoiner(";").add("BEGIN").add("INSERT INTO heads VALUES (" + lane + ", " + seq + ")");
-        changes.forEach(change -> statements.add(change.sql()));
-        statements.add("INSERT INTO receipts VALUES (" + lane + ", " + seq + ")");
         Call call = link.call(() -> {
-            link.run(statements.toString());
+            send(changes);
             link.commit("COMMIT");
         });
         link.recorder().add(new Event.Write(call, lane, seq, changes));
@@ -93,6 +108,22 @@ final class Writer {
             seq = 0;
         }
         return call;
+    }
+
+    private void send(List<Change> changes) throws SQLException {
+        var statements = new StringJoiner(";").add("BEGIN").add("INSERT INTO heads VALUES (" + lane + ", " + seq + ")");
+        for (Change change : changes) {
+            if (change instanceof Change.CopyOrders copy) {
+                link.run(statements.toString());
+                link.copy(copy.sql(), copy.csv());
+                statements = new StringJoiner(";");
+            } else {
+                statements.add(change.sql());
+            }
+        }
+        link.run(statements
+                .add("INSERT INTO receipts VALUES (" + lane + ", " + seq + ")")
+                .toString());
     }
 
     private List<Change> someChanges() {

@@ -37,7 +37,7 @@ class RepeatedCommandsIT {
     void startWithTheFirstGraph() throws IOException, SQLException {
         recorder = new Recorder(folder.resolve("record.jsonl"));
         fleet = new Fleet(folder, 3, 3);
-        stage = new Stage(fleet, recorder, new Random(0));
+        stage = new Stage(fleet, recorder, new Random(0), List.of(Aim.MIGRATION));
         stage.startCluster(List.of());
         succeeds(through(0).apply(Graph.FIRST.sql()));
         try (Connection connection = fleet.target().connect(0, 30);

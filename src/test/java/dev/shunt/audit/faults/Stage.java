@@ -12,7 +12,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /** What all faults share: choosing a victim and a moment, recording who is excused, and waiting for the repair. */
-public record Stage(Fleet fleet, Recorder recorder, Random random) {
+public record Stage(Fleet fleet, Recorder recorder, Random random, List<Aim> aims) {
     private static final int REPAIR_SECONDS = 120;
 
     /** Ample for the 12 s after which a node gives up looking for a coordinator. */
@@ -43,10 +43,11 @@ public record Stage(Fleet fleet, Recorder recorder, Random random) {
     /** Excuses the victims from the start of the harm until the cluster says that it is healthy. */
     void strike(String name, Set<Integer> victims, Runnable harmAndUndo) {
         int witness = coordinator();
-        boolean midMigration = Pause.until(6, () -> fleet.target().isMigrating(witness));
-        Pause.millis(random.nextInt(150));
+        Aim aim = aims.size() == 1 ? aims.getFirst() : aims.get(random.nextInt(aims.size()));
+        boolean met = aim.await(this, witness);
+        Pause.millis(random.nextInt(aim.spreadMillis()));
         recorder.announce("%s %s; the coordinator is %d%s"
-                .formatted(name, victims, witness, midMigration ? ", and migrating" : ""));
+                .formatted(name, victims, witness, met ? "; amid a " + aim : ""));
         long start = recorder.now();
         harmAndUndo.run();
         recorder.announce("undone");

@@ -20,17 +20,32 @@ public sealed interface Event {
      * A transaction. A lane is a series of them, one at a time, over keys that no other lane writes; it ends with the
      * first whose outcome is unknown. Each also stores its {@code seq} as the lane's head, and adds a receipt.
      */
-    record Write(Call call, int lane, int seq, List<Change> changes) implements Request {}
+    record Write(Call call, int lane, int seq, List<Change> changes) implements Request {
+        public boolean copies() {
+            return changes.stream().anyMatch(Change.CopyOrders.class::isInstance);
+        }
+    }
 
     /** An increment that is its own transaction, and the value that it returned. */
     record Ticket(Call call, long number) implements Request {}
 
     /** One snapshot. If it failed, this holds what came back before. A flushed read came after {@code FLUSH}. */
-    record Read(Call call, boolean flushed, List<Point> points, Map<Probe, Answer> answers) implements Request {
+    record Read(Call call, boolean flushed, List<Point> points, Map<Probe, Answer> answers) implements Request, Claim {
+        @Override
         public Point point() {
             return points.getFirst();
         }
     }
+
+    /**
+     * The answers of a read that came with the warning 01U01, and the commit points that the warnings named. The point is
+     * what {@code witness} showed, and {@code fresh} is that of the rest of the read.
+     */
+    record StoppedRead(Call call, Point fresh, Point point, Set<Long> named, Map<Probe, Answer> answers)
+            implements Event, Claim {}
+
+    /** What a read found in the schema {@code held}, and its point outside it. */
+    record HeldRead(Call call, Point live, Point point, Map<Probe, Answer> answers) implements Event, Claim {}
 
     /** The heads of all lanes. They determine the base tables, as the edition determines the views. */
     record Point(long seenAt, int edition, Map<Integer, Integer> heads) {
@@ -47,8 +62,8 @@ public sealed interface Event {
         }
     }
 
-    /** Commands that overlapped, and the edition that was live once they had all ended. */
-    record Migration(Kind kind, List<Command> commands, int liveAfter) implements Event {
+    /** Commands that overlapped, and then the live edition and the number of the cluster's newest migration. */
+    record Migration(Kind kind, List<Command> commands, int liveAfter, long newestAfter) implements Event {
         public enum Kind {
             APPLY,
             REVERT,
@@ -59,12 +74,29 @@ public sealed interface Event {
             RACE,
             FAILING_ROW,
             DATA_LOSS,
-            BAD_INPUT
+            BAD_INPUT,
+            /** With limits that it may or may not fit. */
+            REBUILD,
+            CANCELLED_REBUILD,
+            /** A rebuild with a limit that it cannot fit. */
+            OVER_BUDGET,
+            HOLD,
+            /** Another graph, during a hold. */
+            BLOCKED,
+            PROMOTE,
+            /** The cancel that ends a hold. It asks for the graph that is live. */
+            DISCARD
         }
     }
 
     /** A command that asked for a graph. It was run again for as long as it said that the cluster was out of reach. */
-    record Command(Graph graph, long start, long end, int runs, int exit, String output) {}
+    record Command(Graph graph, long start, long end, int runs, int exit, String output) {
+        public static final int REFUSED = 3;
+
+        public boolean overlaps(Call call) {
+            return start <= call.end() && call.start() <= end;
+        }
+    }
 
     /** A time in which these nodes owe no service. The others do. */
     record Fault(String name, long start, long end, Set<Integer> nodes) implements Event {}

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** The events of one run, in the order in which they ended. */
 public record History(List<Event> events) {
@@ -38,6 +39,27 @@ public record History(List<Event> events) {
     public List<Event.Read> snapshots() {
         return all(Event.Read.class).stream()
                 .filter(read -> !read.points().isEmpty())
+                .toList();
+    }
+
+    public List<Claim> claims() {
+        return Stream.of(snapshots(), all(Event.StoppedRead.class), all(Event.HeldRead.class))
+                .<Claim>flatMap(List::stream)
+                .toList();
+    }
+
+    /** The commands of these kinds. */
+    public List<Event.Command> commands(Event.Migration.Kind... kinds) {
+        return all(Event.Migration.class).stream()
+                .filter(migration -> List.of(kinds).contains(migration.kind()))
+                .flatMap(migration -> migration.commands().stream())
+                .toList();
+    }
+
+    /** The only times in which views may stand still: from the start of a rebuild that was admitted to its end. */
+    public List<Event.Command> admittedRebuilds() {
+        return commands(Event.Migration.Kind.REBUILD, Event.Migration.Kind.CANCELLED_REBUILD).stream()
+                .filter(command -> command.exit() != Event.Command.REFUSED)
                 .toList();
     }
 

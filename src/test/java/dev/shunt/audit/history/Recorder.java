@@ -1,5 +1,8 @@
 package dev.shunt.audit.history;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -11,6 +14,7 @@ import java.time.Instant;
 public final class Recorder implements AutoCloseable {
     private final long origin = System.nanoTime();
     private final Writer file;
+    private final AtomicReference<CompletableFuture<Boolean>> nextEndOfACopy = new AtomicReference<>(new CompletableFuture<>());
     private volatile long newestAcknowledgedStart;
 
     public Recorder(Path path) throws IOException {
@@ -36,6 +40,15 @@ public final class Recorder implements AutoCloseable {
 
     public boolean acknowledgedAWriteBegunAfter(long time) {
         return newestAcknowledgedStart > time;
+    }
+
+    /** All its lines are sent, and its commit is next. */
+    public void endOfACopy() {
+        nextEndOfACopy.getAndSet(new CompletableFuture<>()).complete(true);
+    }
+
+    public boolean awaitTheEndOfACopy(int seconds) {
+        return nextEndOfACopy.get().copy().completeOnTimeout(false, seconds, TimeUnit.SECONDS).join();
     }
 
     public void complain(String text) {

@@ -6,5 +6,7 @@ public enum Edit {
     NEW_AGGREGATE,
     COARSER_GROUPING,
     NARROWER_FILTER,
-    OUTER_JOIN
+    OUTER_JOIN,
+    /** No state can be patched for this one, so it makes a rebuild where that is allowed. */
+    OTHER_JOIN_KEY
 }

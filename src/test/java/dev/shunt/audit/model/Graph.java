@@ -3,7 +3,10 @@ package dev.shunt.audit.model;
 import java.util.EnumSet;
 import java.util.Set;
 
-/** One version of the definitions. The view {@code point} shows the edition, so that a read names its own version. */
+/**
+ * One version of the definitions. The view {@code point} shows the edition, so that a read names its own version.
+ * {@code witness} shows the same from below all views that a rebuild can stop, so it stops with them and says where.
+ */
 public record Graph(int edition, Set<Edit> edits) {
     public static final Graph FIRST = new Graph(1, Set.of());
 
@@ -20,7 +23,7 @@ public record Graph(int edition, Set<Edit> edits) {
             CREATE TABLE tickets (id INT PRIMARY KEY, drawn BIGINT NOT NULL);
             CREATE TABLE accounts (id BIGINT PRIMARY KEY, region TEXT NOT NULL, tier INT NOT NULL);
             CREATE TABLE orders (id BIGINT PRIMARY KEY, account BIGINT NOT NULL, day INT NOT NULL,
-                status TEXT NOT NULL, quantity INT NOT NULL, amount BIGINT);
+                status TEXT NOT NULL, quantity INT NOT NULL, amount BIGINT, note TEXT);
             """;
 
     private static final String VIEWS = """
@@ -32,13 +35,16 @@ public record Graph(int edition, Set<Edit> edits) {
             CREATE MATERIALIZED VIEW by_account AS
                 SELECT account, COUNT(*) AS orders, MIN(amount) AS smallest FROM kept GROUP BY account;
             CREATE MATERIALIZED VIEW placed AS
-                SELECT k.id, a.region, a.tier, k.day, k.amount FROM kept k {join} accounts a ON a.id = k.account;
+                SELECT k.id, a.region, a.tier, k.day, k.amount FROM kept k {join} accounts a ON a.id = k.account{shift};
             CREATE MATERIALIZED VIEW daily AS
                 SELECT region, day{tier}, COUNT(*) AS orders, SUM(amount) AS amount{aggregate}
                 FROM placed GROUP BY region, day{tier};
             CREATE MATERIALIZED VIEW regional AS
                 SELECT region, SUM(orders) AS orders, COUNT(*) AS cells FROM daily GROUP BY region;
             CREATE MATERIALIZED VIEW leaders AS SELECT region, orders FROM regional ORDER BY orders DESC, region LIMIT 3;
+            CREATE MATERIALIZED VIEW marks AS SELECT lane, MAX(seq) AS seq FROM receipts GROUP BY lane;
+            CREATE MATERIALIZED VIEW witness AS SELECT lane, seq, {edition} AS edition FROM marks
+                UNION ALL SELECT -1, 0, 0 FROM leaders UNION ALL SELECT -1, 0, 0 FROM by_account;
             """;
 
     public boolean has(Edit edit) {
@@ -64,6 +70,7 @@ public record Graph(int edition, Set<Edit> edits) {
                         .replace("{column}", has(Edit.COMPUTED_COLUMN) ? ", quantity > 4 AS bulky" : "")
                         .replace("{filter}", has(Edit.NARROWER_FILTER) ? " AND quantity > 2" : "")
                         .replace("{join}", has(Edit.OUTER_JOIN) ? "LEFT JOIN" : "JOIN")
+                        .replace("{shift}", has(Edit.OTHER_JOIN_KEY) ? " + 1" : "")
                         .replace("{tier}", has(Edit.COARSER_GROUPING) ? "" : ", tier")
                         .replace("{aggregate}", has(Edit.NEW_AGGREGATE) ? ", MAX(amount) AS largest" : "");
     }

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 /** Holds the base tables, and computes any view from nothing with plain loops. */
 public final class Oracle {
     private final Map<Long, PutOrder> orders = new HashMap<>();
+    private final Map<Long, String> notes = new HashMap<>();
     private final Map<Long, PutAccount> accounts = new HashMap<>();
     private final Map<Integer, Long> counters = new HashMap<>();
     private final Map<Integer, LongSummaryStatistics> receipts = new HashMap<>();
@@ -45,7 +46,9 @@ public final class Oracle {
         receipts.computeIfAbsent(lane, _ -> new LongSummaryStatistics()).accept(seq);
         for (Change change : changes) {
             switch (change) {
-                case PutOrder order -> orders.put(order.id(), order);
+                case PutOrder order -> put(order, null);
+                case Change.CopyOrders copy ->
+                    copy.orders().forEach(order -> put(order, Change.CopyOrders.note(order)));
                 case Change.DeleteOrder(long id) -> orders.remove(id);
                 case PutAccount account -> accounts.put(account.id(), account);
                 case Change.DeleteAccount(long id) -> accounts.remove(id);
@@ -53,6 +56,11 @@ public final class Oracle {
                 case Change.Increment(int id) -> counters.merge(id, 1L, Long::sum);
             }
         }
+    }
+
+    private void put(PutOrder order, String note) {
+        orders.put(order.id(), order);
+        notes.put(order.id(), note);
     }
 
     public Answer answer(Probe probe, Graph graph) {
@@ -65,7 +73,10 @@ public final class Oracle {
             case COUNTERS -> each(counters, (id, total) -> row(id, total));
             case ACCOUNTS -> each(accounts, (id, account) -> row(id, account.region(), account.tier()));
             case ORDERS ->
-                each(orders, (id, it) -> row(id, it.account(), it.day(), it.status(), it.quantity(), it.amount()));
+                each(
+                        orders,
+                        (id, it) -> row(
+                                id, it.account(), it.day(), it.status(), it.quantity(), it.amount(), notes.get(id)));
             case KEPT -> kept(graph).map(order -> keptRow(order, graph));
             case BY_ACCOUNT -> byAccount(kept(graph));
             case BUSIEST_ACCOUNT -> byAccount(kept(graph).filter(order -> order.account() == Probe.BUSIEST));
@@ -103,8 +114,9 @@ public final class Oracle {
 
     private Stream<Placed> placed(Graph graph) {
         boolean outer = graph.has(Edit.OUTER_JOIN);
+        int shift = graph.has(Edit.OTHER_JOIN_KEY) ? 1 : 0;
         return kept(graph).mapMulti((order, results) -> {
-            PutAccount account = accounts.get(order.account());
+            PutAccount account = accounts.get(order.account() + shift);
             if (account != null) {
                 results.accept(new Placed(order, account.region(), account.tier()));
             } else if (outer) {

@@ -19,10 +19,13 @@ public enum Probe {
 
     static final long BUSIEST = 16;
 
-    public String sql() {
-        return this == BUSIEST_ACCOUNT
-                ? "SELECT * FROM by_account WHERE account = " + BUSIEST
-                : "SELECT * FROM " + name().toLowerCase(Locale.ROOT);
+    public String relation() {
+        return this == BUSIEST_ACCOUNT ? "by_account" : name().toLowerCase(Locale.ROOT);
+    }
+
+    /** The prefix is empty, or a schema and its dot. */
+    public String sql(String prefix) {
+        return "SELECT * FROM " + prefix + relation() + (this == BUSIEST_ACCOUNT ? " WHERE account = " + BUSIEST : "");
     }
 
     public boolean hasARowPerOrder() {
