@@ -17,6 +17,8 @@ enum Change {
     METADATA(Feature.DOUBLED_COUNT, "by_customer", ChangeClass.METADATA, List.of()),
     IN_PLACE(Feature.LARGEST_AMOUNT, "by_customer", ChangeClass.BACKFILL, List.of("orders")),
     ROLL_UP(Feature.COARSE_SPREAD, "spread", ChangeClass.BACKFILL, List.of("spread")),
+    /** The same on shards of the usual speed, where it may be over before any checkpoint. */
+    QUICK_ROLL_UP(Feature.COARSE_SPREAD, "spread", ChangeClass.BACKFILL, List.of("spread")),
     FORK(Feature.HIGHER_FLOOR, "by_customer", ChangeClass.BACKFILL, List.of("orders")),
     GREEN(Feature.OTHER_KEY, "by_customer", ChangeClass.GREEN, List.of("orders")),
     REBUILD(Feature.OTHER_KEY, "by_customer", ChangeClass.REBUILD, List.of("orders")),
@@ -55,6 +57,13 @@ enum Change {
                 switch (this) {
                     case METADATA ->
                         EnumSet.of(MigrationStep.BEGIN, MigrationStep.SWAP, MigrationStep.ADOPT, MigrationStep.PUBLISH);
+                    case QUICK_ROLL_UP ->
+                        EnumSet.of(
+                                MigrationStep.BEGIN,
+                                MigrationStep.RECORD_FILLED,
+                                MigrationStep.SWAP,
+                                MigrationStep.ADOPT,
+                                MigrationStep.PUBLISH);
                     case FAILING -> EnumSet.of(MigrationStep.ROLL_BACK, MigrationStep.FREE);
                     case IN_PLACE, ROLL_UP, FORK, GREEN, REBUILD ->
                         EnumSet.range(MigrationStep.BEGIN, MigrationStep.PUBLISH);

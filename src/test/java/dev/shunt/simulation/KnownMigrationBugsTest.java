@@ -271,8 +271,12 @@ class KnownMigrationBugsTest {
     private void migrateThrough(Definition target, MigrationStep step, Consumer<Ambush.Caught> strike) {
         CompletableFuture<Void> struck = rehearsal.ambush(step, Ambush.Moment.AFTER, strike);
         assertThat(rehearsal.migrate(target).phase()).isEqualTo(Phase.DONE);
-        rehearsal.finish();
+        if (step == MigrationStep.ADOPT) {
+            // A swap can end its migration before the workers hear of it.
+            rehearsal.await(struck);
+        }
         assertThat(struck).isDone();
+        rehearsal.finish();
     }
 
     private void restartAll() {

@@ -34,6 +34,7 @@ final class Rehearsal implements Observer {
     final SimulatedCluster cluster;
 
     private Optional<Migration> migration = Optional.empty();
+    private boolean calm;
 
     Rehearsal(long seed) {
         this(seed, Setup.steady(), Definition.PLAIN);
@@ -78,7 +79,11 @@ final class Rehearsal implements Observer {
     /** A scan or a cut is struck only once a checkpoint holds part of the fills, so that there is work to keep. */
     CompletableFuture<Void> ambush(MigrationStep step, Ambush.Moment moment, Consumer<Ambush.Caught> strike) {
         var sprung = new CompletableFuture<Void>();
-        Runnable lay = () -> Ambush.lay(cluster, step, moment, strike.andThen(_ -> sprung.complete(null)));
+        Runnable lay = () -> Ambush.lay(cluster, step, moment, caught -> {
+            world.check(!calm, "%s came only once the traffic had stopped", step);
+            strike.accept(caught);
+            sprung.complete(null);
+        });
         if (step == MigrationStep.SCAN || step == MigrationStep.CUT) {
             Ambush.lay(cluster, MigrationStep.RECORD_PROGRESS, Ambush.Moment.AFTER, _ -> lay.run());
         } else {
@@ -133,7 +138,9 @@ final class Rehearsal implements Observer {
     /** Lets what was staged play out under traffic, and then holds the cluster to the calm's checks. */
     void finish() {
         world.runFor(ABSENCE.plusSeconds(3));
+        calm = true;
         Calm.settle(cluster, CompletableFuture.completedFuture(null));
+        calm = false;
         assertThat(cluster.audits.writes().longestUnseen()).isLessThan(FRESHNESS);
     }
 
