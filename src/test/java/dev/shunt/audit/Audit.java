@@ -1,10 +1,10 @@
 package dev.shunt.audit;
 
-import dev.shunt.audit.faults.Aim;
 import dev.shunt.audit.checks.Checker;
 import dev.shunt.audit.clients.Load;
 import dev.shunt.audit.clients.Pause;
 import dev.shunt.audit.clients.Target;
+import dev.shunt.audit.faults.Aim;
 import dev.shunt.audit.faults.Fault;
 import dev.shunt.audit.faults.Fleet;
 import dev.shunt.audit.faults.Stage;
@@ -42,7 +42,12 @@ public final class Audit {
             @Option(names = "--nodes", defaultValue = "3") int nodes,
             @Option(names = "--hosts", description = "The default is one for each node.") Integer hosts,
             @Option(names = "--seed", required = true) long seed,
-            @Option(names = "--aim", split = ",", defaultValue = "migration", description = "What each fault waits for, drawn from these: ${COMPLETION-CANDIDATES}") List<Aim> aims,
+            @Option(
+                            names = "--aim",
+                            split = ",",
+                            defaultValue = "migration",
+                            description = "What each fault waits for, drawn from these: ${COMPLETION-CANDIDATES}")
+                    List<Aim> aims,
             @Parameters(paramLabel = "FAULT", arity = "1..*", description = "${COMPLETION-CANDIDATES}")
                     List<Fault> faults)
             throws IOException {
@@ -70,7 +75,8 @@ public final class Audit {
                 .collect(Collectors.toSet());
         try (var recorder = new Recorder(record)) {
             recorder.add(new Event.Fault("from outside", 0, Long.MAX_VALUE, excused));
-            new Load(target, recorder, seed).during(Path.of(record + ".commands"), () -> Pause.seconds(seconds));
+            new Load(target, recorder, seed, /* hugeCopies= */ true)
+                    .during(Path.of(record + ".commands"), () -> Pause.seconds(seconds));
         }
         return check(record);
     }
@@ -82,14 +88,16 @@ public final class Audit {
         return checker.violations().isEmpty() ? 0 : 1;
     }
 
-    static Path recordLocally(Path folder, int nodes, int hosts, long seed, List<Aim> aims, List<Fault> faults) throws IOException {
+    static Path recordLocally(Path folder, int nodes, int hosts, long seed, List<Aim> aims, List<Fault> faults)
+            throws IOException {
         Files.createDirectories(folder.toAbsolutePath().getParent());
         Path record = Files.createDirectory(folder).resolve("record.jsonl");
         try (var recorder = new Recorder(record);
                 var fleet = new Fleet(folder, nodes, hosts)) {
             var stage = new Stage(fleet, recorder, new Random(seed), aims);
             stage.startCluster(faults);
-            new Load(fleet.target(), recorder, seed).during(folder.resolve("commands"), () -> stage.play(faults));
+            new Load(fleet.target(), recorder, seed, aims.contains(Aim.COPY))
+                    .during(folder.resolve("commands"), () -> stage.play(faults));
         }
         return record;
     }

@@ -1,9 +1,9 @@
 package dev.shunt.audit;
 
-import dev.shunt.audit.faults.Aim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.audit.checks.Checker;
+import dev.shunt.audit.faults.Aim;
 import dev.shunt.audit.faults.Fault;
 import dev.shunt.audit.history.Event;
 import dev.shunt.audit.history.History;

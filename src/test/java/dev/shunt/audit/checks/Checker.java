@@ -58,6 +58,10 @@ public final class Checker {
                         answers(history.claims()),
                         answers(history.all(Event.StoppedRead.class)),
                         answers(history.all(Event.HeldRead.class))));
+        lines.add("Backups compared: "
+                + history.snapshots().stream()
+                        .filter(read -> read.call().node() < 0)
+                        .count());
         lines.add("Faults that began during: "
                 + count(history.all(Event.Fault.class).stream().flatMap(fault -> underWay(fault.start()))));
         lines.add("Commands by exit code: "

@@ -121,7 +121,7 @@ final class Link implements AutoCloseable {
     void copy(String sql, String lines) throws SQLException {
         try {
             connection.unwrap(PGConnection.class).getCopyAPI().copyIn(sql, new StringReader(lines));
- recorder.endOfACopy();
+            recorder.endOfACopy();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } catch (SQLException e) {

@@ -11,7 +11,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Three writers and two readers on every node, and one migration after another. The cluster must be empty. */
+/** Three writers and two readers on every node, one migration after another, and backups. The cluster must be empty. */
 public final class Load {
     private static final int FIRST_ORDERS = 30_000;
     private static final int LAST_READ_PATIENCE_SECONDS = 120;
@@ -19,13 +19,15 @@ public final class Load {
     private final Target target;
     private final Recorder recorder;
     private final long seed;
+    private final boolean hugeCopies;
     private final Random seeds;
     private final AtomicInteger lanes = new AtomicInteger();
     private final List<Link> links = new ArrayList<>();
     private final List<CompletableFuture<Void>> clients = new ArrayList<>();
     private volatile boolean running = true;
 
-    public Load(Target target, Recorder recorder, long seed) {
+    public Load(Target target, Recorder recorder, long seed, boolean hugeCopies) {
+        this.hugeCopies = hugeCopies;
         this.target = target;
         this.recorder = recorder;
         this.seed = seed;
@@ -39,6 +41,7 @@ public final class Load {
         try {
             migrator.create(this::loadFirstRows);
             startClients(migrator);
+            repeat(new Archivist(launcher, recorder, random())::backUp);
             long start = recorder.now();
             recorder.announce("the load is running");
             faults.run();
@@ -78,7 +81,8 @@ public final class Load {
             repeat(new Reader(link(node), random())::readSlowly);
         }
         for (int node = 0; node < target.size(); node++) {
-            repeat(new Writer(link(node), random(), lanes)::copy);
+            var writer = new Writer(link(node), random(), lanes);
+            repeat(() -> writer.copy(hugeCopies));
         }
         repeat(migrator::migrate);
     }

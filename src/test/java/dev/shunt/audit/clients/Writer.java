@@ -62,11 +62,12 @@ final class Writer {
     }
 
     /** Small changes to the same keys come before and after the COPY, in its own transaction and in the next. */
-    void copy() {
+    void copy(boolean sometimesHuge) {
+        int lines = sometimesHuge && random.nextInt(20) == 0 ? Change.CopyOrders.HUGE : Change.CopyOrders.KEYS;
         List<Change> changes = someChanges();
         changes.add(new Change.CopyOrders(
                 lane * ORDER_IDS_PER_LANE,
-                Change.CopyOrders.KEYS + skewed(MOST_REPEATED_LINES),
+                lines + skewed(MOST_REPEATED_LINES),
                 lanes.get() * ACCOUNTS_PER_LANE,
                 random.nextLong()));
         changes.addAll(someChanges());

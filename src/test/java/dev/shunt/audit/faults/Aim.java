@@ -9,7 +9,7 @@ public enum Aim {
     MIGRATION,
     REBUILD,
     HOLD,
-    /** The commit of a large one. */
+    /** The commit of a large one. With this aim some are huge, which takes more than two cores. */
     COPY;
 
     private static final int COMMON_SECONDS = 6;
@@ -18,9 +18,14 @@ public enum Aim {
     /** Says whether it came in time. */
     boolean await(Stage stage, int witness) {
         return switch (this) {
-            case MIGRATION -> Pause.until(COMMON_SECONDS, () -> stage.fleet().target().isMigrating(witness));
+            case MIGRATION ->
+                Pause.until(COMMON_SECONDS, () -> stage.fleet().target().isMigrating(witness));
             case REBUILD -> awaitStatus(stage, witness, status -> status.hasNonNull("catching_up"));
-            case HOLD -> awaitStatus(stage, witness, status -> status.at("/migration/phase").asText().equals("held"));
+            case HOLD ->
+                awaitStatus(
+                        stage,
+                        witness,
+                        status -> status.at("/migration/phase").asText().equals("held"));
             case COPY -> stage.recorder().awaitTheEndOfACopy(RARE_SECONDS);
         };
     }
@@ -31,6 +36,8 @@ public enum Aim {
     }
 
     private static boolean awaitStatus(Stage stage, int witness, Predicate<JsonNode> condition) {
-        return Pause.until(RARE_SECONDS, () -> stage.fleet().target().status(witness).filter(condition).isPresent());
+        return Pause.until(
+                RARE_SECONDS,
+                () -> stage.fleet().target().status(witness).filter(condition).isPresent());
     }
 }

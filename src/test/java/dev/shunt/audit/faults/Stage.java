@@ -46,8 +46,8 @@ public record Stage(Fleet fleet, Recorder recorder, Random random, List<Aim> aim
         Aim aim = aims.size() == 1 ? aims.getFirst() : aims.get(random.nextInt(aims.size()));
         boolean met = aim.await(this, witness);
         Pause.millis(random.nextInt(aim.spreadMillis()));
-        recorder.announce("%s %s; the coordinator is %d%s"
-                .formatted(name, victims, witness, met ? "; amid a " + aim : ""));
+        recorder.announce(
+                "%s %s; the coordinator is %d%s".formatted(name, victims, witness, met ? "; amid a " + aim : ""));
         long start = recorder.now();
         harmAndUndo.run();
         recorder.announce("undone");

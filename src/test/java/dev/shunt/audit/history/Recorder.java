@@ -1,20 +1,21 @@
 package dev.shunt.audit.history;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** The one clock of a run, and its record: a file with an event on each line. */
 public final class Recorder implements AutoCloseable {
     private final long origin = System.nanoTime();
     private final Writer file;
-    private final AtomicReference<CompletableFuture<Boolean>> nextEndOfACopy = new AtomicReference<>(new CompletableFuture<>());
+    private final AtomicReference<CompletableFuture<Boolean>> nextEndOfACopy =
+            new AtomicReference<>(new CompletableFuture<>());
     private volatile long newestAcknowledgedStart;
 
     public Recorder(Path path) throws IOException {
@@ -48,7 +49,11 @@ public final class Recorder implements AutoCloseable {
     }
 
     public boolean awaitTheEndOfACopy(int seconds) {
-        return nextEndOfACopy.get().copy().completeOnTimeout(false, seconds, TimeUnit.SECONDS).join();
+        return nextEndOfACopy
+                .get()
+                .copy()
+                .completeOnTimeout(false, seconds, TimeUnit.SECONDS)
+                .join();
     }
 
     public void complain(String text) {

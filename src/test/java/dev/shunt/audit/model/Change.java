@@ -17,6 +17,9 @@ public sealed interface Change {
     record CopyOrders(long firstId, int lines, int accounts, long seed) implements Change {
         public static final int KEYS = 4000;
 
+        /** From this many lines on, a load is computed in several epochs before it is acknowledged. */
+        public static final int HUGE = 200_000;
+
         /** So that the keys alone, each with its last line, pass the 1 MiB above which a write travels as files. */
         private static final int NOTE_REPEATS = 30;
 
@@ -35,8 +38,8 @@ public sealed interface Change {
             return orders;
         }
 
-        static String note(PutOrder order) {
-            return (order.id + "/" + order.amount + " ").repeat(NOTE_REPEATS);
+        String note(PutOrder order) {
+            return (order.id + "/" + order.amount + " ").repeat(lines < HUGE ? NOTE_REPEATS : 1);
         }
 
         public String csv() {

@@ -47,8 +47,7 @@ public final class Oracle {
         for (Change change : changes) {
             switch (change) {
                 case PutOrder order -> put(order, null);
-                case Change.CopyOrders copy ->
-                    copy.orders().forEach(order -> put(order, Change.CopyOrders.note(order)));
+                case Change.CopyOrders copy -> copy.orders().forEach(order -> put(order, copy.note(order)));
                 case Change.DeleteOrder(long id) -> orders.remove(id);
                 case PutAccount account -> accounts.put(account.id(), account);
                 case Change.DeleteAccount(long id) -> accounts.remove(id);
