@@ -36,7 +36,10 @@ record Trace(List<Set<Origin>> columns, Set<Origin> rows) {
                 combine(operation, of(operation.left(), fields), of(operation.right(), fields));
             case Relation.Sort sort ->
                 of(sort.input(), fields)
-                        .selectedBy(sort.limit().isPresent() || sort.offset() > 0 ? values(sort.order()) : List.of());
+                        .selectedBy(
+                                sort.limit().isPresent() || sort.offset() > 0
+                                        ? SortKey.values(sort.order())
+                                        : List.of());
         };
     }
 
@@ -74,7 +77,8 @@ record Trace(List<Set<Origin>> columns, Set<Origin> rows) {
 
     private Trace rank(Relation.Rank rank) {
         return new Trace(
-                Lists.concatenate(columns, List.of(origins(Lists.concatenate(rank.partition(), values(rank.order()))))),
+                Lists.concatenate(
+                        columns, List.of(origins(Lists.concatenate(rank.partition(), SortKey.values(rank.order()))))),
                 rows);
     }
 
@@ -86,10 +90,6 @@ record Trace(List<Set<Origin>> columns, Set<Origin> rows) {
                     case Expression.Constant _, Expression.Parameter _ -> Set.<Origin>of();
                 })
                 .toList());
-    }
-
-    private static List<Expression> values(List<SortKey> order) {
-        return order.stream().map(SortKey::value).toList();
     }
 
     private static Set<Origin> union(Collection<Set<Origin>> sets) {

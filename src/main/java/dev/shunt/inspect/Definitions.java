@@ -3,6 +3,7 @@ package dev.shunt.inspect;
 import dev.shunt.algebra.AggregateCall;
 import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.Relation;
+import dev.shunt.algebra.SortKey;
 import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Function;
@@ -35,10 +36,10 @@ final class Definitions {
         return parts(query).flatMap(part -> switch (part) {
             case Relation.Rank rank
             when rank.kind() == RankKind.ROW_NUMBER ->
-                Stream.of(repeated(rank.input(), Lists.concatenate(rank.partition(), Relations.values(rank.order()))));
+                Stream.of(repeated(rank.input(), Lists.concatenate(rank.partition(), SortKey.values(rank.order()))));
             case Relation.Sort sort
             when sort.limit().isPresent() || sort.offset() > 0 ->
-                Stream.of(repeated(sort.input(), Relations.values(sort.order())));
+                Stream.of(repeated(sort.input(), SortKey.values(sort.order())));
             default -> Stream.empty();
         });
     }

@@ -31,7 +31,7 @@ class TutorialIT {
                 .collect(Collectors.joining("", "set -e\ntrap 'shunt down --dir data' EXIT\n", ""))
                 .replace("5433", Integer.toString(Ports.reserve(1)));
 
-        String[] outputs = run(script, scratch).split(END_OF_STEP + "\n");
+        String[] outputs = run(script, scratch).split(END_OF_STEP + "\n", 0);
 
         assertThat(steps).hasSizeGreaterThan(8);
         for (int step = 0; step < steps.size(); step++) {

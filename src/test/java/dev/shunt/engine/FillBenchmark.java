@@ -199,7 +199,7 @@ final class FillBenchmark {
 
     /** Only the two largest tables are scattered, as nothing refers to their keys. */
     private long stored(TableData table, long key) {
-        return SCATTER && table.rows() > workload.rows() / 4 ? key * 0x9E3779B97F4A7C15L >>> 1 : key;
+        return SCATTER && table.rows() > workload.rows() / 4 ? (key * 0x9E3779B97F4A7C15L) >>> 1 : key;
     }
 
     private RowChange row(TableData table, long key, long drawnAs) {

@@ -21,7 +21,7 @@ public final class Sorter implements RowCursor {
     public Sorter(RowCursor input, List<SortKey> order, long wanted, MemoryAllowance allowance) {
         this.input = input;
         this.order = order;
-        this.keys = new RowFunction(order.stream().map(SortKey::value).toList());
+        this.keys = new RowFunction(SortKey.values(order));
         this.wanted = wanted;
         this.memory = allowance.open("a sort");
     }

@@ -40,7 +40,7 @@ sealed interface Deferred {
 
         @Override
         public List<Expression> inputs() {
-            return Lists.concatenate(partition, Relations.values(order));
+            return Lists.concatenate(partition, SortKey.values(order));
         }
     }
 

@@ -46,7 +46,7 @@ final class SelectBinder {
         pipeline.keep(where);
         if (isGrouped()) {
             var used = new ArrayList<>(outputs.values());
-            used.addAll(Relations.values(order));
+            used.addAll(SortKey.values(order));
             used.addAll(distinctOn);
             used.add(having);
             pipeline.group(Grouping.keys(block, keys, used));
@@ -81,7 +81,7 @@ final class SelectBinder {
         List<SortKey> rest = order.stream()
                 .dropWhile(key -> distinctOn.contains(key.value()))
                 .toList();
-        var leading = new HashSet<>(Relations.values(order.subList(0, order.size() - rest.size())));
+        var leading = new HashSet<>(SortKey.values(order.subList(0, order.size() - rest.size())));
         if (!rest.isEmpty() && !leading.containsAll(distinctOn)) {
             throw new SourceError(
                     offset,

@@ -97,17 +97,13 @@ public final class Relations {
                 Lists.concatenate(
                         aggregate.keys(),
                         aggregate.calls().stream().flatMap(Relations::operands).toList());
-            case Relation.Rank rank -> Lists.concatenate(rank.partition(), values(rank.order()));
-            case Relation.Sort sort -> values(sort.order());
+            case Relation.Rank rank -> Lists.concatenate(rank.partition(), SortKey.values(rank.order()));
+            case Relation.Sort sort -> SortKey.values(sort.order());
         };
     }
 
     public static Stream<Expression> operands(AggregateCall call) {
         return Stream.of(call.argument(), call.filter());
-    }
-
-    public static List<Expression> values(List<SortKey> order) {
-        return order.stream().map(SortKey::value).toList();
     }
 
     public static AggregateCall rewrite(AggregateCall call, UnaryOperator<Expression> change) {
