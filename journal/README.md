@@ -51,6 +51,7 @@ with PostgreSQL's. `shunt bench` plays the same kind of workload. Older entries 
 - [A rebuild stops stores at a logged point, and is undone by filling them again](rebuilds.md)
 - [What a change costs before it does any work](fixed-cost-of-a-change.md)
 - [The command line's start-up counts toward time to live](command-start-up.md)
+- [A read's tail was waiting for a core, and then for the collector](tail-latency.md)
 - [What a plan shows, and who works it out](showing-a-plan.md)
 
 ## The engine and its state

@@ -100,7 +100,7 @@ final class Coordinator {
         return reads.find(request);
     }
 
-    CompletableFuture<byte[]> layout(ToCoordinator.FetchLayout request) {
+    CompletableFuture<byte[]> layout(ToCoordinator.UpdateLayout request) {
         return layouts.encoded(request);
     }
 

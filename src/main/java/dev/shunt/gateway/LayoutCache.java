@@ -3,6 +3,7 @@ package dev.shunt.gateway;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.protocol.Layout;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.FetchLayout;
@@ -26,6 +27,8 @@ final class LayoutCache {
     private final CoordinatorLink coordinator;
     private final AtomicBoolean prefetching = new AtomicBoolean();
     private volatile Version newest = new Version(FetchLayout.of(Publication.NONE), Catalog.EMPTY, Map.of());
+
+    private Layout newestLayout = Layout.NONE;
 
     LayoutCache(CoordinatorLink coordinator) {
         this.coordinator = coordinator;
@@ -53,11 +56,14 @@ final class LayoutCache {
         if (newest.name.equals(name)) {
             return newest;
         }
-        var layout = Codec.decodeCompressed(coordinator.ask(ToCoordinator.LAYOUT, name), ToCoordinator.Layout.class);
+        byte[] edits =
+                coordinator.ask(ToCoordinator.LAYOUT, new ToCoordinator.UpdateLayout(newestLayout.stamp(), name));
+        Layout layout = newestLayout.with(Codec.decodeCompressed(edits, Layout.Edits.class));
         var version = new Version(name, layout.catalog(), layout.dataflow().storesById());
         // Holds come and go under one version, so of those the last that was asked for is kept.
         if (name.version() >= newest.name.version()) {
             newest = version;
+            newestLayout = layout;
         }
         return version;
     }

@@ -35,7 +35,8 @@ public final class Outline {
         WrittenDefinition.allIn(version.sources()).forEach(each -> written.put(each.name(), each));
         Graph graph = new GraphReader().read(version.sources());
         graph.tables().forEach(this::add);
-        GraphNormalizer.normalize(version.catalog().tables(), graph.views(), new SharedGroups(_ -> false))
+        new GraphNormalizer()
+                .normalize(version.catalog().tables(), graph.views(), new SharedGroups(_ -> false))
                 .forEach(this::add);
     }
 

@@ -8,6 +8,7 @@ import dev.shunt.load.Depot;
 import dev.shunt.load.FolderShelf;
 import dev.shunt.log.RatisLog;
 import dev.shunt.loop.ThreadLoop;
+import dev.shunt.loop.Urgency;
 import dev.shunt.pgwire.SqlServer;
 import dev.shunt.query.spill.SpillSpace;
 import dev.shunt.replica.DiskReplicas;
@@ -44,6 +45,7 @@ public final class Node {
     /** Serves until the process is ended, and ends it once the node has been drained. */
     public static void run(NodeSettings settings) throws IOException {
         Thread.setDefaultUncaughtExceptionHandler(Node::halt);
+        Urgency.PROMPT.adopt();
         var folder = new NodeFolder(settings.folder());
         FileLock lock = folder.claim(settings);
         new OutputRotation(folder.output(), MOST_OUTPUT_BYTES).repeatOn(new ThreadLoop("output"));
@@ -69,10 +71,8 @@ public final class Node {
                 cores,
                 Units.size(memory.heapBytes()));
         long incarnation = new SecureRandom().nextLong();
-        ExecutorService background = Executors.newCachedThreadPool(
-                Thread.ofPlatform().name("background-", 0).daemon().factory());
-        ExecutorService compute = Executors.newFixedThreadPool(
-                cores, Thread.ofPlatform().name("shard-", 0).daemon().factory());
+        ExecutorService background = Executors.newCachedThreadPool(Urgency.PROMPT.daemons("background-"));
+        ExecutorService compute = Executors.newFixedThreadPool(cores, Urgency.BULK.daemons("shard-"));
 
         var transport = new NettyTransport(
                 settings.self(),

@@ -3,6 +3,7 @@ package dev.shunt.planner;
 import dev.shunt.admin.PlanOptions;
 import dev.shunt.algebra.Graph;
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.planner.normalize.GraphNormalizer;
 import dev.shunt.sql.GraphReader;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.function.Function;
 /** Plans changes to the graph. A plan depends only on the arguments. Safe from any thread. */
 public final class Planner {
     private final GraphReader reader = new GraphReader();
+    private final GraphNormalizer normalizer = new GraphNormalizer();
 
     /**
      * Plans the way from the live version to the desired sources.
@@ -23,7 +25,7 @@ public final class Planner {
         if (!desired.equals(live.sources())) {
             Graph graph = reader.read(desired);
             Function<Set<String>, Plan> planning =
-                    stopping -> new Planning(live, graph, options, stopping, firstFreeNumber).plan(desired);
+                    stopping -> new Planning(live, graph, normalizer, options, stopping, firstFreeNumber).plan(desired);
             Plan plan = planning.apply(Set.of());
             if (!plan.tables().isEmpty()) {
                 return RebuildPlanning.instead(plan, live, options::letsGoStale, planning)

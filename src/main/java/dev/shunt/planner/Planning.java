@@ -43,12 +43,18 @@ final class Planning {
     private int nextNumber;
 
     /** The {@code stopping} views are to be frozen, so their old state is neither patched nor retained. */
-    Planning(GraphVersion live, Graph graph, PlanOptions options, Set<String> stopping, int firstFreeNumber) {
+    Planning(
+            GraphVersion live,
+            Graph graph,
+            GraphNormalizer normalizer,
+            PlanOptions options,
+            Set<String> stopping,
+            int firstFreeNumber) {
         this.stopping = stopping;
         this.live = live;
         this.nextNumber = firstFreeNumber;
         this.base = new BaseTables(live.catalog().tables(), graph, options.allowDataLoss(), this::takeNumber);
-        this.views = normalize(graph);
+        this.views = normalize(graph, normalizer);
         this.refreshed = options.fullRefresh() ? editedAndBelow() : Set.of();
         // A rebuild stops the old stores, and a table that lost something cannot be gone back to.
         this.retainMillis =
@@ -88,14 +94,14 @@ final class Planning {
         return nextNumber++;
     }
 
-    private List<NormalView> normalize(Graph graph) {
+    private List<NormalView> normalize(Graph graph, GraphNormalizer normalizer) {
         Set<Identity> stored = live.labels().stream().map(Label::id).collect(Collectors.toCollection(HashSet::new));
         var sharing = new SharedGroups(stored::contains);
-        List<NormalView> normal = GraphNormalizer.normalize(base.tables(), graph.views(), sharing);
+        List<NormalView> normal = normalizer.normalize(base.tables(), graph.views(), sharing);
         Set<String> changed = withOtherRows(normal);
         return stored.removeAll(sharing.onlyNarrowed(
                         view -> changed.contains(view) || !live.views().containsKey(view)))
-                ? GraphNormalizer.normalize(base.tables(), graph.views(), new SharedGroups(stored::contains))
+                ? normalizer.normalize(base.tables(), graph.views(), new SharedGroups(stored::contains))
                 : normal;
     }
 

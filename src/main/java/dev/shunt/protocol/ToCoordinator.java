@@ -3,8 +3,6 @@ package dev.shunt.protocol;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.database.Bookmark;
 import dev.shunt.database.CommitPoint;
-import dev.shunt.dataflow.Catalog;
-import dev.shunt.dataflow.Dataflow;
 import dev.shunt.security.Users;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
@@ -17,8 +15,8 @@ import java.util.Optional;
 public interface ToCoordinator {
     Endpoint<WritePart, WriteResult> WRITE = new Endpoint<>("write", WritePart.class, WriteResult.class);
     Endpoint<FindFrontier, Frontier> FRONTIER = new Endpoint<>("frontier", FindFrontier.class, Frontier.class);
-    /** Gives a compressed {@link Layout}. */
-    Endpoint<FetchLayout, byte[]> LAYOUT = new Endpoint<>("layout", FetchLayout.class, byte[].class);
+    /** Gives compressed {@link Layout.Edits}. */
+    Endpoint<UpdateLayout, byte[]> LAYOUT = new Endpoint<>("layout", UpdateLayout.class, byte[].class);
 
     Endpoint<FetchLayout, Sources> SOURCES = new Endpoint<>("sources", FetchLayout.class, Sources.class);
 
@@ -42,7 +40,7 @@ public interface ToCoordinator {
         }
     }
 
-    record Layout(long version, Catalog catalog, Dataflow dataflow) {}
+    record UpdateLayout(Layout.Stamp known, FetchLayout wanted) {}
 
     /** The SQL of the version itself, never of a held one. */
     record Sources(List<SourceFile> files) {}

@@ -1,5 +1,6 @@
 package dev.shunt.replica;
 
+import dev.shunt.loop.Urgency;
 import dev.shunt.replica.files.Disk;
 import dev.shunt.replica.files.FileServer;
 import dev.shunt.replica.files.Scratch;
@@ -35,8 +36,7 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
 
     private final Path folder;
     /** Its tasks mostly wait. There is at most one for each replica, transfer and chunk in flight. */
-    private final ExecutorService executor = Executors.newCachedThreadPool(
-            Thread.ofPlatform().name("replica-", 0).daemon().factory());
+    private final ExecutorService executor = Executors.newCachedThreadPool(Urgency.BULK.daemons("replica-"));
 
     private final Resources resources;
     private final Map<ShardId, Replica> replicas = new ConcurrentSkipListMap<>();

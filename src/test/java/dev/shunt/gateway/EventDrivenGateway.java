@@ -17,6 +17,7 @@ import dev.shunt.loop.EventLoop;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.Layout;
 import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.FindFrontier;
@@ -59,10 +60,11 @@ public final class EventDrivenGateway implements Worker.Readers {
     private final Transport transport;
     private final CoordinatorLink coordinator;
     private final Pins pins = new Pins();
-    private final Map<ToCoordinator.FetchLayout, ToCoordinator.Layout> layouts = new HashMap<>();
+    private final Map<ToCoordinator.FetchLayout, Layout> layouts = new HashMap<>();
     private final SortedSet<Long> open = new TreeSet<>();
     private final SortedSet<Long> openLoads = new TreeSet<>();
     private final Courier courier;
+    private Layout lastLayout = Layout.NONE;
     private long lastSequence;
 
     public EventDrivenGateway(long incarnation, EventLoop loop, Transport transport, Depot depot) {
@@ -181,13 +183,14 @@ public final class EventDrivenGateway implements Worker.Readers {
                 });
     }
 
-    private CompletableFuture<ToCoordinator.Layout> layout(ToCoordinator.FetchLayout version) {
+    private CompletableFuture<Layout> layout(ToCoordinator.FetchLayout version) {
         if (layouts.containsKey(version)) {
             return CompletableFuture.completedFuture(layouts.get(version));
         }
-        return ask(ToCoordinator.LAYOUT, version)
+        Layout known = lastLayout;
+        return ask(ToCoordinator.LAYOUT, new ToCoordinator.UpdateLayout(known.stamp(), version))
                 .thenApply(bytes -> layouts.computeIfAbsent(
-                        version, _ -> Codec.decodeCompressed(bytes, ToCoordinator.Layout.class)));
+                        version, _ -> lastLayout = known.with(Codec.decodeCompressed(bytes, Layout.Edits.class))));
     }
 
     private <Q, R> CompletableFuture<R> ask(Endpoint<Q, R> endpoint, Q request) {

@@ -72,6 +72,22 @@ class LarkspurChangesTest {
     }
 
     @Test
+    void whatAPlannerRemembersNeverAltersAPlan() throws IOException {
+        Workload workload = Workload.read(FOLDER, 0, 1);
+        var planner = new Planner();
+        Plan live = planner.plan(GraphVersion.EMPTY, workload.graph(), PlannerRig.USUAL, 1);
+        for (Workload.Change change : workload.changes()) {
+            // The same text, with no groups stored, so that what is remembered has rested on other answers.
+            var _ = planner.plan(GraphVersion.EMPTY, change.graph(), PlannerRig.USUAL, 1);
+            Plan fresh = new Planner().plan(live.next(), change.graph(), PlannerRig.USUAL, live.nextFreeNumber());
+
+            live = planner.plan(live.next(), change.graph(), PlannerRig.USUAL, live.nextFreeNumber());
+
+            assertThat(live.equals(fresh)).as(change.name()).isTrue();
+        }
+    }
+
+    @Test
     void retainingAVersionMakesGoingBackFreeAndNoChangeDearer() throws IOException {
         Workload workload = Workload.read(FOLDER, 0, 1);
         var planner = new Planner();

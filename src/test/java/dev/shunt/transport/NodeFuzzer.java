@@ -9,6 +9,7 @@ import dev.shunt.fuzz.Specimens;
 import dev.shunt.ledger.Entry;
 import dev.shunt.log.raft.Wire;
 import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.Layout;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
@@ -55,7 +56,7 @@ public final class NodeFuzzer {
                             .filter(field -> field.getType() == Endpoint.class)
                             .map(NodeFuzzer::endpointIn)
                             .flatMap(endpoint -> Stream.<Class<?>>of(endpoint.request(), endpoint.reply())),
-                    Stream.of(Entry.class, ToCoordinator.Layout.class, Failure.class))
+                    Stream.of(Entry.class, Layout.Edits.class, Failure.class))
             .filter(type -> type != Void.class && type != byte[].class)
             .collect(Collectors.toMap(Class::getSimpleName, type -> type, (first, _) -> first, TreeMap::new));
 

@@ -5,44 +5,46 @@ import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.SideBySide;
+import dev.shunt.protocol.Layout;
 import dev.shunt.protocol.ToCoordinator;
+import dev.shunt.protocol.ToCoordinator.FetchLayout;
 import dev.shunt.transport.Codec;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
 
-/** Encodes a version's catalog and dataflow once, for all the gateways that ask. */
+/** Brings gateways from the layout that they have to the one they want. Each such step is encoded once, for all. */
 public final class Layouts {
     private final Term term;
     private final Executor background;
-    private final Map<Long, CompletableFuture<byte[]>> encoded = new HashMap<>();
-    private final Map<Long, CompletableFuture<byte[]>> heldBeside = new HashMap<>();
+    private final Map<FetchLayout, Issued> issued = new HashMap<>();
+    private long lastStamp;
+
+    private record Issued(
+            Layout.Stamp stamp,
+            CompletableFuture<Layout> layout,
+            Map<Layout.Stamp, CompletableFuture<byte[]>> editsSince) {}
 
     public Layouts(Term term, Executor background) {
         this.term = term;
         this.background = background;
     }
 
-    public CompletableFuture<byte[]> encoded(ToCoordinator.FetchLayout request) {
-        Journal journal = term.state().journal();
-        Optional<Migration> held =
-                journal.held().filter(migration -> request.held().equals(Optional.of(migration.id())));
-        if (held.isEmpty()) {
-            return encoded(request.version());
-        }
-        heldBeside.keySet().retainAll(Set.of(held.get().id()));
-        return heldBeside.computeIfAbsent(
-                held.get().id(),
-                _ -> encode(() -> {
-                    var both = SideBySide.of(journal.live(), held.get().plan());
-                    return new ToCoordinator.Layout(request.version(), both.catalog(), both.dataflow());
-                }));
+    public CompletableFuture<byte[]> encoded(ToCoordinator.UpdateLayout request) {
+        Optional<Issued> known = issued.values().stream()
+                .filter(earlier -> earlier.stamp.equals(request.known()))
+                .findAny();
+        CompletableFuture<Layout> base =
+                known.map(Issued::layout).orElse(CompletableFuture.completedFuture(Layout.NONE));
+        Issued wanted = find(request.wanted());
+        return wanted.editsSince.computeIfAbsent(
+                known.map(Issued::stamp).orElse(Layout.NONE.stamp()),
+                _ -> wanted.layout.thenCombineAsync(
+                        base, (layout, earlier) -> Codec.encodeCompressed(layout.editsSince(earlier)), background));
     }
 
     public GraphVersion graph(long version) {
@@ -54,19 +56,29 @@ public final class Layouts {
                         SqlState.SERIALIZATION_FAILURE, "version " + version + " of the graph is gone"));
     }
 
-    private CompletableFuture<byte[]> encoded(long version) {
-        // The version that a rolled back rebuild replaced is in the journal no more, though a read may yet name it.
-        if (encoded.containsKey(version)) {
-            return encoded.get(version);
-        }
+    private Issued find(FetchLayout request) {
         Journal journal = term.state().journal();
-        GraphVersion graph = graph(version);
-        encoded.keySet().removeIf(kept -> kept < journal.live().number() - 1);
-        return encoded.computeIfAbsent(
-                version, _ -> encode(() -> new ToCoordinator.Layout(version, graph.catalog(), graph.dataflow())));
-    }
-
-    private CompletableFuture<byte[]> encode(Supplier<ToCoordinator.Layout> layout) {
-        return CompletableFuture.supplyAsync(() -> Codec.encodeCompressed(layout.get()), background);
+        Optional<Migration> held =
+                journal.held().filter(migration -> request.held().equals(Optional.of(migration.id())));
+        var name = new FetchLayout(request.version(), held.map(Migration::id));
+        // The version that a rolled back rebuild replaced is in the journal no more, though a read may yet name it.
+        if (issued.containsKey(name)) {
+            return issued.get(name);
+        }
+        var stamp = new Layout.Stamp(term.number(), ++lastStamp);
+        CompletableFuture<Layout> layout;
+        if (held.isPresent()) {
+            layout = CompletableFuture.supplyAsync(
+                            () -> SideBySide.of(journal.live(), held.get().plan()), background)
+                    .thenApply(both -> new Layout(stamp, both.catalog(), both.dataflow()));
+        } else {
+            GraphVersion graph = graph(name.version());
+            layout = CompletableFuture.completedFuture(new Layout(stamp, graph.catalog(), graph.dataflow()));
+        }
+        issued.keySet()
+                .removeIf(kept -> kept.version() < journal.live().number() - 1
+                        || (held.isPresent() && kept.held().isPresent()));
+        issued.put(name, new Issued(stamp, layout, new HashMap<>()));
+        return issued.get(name);
     }
 }

@@ -14,7 +14,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Brings a graph to the normal form, in time that is linear in its size. */
+/**
+ * Brings a graph to the normal form, in time that is linear in its size. An instance remembers the last graph, so that an
+ * edit costs only the views at and below it, but gives just what a new one would. Safe from any thread.
+ */
 public final class GraphNormalizer {
     // Written out, a chain of views can double at each step. Beyond these sizes a view is stored for its readers.
     private static final int MOST_INSTANCES = 16;
@@ -22,20 +25,57 @@ public final class GraphNormalizer {
     static final int MOST_BRANCHES = 64;
     private static final int LARGEST_TERM = 400;
 
-    private GraphNormalizer() {}
+    private Map<Catalog.Writable, Block> tableBlocks = Map.of();
+    private Map<String, Derived> derivedViews = Map.of();
+
+    /** A view's normal form, with all that it depended on. {@code readable} is how other views see it. */
+    private record Derived(NormalView view, Block readable, List<Block> inputs, SharedGroups.Dealings dealings) {
+        /** What has not changed is the same object, and comparing terms would cost much of what is saved. */
+        @SuppressWarnings("ReferenceEquality")
+        boolean holdsFor(ViewDefinition definition, Map<String, Block> blocks, SharedGroups sharedGroups) {
+            for (int i = 0; i < inputs.size(); i++) {
+                if (inputs.get(i) != blocks.get(view.inputs().get(i))) {
+                    return false;
+                }
+            }
+            return definition == view.definition() && sharedGroups.agreesWith(dealings);
+        }
+    }
 
     /** Each view must come after those that it reads. */
-    public static List<NormalView> normalize(
+    public synchronized List<NormalView> normalize(
             Map<String, Catalog.Writable> tables, List<ViewDefinition> views, SharedGroups sharedGroups) {
         var readable = new HashMap<String, Block>();
-        tables.forEach((name, table) -> readable.put(name, blockOf(table)));
+        var blocks = new HashMap<Catalog.Writable, Block>();
+        tables.forEach((name, table) -> {
+            blocks.put(table, tableBlocks.containsKey(table) ? tableBlocks.get(table) : blockOf(table));
+            readable.put(name, blocks.get(table));
+        });
+        var derived = new HashMap<String, Derived>();
         var normal = new ArrayList<NormalView>();
         for (ViewDefinition definition : views) {
-            NormalView view = new ViewNormalizer(definition, readable, sharedGroups).normalize();
-            normal.add(view);
-            readable.put(view.name(), isLarge(view.block()) ? sealed(view.block()) : view.block());
+            Derived form = derivedViews.get(definition.name());
+            if (form == null || !form.holdsFor(definition, readable, sharedGroups)) {
+                form = derive(definition, readable, sharedGroups);
+            }
+            sharedGroups.add(form.dealings);
+            derived.put(definition.name(), form);
+            readable.put(definition.name(), form.readable);
+            normal.add(form.view);
         }
+        tableBlocks = blocks;
+        derivedViews = derived;
         return normal;
+    }
+
+    private static Derived derive(ViewDefinition definition, Map<String, Block> readable, SharedGroups sharedGroups) {
+        SharedGroups own = sharedGroups.forOneView();
+        NormalView view = new ViewNormalizer(definition, readable, own).normalize();
+        return new Derived(
+                view,
+                isLarge(view.block()) ? sealed(view.block()) : view.block(),
+                view.inputs().stream().map(readable::get).toList(),
+                own.dealings());
     }
 
     public static Block blockOf(Catalog.Writable table) {

@@ -28,9 +28,13 @@ import java.util.stream.Collectors;
  */
 public final class SharedGroups {
     /** {@code rows} tells the parts of one whole apart. */
-    private record Use(String view, Identity rows, boolean isPart) {}
+    record Use(String view, Identity rows, boolean isPart) {}
+
+    /** Which groups were asked for, with whether they were stored, and how they were then used. */
+    record Dealings(Map<Identity, Boolean> answers, Map<Identity, List<Use>> uses) {}
 
     private final Predicate<Identity> isStored;
+    private final Map<Identity, Boolean> answers = new HashMap<>();
     private final Map<Identity, List<Use>> uses = new HashMap<>();
 
     public SharedGroups(Predicate<Identity> isStored) {
@@ -48,6 +52,25 @@ public final class SharedGroups {
                 .filter(whole -> whole.getValue().stream().anyMatch(use -> use.isPart && hasOtherRows.test(use.view)))
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toCollection(HashSet::new));
+    }
+
+    /** Starts empty, so that its {@link #dealings} are one view's alone. */
+    SharedGroups forOneView() {
+        return new SharedGroups(isStored);
+    }
+
+    Dealings dealings() {
+        return new Dealings(answers, uses);
+    }
+
+    boolean agreesWith(Dealings earlier) {
+        return earlier.answers.entrySet().stream()
+                .allMatch(answer -> isStored.test(answer.getKey()) == answer.getValue());
+    }
+
+    void add(Dealings view) {
+        view.uses.forEach((group, more) ->
+                uses.computeIfAbsent(group, _ -> new ArrayList<>()).addAll(more));
     }
 
     Block aggregate(String view, Rows rows, List<Term> keys, List<Aggregation.Call> calls) {
@@ -94,7 +117,9 @@ public final class SharedGroups {
     }
 
     private boolean readsStoredGroups(Block block) {
-        return groupOf(block).filter(isStored).isPresent();
+        return groupOf(block)
+                .filter(group -> answers.computeIfAbsent(group, isStored::test))
+                .isPresent();
     }
 
     private static Optional<Identity> groupOf(Block block) {

@@ -1,0 +1,80 @@
+package dev.shunt.loop;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ThreadFactory;
+
+/**
+ * How soon a thread needs a core when it wakes. An epoch takes every core, and each hop of a read or a write would wait
+ * for a shard's turn to end. Linux, since 6.12, lets a thread with short turns go first. Unlike a priority, that changes
+ * nobody's share of the processor, so a busy machine cannot starve the shards. Elsewhere this does nothing.
+ */
+public enum Urgency {
+    /** Somebody is waiting for the little that the thread has to do. */
+    PROMPT(Duration.ofNanos(500_000)),
+    /** Zero stands for the system's usual turn. */
+    BULK(Duration.ZERO);
+
+    /** The C library has no function for sched_setattr. These are its numbers as a system call. */
+    private static final Map<String, Long> SET_ATTRIBUTES = Map.of("amd64", 314L, "aarch64", 274L);
+
+    private static final int ATTRIBUTES_BYTES = 48;
+    private static final int TURN_OFFSET = 24;
+    private static final long THIS_THREAD = 0;
+    private static final Optional<MethodHandle> SYSTEM_CALL = findSystemCall();
+
+    private final long turnNanos;
+
+    Urgency(Duration turn) {
+        turnNanos = turn.toNanos();
+    }
+
+    public ThreadFactory daemons(String namePrefix) {
+        ThreadFactory plain = Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
+        return task -> plain.newThread(() -> {
+            adopt();
+            task.run();
+        });
+    }
+
+    /** For the calling thread, and those that it starts from now on. A refusal costs only latency, and is ignored. */
+    public void adopt() {
+        SYSTEM_CALL.ifPresent(this::request);
+    }
+
+    private void request(MethodHandle systemCall) {
+        long set = SET_ATTRIBUTES.get(System.getProperty("os.arch"));
+        try (var arena = Arena.ofConfined()) {
+            MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
+            // The next system call reads them, so that a niceness which the operator chose is kept.
+            if ((long) systemCall.invokeExact(set + 1, THIS_THREAD, attributes, (long) ATTRIBUTES_BYTES, 0L) == 0) {
+                attributes.set(JAVA_LONG, TURN_OFFSET, turnNanos);
+                var _ = (long) systemCall.invokeExact(set, THIS_THREAD, attributes, 0L, 0L);
+            }
+        } catch (Throwable impossible) {
+            throw new AssertionError(impossible);
+        }
+    }
+
+    @SuppressWarnings("restricted")
+    private static Optional<MethodHandle> findSystemCall() {
+        if (!System.getProperty("os.name").equals("Linux")
+                || !SET_ATTRIBUTES.containsKey(System.getProperty("os.arch"))) {
+            return Optional.empty();
+        }
+        var signature = FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG);
+        Linker linker = Linker.nativeLinker();
+        return linker.defaultLookup()
+                .find("syscall")
+                .map(address -> linker.downcallHandle(address, signature, Linker.Option.firstVariadicArg(1)));
+    }
+}
