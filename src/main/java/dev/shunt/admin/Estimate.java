@@ -65,7 +65,7 @@ public record Estimate(
      *
      * @param stepsPerShard the work, in units of reading one row; 0 if nothing is to be learnt
      * @param share the part of the time that was thought to be free for it
-     * @param waitSeconds for epochs of writes
+     * @param waitSeconds for epochs of writes, and for cold code to be compiled
      * @param diskBytes as counted for the fullest node, with no allowance
      */
     public record Basis(double stepsPerShard, double share, double waitSeconds, long diskBytes) {

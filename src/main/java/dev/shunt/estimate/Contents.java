@@ -64,7 +64,7 @@ final class Contents {
         return sources.computeIfAbsent(source, _ -> switch (source) {
             case Source.Unit _ -> Supply.of(Sample.UNIT);
             case Source.Stored(StoreId store) ->
-                Supply.of(of(store), Steps.READ * (isTable(source) ? Steps.IN_BATCHES : 1));
+                Supply.of(of(store), isTable(source) ? Steps.READ_IN_BATCH : Steps.READ);
             case Source.FedValues values -> Supply.of(fedValues(values));
             case Source.Joined joined -> join(joined);
         });

@@ -100,7 +100,7 @@ public final class CostModel {
                         + sum(count.fills().values(), this::waitForHotScan))
                 / shards;
         double workSeconds = stepsPerShard / speed.stepsPerSecond();
-        double waitSeconds = EPOCHS_OF_WAITING * observed.traffic().epochSeconds();
+        double waitSeconds = EPOCHS_OF_WAITING * observed.traffic().epochSeconds() + speed.warmUpSeconds(workSeconds);
         double seconds = speed.overheadSeconds() + waitSeconds + workSeconds / share;
         // Fills give way to writes, so near saturation a few more writes slow them many times over.
         double leastShare = Math.min(share, Pacing.shareInABurst(writeEpochWith(upkeep - freed)));

@@ -89,9 +89,7 @@ final class FanOut {
         double steps = edge.steps() + below;
         if (edge.writes().drainCharge(bulk) > 0) {
             double rows = edge.sourceRows();
-            var drain = new Stage(
-                    rows * edge.writes().drainCharge(bulk),
-                    rows * (edge.writes().steps() + below));
+            var drain = new Stage(rows * edge.writes().drainCharge(bulk), rows * (edge.writeSteps() + below));
             drains.merge(edge.feed().fill().getAsInt(), drain, Stage::plus);
         }
         if (edge.feed().fill().isPresent()) {

@@ -39,7 +39,8 @@ record Footprint(WorkCount count, int shards, int nodes) {
 
     double diskBytes(WorkCount.StoreWork work, double seconds) {
         double even = (double) Math.min(ClusterShape.REPLICAS, nodes) / nodes;
-        return work.bytesWrittenIn(seconds) * Math.min(1, even + (work.skew - 1) / shards);
+        return (work.bytesWrittenIn(seconds) + work.spools.savedBytes(seconds))
+                * Math.min(1, even + (work.skew - 1) / shards);
     }
 
     long diskBound(double seconds, double doubt) {
@@ -47,7 +48,8 @@ record Footprint(WorkCount count, int shards, int nodes) {
     }
 
     double memoryBound(WorkCount.StoreWork work, double seconds, double workSeconds) {
-        double heap = work.rowsWrittenIn(seconds) * HEAP_PER_WRITTEN_ROW + 2 * work.bytesWrittenIn(seconds);
+        double heap = work.rowsWrittenIn(seconds) * HEAP_PER_WRITTEN_ROW
+                + 2 * (work.bytesWrittenIn(seconds) + work.spools.sentBytes());
         double unsaved = Math.min(1, UNSAVED_SECONDS / Math.max(1, workSeconds));
         return MEMORY_DOUBT * heap / nodes * unsaved;
     }

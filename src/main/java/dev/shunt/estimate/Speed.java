@@ -10,13 +10,17 @@ import java.util.List;
  *
  * @param stepsPerSecond of one shard, while all are at work
  * @param overheadSeconds what even the smallest fill takes: an epoch, a checkpoint and the swap
+ * @param coldSeconds the most that is still to be lost to code that has not been compiled yet
  * @param doubt the factor by which a migration may plausibly take longer than expected
  * @param diskDoubt the same for the disk that it takes
  */
-public record Speed(double stepsPerSecond, double overheadSeconds, double doubt, double diskDoubt) {
-    static final Speed FIRST_GUESS = new Speed(600_000, 0.4, 6, Footprint.LEAST_DISK_DOUBT);
+public record Speed(double stepsPerSecond, double overheadSeconds, double coldSeconds, double doubt, double diskDoubt) {
+    static final Speed FIRST_GUESS = new Speed(1_500_000, 0.4, 4, 6, Footprint.LEAST_DISK_DOUBT);
 
     private static final double LEAST_DOUBT = 3;
+
+    /** While it is cold, work takes this many times its own time on top. */
+    private static final double COLD_PER_WORK = 2;
 
     /** Each migration counts this much less than the one after it. */
     private static final double FADING = 0.8;
@@ -31,6 +35,7 @@ public record Speed(double stepsPerSecond, double overheadSeconds, double doubt,
     public static Speed learntFrom(List<MigrationReport> history) {
         var rate = new Mean(FIRST_GUESS.stepsPerSecond, WEIGHT_OF_GUESS);
         var overhead = new Mean(FIRST_GUESS.overheadSeconds, 1);
+        double cold = FIRST_GUESS.coldSeconds;
         for (MigrationReport report : history) {
             Estimate.Basis basis = report.estimate().basis();
             if (report.phase() == Protocol.Phase.DONE && basis.stepsPerShard() > 0) {
@@ -38,6 +43,7 @@ public record Speed(double stepsPerSecond, double overheadSeconds, double doubt,
                         report.elapsedMillis() / 1000.0 - basis.waitSeconds(), report.elapsedMillis() / 3000.0);
                 double steps = basis.stepsPerShard() * miscount(report) / basis.share();
                 double expectedWork = steps / rate.value();
+                cold = Math.max(0, cold - COLD_PER_WORK * expectedWork);
                 if (expectedWork < overhead.value() / 2) {
                     overhead.add(Math.max(seconds - expectedWork, seconds / 2), 1);
                 } else {
@@ -48,7 +54,12 @@ public record Speed(double stepsPerSecond, double overheadSeconds, double doubt,
         }
         double doubt = LEAST_DOUBT + (FIRST_GUESS.doubt - LEAST_DOUBT) * WEIGHT_OF_GUESS / rate.weight;
         return new Speed(
-                rate.value(), overhead.value(), Math.min(doubt, FIRST_GUESS.doubt), Footprint.diskDoubt(history));
+                rate.value(), overhead.value(), cold, Math.min(doubt, FIRST_GUESS.doubt), Footprint.diskDoubt(history));
+    }
+
+    /** What so much work loses to cold code. */
+    double warmUpSeconds(double workSeconds) {
+        return Math.min(coldSeconds, COLD_PER_WORK * workSeconds);
     }
 
     /** How many times the estimated work was really done. A bad sample must not pass for a fast or a slow cluster. */

@@ -1,6 +1,9 @@
 package dev.shunt.estimate;
 
-/** What the engine's operations cost, next to reading one entry. {@link Speed} says how long that takes. */
+/**
+ * What the engine's operations cost, next to reading one entry. {@link Speed} says how long that takes, and
+ * journal/estimates.md how they were measured.
+ */
 final class Steps {
     static final double READ = 1;
 
@@ -16,16 +19,29 @@ final class Steps {
     /** Sending a tally, reading and writing its entry, and saving that on every replica. */
     static final double WRITE = 8;
 
-    /** Sending a tally, keeping it in a spool on every replica, and reading it back. */
-    static final double SPOOL = 0.5;
+    /** Sorting a value of a MINIMUM or MAXIMUM in among the others of its group, and saving it. */
+    static final double KEEP_VALUE = 2;
 
     /** Looking up the other side of a join for a changed row. */
     static final double PROBE = 4;
 
-    /** The part of reading, filtering and feeding that is left when a fill takes a table's rows in batches. */
-    static final double IN_BATCHES = 0.08;
+    /** Reading a row of a table's block, in a batch. */
+    static final double READ_IN_BATCH = 0.05;
+
+    /** Finding whether such a row passes a feed's filter and adds anything. */
+    static final double FILTER_IN_BATCH = 0.04;
 
     private Steps() {}
+
+    /** Making a tally of such a row. */
+    static double feedInBatch(int columns) {
+        return 0.2 + 0.08 * columns;
+    }
+
+    /** Sending a tally, adding it up with others, keeping it in a spool on every replica, and reading it back. */
+    static double spool(int columns) {
+        return 0.3 + 0.1 * columns;
+    }
 
     /** If each row that is read is fed once. */
     static double of(double rowsRead, double rowsWritten) {

@@ -33,7 +33,17 @@ final class WorkCount {
         }
 
         double steps() {
-            return feedSteps * (inBatches ? Steps.IN_BATCHES : 1) + writes.steps();
+            double feeding =
+                    inBatches ? Steps.FILTER_IN_BATCH + writes.tallied() * Steps.feedInBatch(columns()) : feedSteps;
+            return feeding + writeSteps();
+        }
+
+        double writeSteps() {
+            return writes.steps(columns());
+        }
+
+        private int columns() {
+            return feed.flow().columns().size();
         }
 
         /** What the engine takes from a budget with this bulk. */
@@ -51,7 +61,8 @@ final class WorkCount {
         /** What an entry holds already. It is written whole, whatever part of it changes. */
         double heldEntryBytes;
 
-        double bulkBytes;
+        double valueBytes;
+        Spools spools = Spools.NONE;
         double upkeepSteps;
         double changesPerSecond;
 
@@ -63,12 +74,12 @@ final class WorkCount {
             return rowsWritten + changesPerSecond * seconds;
         }
 
-        /** A checkpoint holds an entry once, however often it was written, and there is about one a second. */
+        /** Without spools. A checkpoint holds an entry once, however often it was written, and there is about one a second. */
         double bytesWrittenIn(double seconds) {
             double rewritten = Math.min(changesPerSecond * seconds, Math.max(entries, LEAST_ENTRIES) * (1 + seconds));
             return (rowsWritten + rewritten) * entryBytes
                     + (Math.min(rowsWritten, entries) + rewritten) * heldEntryBytes
-                    + bulkBytes;
+                    + valueBytes;
         }
     }
 
@@ -163,7 +174,8 @@ final class WorkCount {
         double probes = edge.source() instanceof Source.Joined ? Steps.PROBE : 0;
         work.steps += migrated * (edge.steps() + (edge.feed.fill().isPresent() ? 0 : probes));
         work.rowsWritten += migrated * edge.writes.entries();
-        work.bulkBytes += migrated * edge.writes.bulkBytes(work.entryBytes);
+        work.valueBytes += migrated * edge.writes.extremes().keptBytes();
+        work.spools = work.spools.plus(Spools.of(edge.writes, migrated, work.entryBytes));
 
         double changes = changes(edge, this::changesPerSecond);
         work.upkeepSteps += changes * (edge.feedSteps + edge.writes.ofAChange() * Steps.WRITE + probes);

@@ -14,12 +14,21 @@ import java.util.TreeMap;
 /**
  * What one feed puts into a shard's state.
  *
+ * @param tallied the rows that add something to the store
  * @param spooled the rows that wait in a spool, where the tallies of a fill of groups stay until its scan ends
  * @param groups the groups that draining the spool writes
- * @param valueBytes the size of the values that each MINIMUM and MAXIMUM keeps
  * @param ofAChange the entries that the same rows write if they come as changes, which are neither spooled nor packed
  */
-record Writes(double entries, double spooled, double groups, double valueBytes, double ofAChange) {
+record Writes(double entries, double tallied, double spooled, double groups, Extremes extremes, double ofAChange) {
+    /** The values that all MINIMUMs and MAXIMUMs keep, and the size of those and of all that they are given. */
+    record Extremes(double kept, double keptBytes, double givenBytes) {
+        static final Extremes NONE = new Extremes(0, 0, 0);
+
+        private Extremes dividedBy(double rows) {
+            return new Extremes(kept / rows, keptBytes / rows, givenBytes / rows);
+        }
+    }
+
     /** About how many rows a shard feeds in an epoch. */
     private static final double ROWS_OF_AN_EPOCH = 100_000;
 
@@ -40,13 +49,13 @@ record Writes(double entries, double spooled, double groups, double valueBytes, 
     /** {@code given} is what the feed gives for {@code sourceRows} rows. The store starts with {@code heldEntries}. */
     static Writes of(Store store, Feed feed, Sample given, double sourceRows, int shards, double heldEntries) {
         if (!(store instanceof Store.Groups groups)) {
-            return asChanges(given.size());
+            return asChanges(given.size(), given.size());
         }
         Sample fed = new Sample(given.rows().stream()
                 .filter(row -> addsAnything(row, groups.keyWidth()))
                 .toList());
         if (fed.rows().isEmpty()) {
-            return asChanges(0);
+            return asChanges(0, 0);
         }
         var keys = new KeyCounts(fed, groups.keyColumns());
         // A sample seldom meets one of very many groups twice. But only the first accumulator makes new ones.
@@ -62,20 +71,35 @@ record Writes(double entries, double spooled, double groups, double valueBytes, 
         double met = epochs * count * -Math.expm1(-fed.size() / epochs / count);
         double changed = Math.max(count, Math.min(met, keys.keysOfRuns())) + overflowing;
         if (feed.fill().isEmpty()) {
-            return asChanges(changed);
+            return asChanges(changed, fed.size());
         }
         double sent = Math.min(keys.keysOfRuns(), count < GROUPS_ADDED_UP ? count * shards * epochs : fed.size());
         if (takesBackOrigin(groups, feed)) {
             // These meet the groups that are computed again, and can only cancel their writes. How many is not known.
-            return new Writes(0, sent, 0, 0, 0);
+            return new Writes(0, fed.size(), sent, 0, Extremes.NONE, 0);
         }
         double packed = Math.min(overflowing, count * VALUES_IN_A_PACK);
         double packs = Math.min(count, packed);
-        double valueBytes = values.entrySet().stream()
-                .mapToDouble(column -> column.getValue() * fed.valueBytes(column.getKey()))
-                .sum();
         return new Writes(
-                count + packs + overflowing - packed, Math.max(sent, overflowing), count, valueBytes, changed);
+                count + packs + overflowing - packed,
+                fed.size(),
+                Math.max(sent, overflowing),
+                count,
+                extremes(values, fed),
+                changed);
+    }
+
+    private static Extremes extremes(Map<Integer, Double> keptByColumn, Sample fed) {
+        double kept = 0;
+        double keptBytes = 0;
+        double givenBytes = 0;
+        for (var column : keptByColumn.entrySet()) {
+            double bytes = fed.valueBytes(column.getKey());
+            kept += column.getValue();
+            keptBytes += column.getValue() * bytes;
+            givenBytes += fed.size() * bytes;
+        }
+        return new Extremes(kept, keptBytes, givenBytes);
     }
 
     private static boolean takesBackOrigin(Store.Groups groups, Feed feed) {
@@ -85,21 +109,23 @@ record Writes(double entries, double spooled, double groups, double valueBytes, 
                         .isPresent();
     }
 
-    private static Writes asChanges(double entries) {
-        return new Writes(entries, 0, 0, 0, entries);
+    private static Writes asChanges(double entries, double tallied) {
+        return new Writes(entries, tallied, 0, 0, Extremes.NONE, entries);
     }
 
     Writes dividedBy(double rows) {
-        return new Writes(entries / rows, spooled / rows, groups / rows, valueBytes / rows, ofAChange / rows);
+        return new Writes(
+                entries / rows,
+                tallied / rows,
+                spooled / rows,
+                groups / rows,
+                extremes.dividedBy(rows),
+                ofAChange / rows);
     }
 
-    double steps() {
-        return entries * Steps.WRITE + spooled * Steps.SPOOL;
-    }
-
-    /** Those of spools and extremes. A spooled row is only a key and amounts, so half an entry is allowed for it. */
-    double bulkBytes(double entryBytes) {
-        return spooled / 2 * entryBytes + valueBytes;
+    /** {@code columns} are those of the feed. */
+    double steps(int columns) {
+        return entries * Steps.WRITE + spooled * Steps.spool(columns) + extremes.kept * Steps.KEEP_VALUE;
     }
 
     /** What it takes for making these of a table's batches. */

@@ -100,6 +100,27 @@ class CostModelTest {
     }
 
     @Test
+    void aScanCostsByWhatItsRowsAdd() {
+        double rejected = atThousandTimes("count(*)", "amount < 0").basis().stepsPerShard();
+        double summed = atThousandTimes("sum(amount)", "true").basis().stepsPerShard();
+        double kept = atThousandTimes("max(id)", "true").basis().stepsPerShard();
+
+        assertThat(summed).isGreaterThan(3 * rejected);
+        assertThat(kept).isGreaterThan(2 * summed);
+    }
+
+    @Test
+    void aSpoolThatAddsUpTakesLessDiskThanItsRows() {
+        assertThat(atThousandTimes("sum(amount)", "true").basis().diskBytes()).isLessThan(ORDERS * 1_000L);
+    }
+
+    private Estimate atThousandTimes(String aggregate, String filter) {
+        Plan plan = rig.plan(with("SELECT region, id %% 10 AS digit, %s FROM orders WHERE %s GROUP BY 1, 2"
+                .formatted(aggregate, filter)));
+        return EstimateRig.enlarged(rig.engine(), rig.live().dataflow(), plan, 1_000);
+    }
+
+    @Test
     void theBoundWidensWhereWritesLeaveOnlyTheFloor() {
         Plan plan = rig.plan(with("SELECT region, amount, count(*) FROM orders GROUP BY region, amount"));
 

@@ -23,6 +23,13 @@ class SpeedTest {
     }
 
     @Test
+    void onlyTheFirstWorkIsCold() {
+        Speed warm = Speed.learntFrom(List.of(migration(Protocol.Phase.DONE, 10, ROWS)));
+        assertThat(Speed.learntFrom(List.of()).warmUpSeconds(10)).isPositive();
+        assertThat(warm.warmUpSeconds(10)).isZero();
+    }
+
+    @Test
     void aMiscountDoesNotPassForSlowness() {
         Speed speed = Speed.learntFrom(Collections.nCopies(5, migration(Protocol.Phase.DONE, 40, 4 * ROWS)));
         assertThat(speed.stepsPerSecond()).isCloseTo(Speed.FIRST_GUESS.stepsPerSecond(), withinPercentage(10));

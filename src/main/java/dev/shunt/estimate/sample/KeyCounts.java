@@ -105,24 +105,39 @@ public final class KeyCounts {
                 + unseen();
     }
 
-    /** A small sample says little of a key of several columns, but much of each column, and their product bounds it. */
+    /**
+     * A small sample says little of a key of several columns, but much of each column, and their product bounds it. A key
+     * or two that came twice by chance is no reason to expect fewer.
+     */
     private double unseen() {
-        double unseen = unseenByRepeats();
+        Repeats repeats = repeats();
+        double unseen = repeats.unseen(buckets.size());
         if (columns.size() < 2 || unseen <= buckets.size()) {
             return unseen;
         }
         double combinations = 1;
-        for (int index = 0; index < columns.size() && combinations < buckets.size() + unseen; index++) {
+        for (int index = 0; index < columns.size() && combinations < buckets.size() + repeats.most; index++) {
             combinations *= new KeyCounts(sample, List.of(columns.get(index))).distinct();
         }
-        return Math.clamp(combinations - buckets.size(), 0, unseen);
+        double others = Math.max(0, combinations - buckets.size());
+        return others < repeats.most && repeats.areLikelyAmong(combinations) ? others : Math.min(others, unseen);
     }
 
-    /**
-     * Chao's estimate, from the keys seen in one run and in two. It cannot be more than the rows that the former stand
-     * for, and is just that if no key came twice.
-     */
-    private double unseenByRepeats() {
+    /** The keys seen in one run and in two, and the {@code most} other rows that the former stand for. */
+    private record Repeats(double once, double twice, double most) {
+        /** Chao's estimate, or the most if no key came twice. */
+        double unseen(int seen) {
+            return twice == 0 && 2 * once > seen ? most : Math.min(most, once * once / (2 * twice + 1));
+        }
+
+        /** Whether they are within three standard deviations of what so many equally common keys would give. */
+        boolean areLikelyAmong(double keys) {
+            double expected = once * once / (2 * keys);
+            return twice <= expected + 3 * Math.sqrt(expected);
+        }
+    }
+
+    private Repeats repeats() {
         double once = 0;
         double twice = 0;
         double most = 0;
@@ -134,7 +149,7 @@ public final class KeyCounts {
                 twice++;
             }
         }
-        return twice == 0 && 2 * once > buckets.size() ? most : Math.min(most, once * once / (2 * twice + 1));
+        return new Repeats(once, twice, most);
     }
 
     /** How many keys it would take if each run had keys of its own: at most what a scan meets, piece by piece. */
