@@ -15,7 +15,7 @@ import java.util.List;
  * @param diskDoubt the same for the disk that it takes
  */
 public record Speed(double stepsPerSecond, double overheadSeconds, double coldSeconds, double doubt, double diskDoubt) {
-    static final Speed FIRST_GUESS = new Speed(1_500_000, 0.4, 4, 6, Footprint.LEAST_DISK_DOUBT);
+    static final Speed FIRST_GUESS = new Speed(2_000_000, 0.4, 4, 6, Footprint.LEAST_DISK_DOUBT);
 
     private static final double LEAST_DOUBT = 3;
 
