@@ -125,7 +125,7 @@ class CostModelTest {
         Plan plan = rig.plan(with("SELECT region, amount, count(*) FROM orders GROUP BY region, amount"));
 
         assertThat(allowanceBeyondTheDoubt(plan, 0.1)).isCloseTo(0, within(1e-6));
-        assertThat(allowanceBeyondTheDoubt(plan, 1.0)).isGreaterThan(1);
+        assertThat(allowanceBeyondTheDoubt(plan, 1.0)).isGreaterThan(600_000 / Speed.FIRST_GUESS.stepsPerSecond());
     }
 
     private double allowanceBeyondTheDoubt(Plan plan, double epochSeconds) {
