@@ -68,3 +68,8 @@ Ratis to write the vote and opened it again. That took longer than an election, 
 vain. Now Ratis stays closed until a leader calls, and meanwhile `Member` votes by Raft's rules from the disk.
 
 **Not covered.** These tests drop no unflushed writes; [fault-runs.md](fault-runs.md) has the power cuts.
+
+## A ballot that cannot be written
+The audit filled every disk, and the cluster never had a leader again, though room came back. Two followers had stood for
+election while full. Ratis's election thread ended at the failed write and left them candidates for ever. A candidate that
+asks for no vote for 5 s now has its seat closed and opened again; if the disk is still full, the node exits.

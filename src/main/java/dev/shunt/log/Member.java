@@ -220,7 +220,7 @@ final class Member {
     private void supervise(Seat open) throws IOException {
         if (open.hasFailed()) {
             throw new IOException("Ratis has closed the log");
-        } else if (open.isAlive()) {
+        } else if (open.isAlive() && !open.hasStoppedStanding()) {
             open.checkLeadership();
         } else {
             rest();

@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.topology.NodeId;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -174,6 +177,29 @@ class RatisLogTest {
             rig.network.heal();
             rig.network.isolate(new NodeId(leader));
             assertThatThrownBy(rig.log(leader).confirmLead(term)::join).hasCauseInstanceOf(IOException.class);
+        }
+    }
+
+    @Test
+    void seatsThatCouldNotWriteTheirBallotsStandAgain() throws Exception {
+        try (var rig = new LogRig(folder, 3, 3)) {
+            rig.writeLittle();
+            rig.assertHealthy(0, 1, 2);
+            int leader = rig.leader();
+            var obstacles = new ArrayList<Path>();
+            for (int follower : List.of((leader + 1) % 3, (leader + 2) % 3)) {
+                Path ballot = Disks.files(rig.diskOf(follower), "raft-meta").getFirst();
+                obstacles.add(Files.createDirectories(
+                        ballot.resolveSibling("raft-meta.tmp").resolve("in the way")));
+            }
+            rig.stop(leader);
+            Thread.sleep(4_000);
+            for (Path obstacle : obstacles) {
+                Files.delete(obstacle);
+                Files.delete(obstacle.getParent());
+            }
+
+            rig.writeLittle();
         }
     }
 

@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -32,6 +33,7 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
     private static final String KEY = RatisRpc.class.getName();
 
     private final Host host;
+    private final AtomicBoolean canvassed = new AtomicBoolean();
     private final Map<NodeId, Replicator> replicators = new ConcurrentHashMap<>();
 
     /** Ratis makes one of these from its name. */
@@ -62,6 +64,11 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
         return replicators.values().stream().filter(Replicator::isRunning).toList();
     }
 
+    /** Whether a vote has been asked for since the last call. */
+    boolean hasCanvassed() {
+        return canvassed.getAndSet(false);
+    }
+
     @Override
     public LogAppender newLogAppender(RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
         var replicator = new Replicator(host, server, leader, follower);
@@ -71,6 +78,7 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        canvassed.set(true);
         if (!host.trusted().getAsBoolean()) {
             throw new IOException("This seat may not stand before it has caught up");
         }

@@ -41,6 +41,7 @@ public final class Seat implements AutoCloseable {
     private static final int MAX_SNAPSHOTS_BEHIND = 8;
 
     private static final int CHECKS_WITHOUT_MAJORITY = 10;
+    private static final int CHECKS_OF_AN_IDLE_CANDIDATE = 50;
     private static final long STEP_DOWN_MILLIS = 5_000;
 
     private final Host host;
@@ -53,6 +54,7 @@ public final class Seat implements AutoCloseable {
     private final Deque<Long> earlierSnapshots = new ArrayDeque<>();
     private volatile boolean started;
     private int checksWithoutMajority;
+    private int checksAsIdleCandidate;
 
     /**
      * The applier must hold the state of the disk's snapshot.
@@ -91,6 +93,16 @@ public final class Seat implements AutoCloseable {
     /** Ratis closes a server that fails, but also one that finds that it has no seat, or is losing it. */
     public boolean hasFailed() {
         return !division.getInfo().isAlive() && seating().current().contains(self);
+    }
+
+    /**
+     * To be called ten times a second. Ratis's election ends for good, and leaves the server a candidate, if it cannot
+     * write its ballot, as on a full disk. Only opening the seat again mends that.
+     */
+    public boolean hasStoppedStanding() {
+        boolean idle = !rpc.hasCanvassed() && division.getInfo().isCandidate();
+        checksAsIdleCandidate = idle ? checksAsIdleCandidate + 1 : 0;
+        return checksAsIdleCandidate >= CHECKS_OF_AN_IDLE_CANDIDATE;
     }
 
     public boolean leads() {
