@@ -18,7 +18,7 @@ record Errors(History history, Findings findings) {
     private static final Set<String> EXPECTED = Set.of("40001", "40003", "57P03");
     private static final String STOPPED_BESIDE_FRESH = "55000";
     private static final String DISK_FULL = "53100";
-    private static final Set<String> FILLING_DISKS = Set.of("FULL_DISK", "ALL_DISKS_FULL");
+    private static final Set<String> FILLING_DISKS = Set.of("FULL_DISK", "ALL_DISKS_FULL", "ELECTION_ON_FULL_DISKS");
 
     void check() {
         List<Call> calls =

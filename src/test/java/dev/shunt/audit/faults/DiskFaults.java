@@ -77,18 +77,24 @@ record DiskFaults(Stage stage, String name) {
     }
 
     void fillOne() {
-        fill(Set.of(stage.coordinatorOrFollower()));
+        fill(Set.of(stage.coordinatorOrFollower()), Set.of());
     }
 
     void fillAll() {
-        fill(stage.fleet().nodes());
+        fill(stage.fleet().nodes(), Set.of());
+    }
+
+    /** The others then cannot write their votes. */
+    void fillAllAndKillTheCoordinator() {
+        fill(stage.fleet().nodes(), Set.of(stage.coordinator()));
     }
 
     /** A node may stop when its disk is full. It is started again once there is room. */
-    private void fill(Set<Integer> nodes) {
+    private void fill(Set<Integer> nodes, Set<Integer> killed) {
         stage.strike(name, nodes, () -> {
             for (int i = 0; i < FULL_SECONDS * 10; i++) {
                 nodes.forEach(node -> stage.fleet().disk(node).fill());
+                stage.fleet().kill(killed);
                 Pause.millis(100);
             }
             nodes.forEach(node -> stage.fleet().disk(node).makeRoom());

@@ -27,9 +27,15 @@ public enum Fault {
     FULL_DISK,
     /** Needs root. */
     ALL_DISKS_FULL,
+    /** Needs root. */
+    ELECTION_ON_FULL_DISKS,
     /** Needs a node without a seat. */
     GONE_FOR_GOOD,
     HOST_LOST;
+
+    boolean fillsDisks() {
+        return this == FULL_DISK || this == ALL_DISKS_FULL || this == ELECTION_ON_FULL_DISKS;
+    }
 
     void inflict(Stage stage) {
         var processes = new ProcessFaults(stage, name());
@@ -59,6 +65,7 @@ public enum Fault {
             case OLD_DISK_IN_A_MAJORITY -> disks.forgetAnAcknowledgedWrite();
             case FULL_DISK -> disks.fillOne();
             case ALL_DISKS_FULL -> disks.fillAll();
+            case ELECTION_ON_FULL_DISKS -> disks.fillAllAndKillTheCoordinator();
             case GONE_FOR_GOOD -> processes.loseForGood();
             case HOST_LOST -> processes.loseHost();
         }

@@ -19,7 +19,7 @@ public record Stage(Fleet fleet, Recorder recorder, Random random, List<Aim> aim
     private static final int MINORITY_SECONDS = 25;
 
     public void startCluster(List<Fault> faults) {
-        if (faults.contains(Fault.FULL_DISK) || faults.contains(Fault.ALL_DISKS_FULL)) {
+        if (faults.stream().anyMatch(Fault::fillsDisks)) {
             fleet.nodes().forEach(node -> fleet.disk(node).mount());
         }
         fleet.startThoseDown();
