@@ -9,8 +9,6 @@ import dev.shunt.topology.NodeId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -181,23 +179,21 @@ class RatisLogTest {
     }
 
     @Test
-    void seatsThatCouldNotWriteTheirBallotsStandAgain() throws Exception {
+    void theOnlySeatThatCanWinStandsAgainAfterItCouldNotWriteItsBallot() throws Exception {
         try (var rig = new LogRig(folder, 3, 3)) {
             rig.writeLittle();
             rig.assertHealthy(0, 1, 2);
             int leader = rig.leader();
-            var obstacles = new ArrayList<Path>();
-            for (int follower : List.of((leader + 1) % 3, (leader + 2) % 3)) {
-                Path ballot = Disks.files(rig.diskOf(follower), "raft-meta").getFirst();
-                obstacles.add(Files.createDirectories(
-                        ballot.resolveSibling("raft-meta.tmp").resolve("in the way")));
-            }
+            rig.network.isolate(new NodeId((leader + 2) % 3));
+            rig.writeLittle();
+            Path ballot = Disks.files(rig.diskOf((leader + 1) % 3), "raft-meta").getFirst();
+            Path obstacle = Files.createDirectories(
+                    ballot.resolveSibling("raft-meta.tmp").resolve("in the way"));
             rig.stop(leader);
+            rig.network.heal();
             Thread.sleep(4_000);
-            for (Path obstacle : obstacles) {
-                Files.delete(obstacle);
-                Files.delete(obstacle.getParent());
-            }
+            Files.delete(obstacle);
+            Files.delete(obstacle.getParent());
 
             rig.writeLittle();
         }
