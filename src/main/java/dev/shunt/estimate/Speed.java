@@ -20,7 +20,7 @@ public record Speed(double stepsPerSecond, double overheadSeconds, double coldSe
     private static final double LEAST_DOUBT = 3;
 
     /** While it is cold, work takes this many times its own time on top. */
-    private static final double COLD_PER_WORK = 2;
+    private static final double COLD_PER_WORK = 1.5;
 
     /** Each migration counts this much less than the one after it. */
     private static final double FADING = 0.8;

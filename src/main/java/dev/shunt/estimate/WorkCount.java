@@ -142,14 +142,23 @@ final class WorkCount {
                     supply.rows().where(feed.flow().filter()).select(feed.flow().columns());
             given.add(fed);
             double rows = Math.max(1, supply.rows().size());
+            boolean inBatches =
+                    feed.fill().isPresent() && contents.isTable(feed.flow().source());
             var edge = new Edge(
                     feed,
                     store.id(),
                     supply,
                     Steps.FILTER + Steps.FEED * fed.size() / rows,
-                    Writes.of(store, feed, fed, rows, observed.shape().shardCount(), contents.heldEntries(store.id()))
+                    Writes.of(
+                                    store,
+                                    feed,
+                                    fed,
+                                    rows,
+                                    observed.shape().shardCount(),
+                                    contents.heldEntries(store.id()),
+                                    inBatches)
                             .dividedBy(rows * sharers(store, feed, feeds)),
-                    feed.fill().isPresent() && contents.isTable(feed.flow().source()));
+                    inBatches);
             work.entryBytes = Math.max(work.entryBytes, Contents.entryBytes(store, fed));
             edges.add(edge);
             charge(edge, work);

@@ -20,12 +20,12 @@ import java.util.TreeMap;
  * @param ofAChange the entries that the same rows write if they come as changes, which are neither spooled nor packed
  */
 record Writes(double entries, double tallied, double spooled, double groups, Extremes extremes, double ofAChange) {
-    /** The values that all MINIMUMs and MAXIMUMs keep, and the size of those and of all that they are given. */
-    record Extremes(double kept, double keptBytes, double givenBytes) {
+    /** How many values all MINIMUMs and MAXIMUMs are given, their size, and that of the distinct ones, which are kept. */
+    record Extremes(double given, double givenBytes, double keptBytes) {
         static final Extremes NONE = new Extremes(0, 0, 0);
 
         private Extremes dividedBy(double rows) {
-            return new Extremes(kept / rows, keptBytes / rows, givenBytes / rows);
+            return new Extremes(given / rows, givenBytes / rows, keptBytes / rows);
         }
     }
 
@@ -34,6 +34,8 @@ record Writes(double entries, double tallied, double spooled, double groups, Ext
 
     /** A shard adds up the rows of this many groups before it sends them. */
     private static final double GROUPS_ADDED_UP = 4096;
+
+    private static final double GROUPS_ADDED_UP_IN_BATCHES = 32_768;
 
     // About how many values of a MINIMUM or MAXIMUM lie in the group's own entry, and in one more. Others take one
     // each.
@@ -47,7 +49,14 @@ record Writes(double entries, double tallied, double spooled, double groups, Ext
     private static final int TALLIES_FOR_A_ROW = 4;
 
     /** {@code given} is what the feed gives for {@code sourceRows} rows. The store starts with {@code heldEntries}. */
-    static Writes of(Store store, Feed feed, Sample given, double sourceRows, int shards, double heldEntries) {
+    static Writes of(
+            Store store,
+            Feed feed,
+            Sample given,
+            double sourceRows,
+            int shards,
+            double heldEntries,
+            boolean inBatches) {
         if (!(store instanceof Store.Groups groups)) {
             return asChanges(given.size(), given.size());
         }
@@ -73,7 +82,8 @@ record Writes(double entries, double tallied, double spooled, double groups, Ext
         if (feed.fill().isEmpty()) {
             return asChanges(changed, fed.size());
         }
-        double sent = Math.min(keys.keysOfRuns(), count < GROUPS_ADDED_UP ? count * shards * epochs : fed.size());
+        boolean addedUp = count < (inBatches ? GROUPS_ADDED_UP_IN_BATCHES : GROUPS_ADDED_UP);
+        double sent = Math.min(keys.keysOfRuns(), addedUp ? count * shards * epochs : fed.size());
         if (takesBackOrigin(groups, feed)) {
             // These meet the groups that are computed again, and can only cancel their writes. How many is not known.
             return new Writes(0, fed.size(), sent, 0, Extremes.NONE, 0);
@@ -90,16 +100,14 @@ record Writes(double entries, double tallied, double spooled, double groups, Ext
     }
 
     private static Extremes extremes(Map<Integer, Double> keptByColumn, Sample fed) {
-        double kept = 0;
         double keptBytes = 0;
         double givenBytes = 0;
         for (var column : keptByColumn.entrySet()) {
             double bytes = fed.valueBytes(column.getKey());
-            kept += column.getValue();
             keptBytes += column.getValue() * bytes;
             givenBytes += fed.size() * bytes;
         }
-        return new Extremes(kept, keptBytes, givenBytes);
+        return new Extremes(fed.size() * keptByColumn.size(), givenBytes, keptBytes);
     }
 
     private static boolean takesBackOrigin(Store.Groups groups, Feed feed) {
@@ -125,7 +133,7 @@ record Writes(double entries, double tallied, double spooled, double groups, Ext
 
     /** {@code columns} are those of the feed. */
     double steps(int columns) {
-        return entries * Steps.WRITE + spooled * Steps.spool(columns) + extremes.kept * Steps.KEEP_VALUE;
+        return entries * Steps.WRITE + spooled * Steps.spool(columns) + extremes.given * Steps.KEEP_VALUE;
     }
 
     /** What it takes for making these of a table's batches. */
