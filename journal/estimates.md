@@ -93,6 +93,46 @@ live heap. That can miss a peak between two collections.
 The first build wrote 2.3 times the rows that were counted, and 115 MB stayed afterwards. The bound has since been doubled,
 and not measured again.
 
+## Weights for column blocks
+
+With batched scans one learnt speed no longer fitted all changes. On 40 machines at 3 billion rows, 04 was put at 17.1 s and
+took 22.2, while 05 was put at 9.6 and took 3.5. So we timed single views on `FillBenchmark`'s rig, each with one kind of work:
+10M rows, one replica, CPU seconds of the second of two rounds, on a shared machine. A step is about 0.3 µs there.
+
+| Work | µs | Steps before | Steps now |
+|---|--:|--:|--:|
+| A block's row that is rejected, or adds nothing | 0.02 to 0.03 | 0.1, or 0.22 | 0.09 |
+| One that is added to a few groups, with 2 or 8 columns | 0.13, 0.27 | 0.22 | 0.45, 0.93 |
+| One for 1.2M groups, with 3 or 9 columns; without their writes, which were not timed apart | about 0.25, 0.6 | 0.72 | 1.1, 2.2 |
+| A value given to a `MAX` | 0.6 to 0.7 | 0 | 2 |
+| An entry of groups, or of a join's side, read | 0.4, 0.25 | 1 | 1 |
+| An index's row written | about 1 | 8 | 8, as a cluster has three replicas (reasoned) |
+
+- **The full refresh of 05 was not only a matter of upkeep.** Its 1.1M groups were counted as 0.33M, and all below them with
+  them, as one key of a sample of 1,000 had come twice. Now the product of the columns' counts stands unless the repeats
+  speak against it. At 5M rows and 2,000 changes/s it went from 2.05 / 5.45 s to 5.86 / 6.12.
+- **The first migration is allowed up to 4 s for cold code.** First builds took 10.4 s at 5M rows and 13.8 s at 10M. The first
+  guess of the speed rose from 0.6M to 2M steps a second.
+- **A wrong guess:** we first charged a `MAX` for its distinct values. One over 10M small integers was put at 1.0 s and took
+  3.9. Charged for all that it is given, it is 2.8 / 3.3.
+- **A spool is counted as it is saved:** at most two tallies a group for each piece, at four pieces a second, and the values of
+  extremes. With the least memory, and so the smallest pieces, 10M rows into 24,000 groups took 0.6 MB of a bound of 19, and 13
+  of 99 with a `MAX`. For Larkspur up to 20M rows the bound hardly changes, as a group has few rows there.
+
+`shunt bench`, 3 nodes on 7 shared cores, expected / actual seconds. The first three rows are from before the first guess rose
+from 1.5M, and the first four from before the `MAX` was mended. No run passed a bound in time or disk.
+
+| Rows, changes/s | First build | 04 | 05 | 11 |
+|---|--:|--:|--:|--:|
+| 5M, 2,000, full refresh | 15.5 / 10.4 | 3.4 / 5.2 | 5.9 / 6.1 | 0.6 / 0.6 |
+| 20M, 10,000 | 27.5 / 20.7 | 4.9 / 3.3 | 3.3 / 1.7 | 1.4 / 0.9 |
+| 20M, 2,000, full refresh | 28.6 / 15.9 | 7.9 / 7.8 | 7.0 / 9.2 | 1.4 / 1.3 |
+| 20M, 10,000 | 22.1 / 17.0 | 4.2 / 4.0 | 1.5 / 1.9 | |
+| 5M, 10,000, full refresh | 13.8 / 11.6 | 9.9 / 5.8 | 9.3 / 10.7 | |
+
+**Nothing above 20M rows was run again.** The disk bound of 11 is still up to 60 times its outcome, probably because its few
+sampled rows are multiplied down the joins. A small change that waits for an unusually long epoch of writes is still underestimated.
+
 ## What went wrong on the way
 
 - **The estimate throttled a migration.** To keep an exploding fill from making one long epoch, we capped pieces by the
