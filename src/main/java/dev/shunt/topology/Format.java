@@ -11,7 +11,7 @@ public enum Format {
     /** A node's folder: the log, its snapshots, the replicas and their checkpoint files. Nodes also send these. */
     DISK(4),
     /** Messages between nodes. */
-    WIRE(2),
+    WIRE(3),
     /** The JSON between the command line and a node. */
     COMMANDS(1),
     /** A backup is the way from one disk format to the next, so whoever raises this must go on reading the last. */

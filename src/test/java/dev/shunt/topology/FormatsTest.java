@@ -113,7 +113,7 @@ class FormatsTest {
                 .toList();
         SortedSet<String> lines = RecordShapes.of(Stream.concat(
                 endpoints.stream().flatMap(endpoint -> Stream.<Class<?>>of(endpoint.request(), endpoint.reply())),
-                Stream.of("protocol.ToCoordinator$Layout", "transport.Failure").map(FormatsTest::named)));
+                Stream.of("protocol.Layout$Edits", "transport.Failure").map(FormatsTest::named)));
         lines.removeAll(onDisk());
         endpoints.forEach(endpoint -> lines.add("%s takes %s, gives %s"
                 .formatted(
