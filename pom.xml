@@ -331,6 +331,7 @@
               <targetTests>
                 <param>dev.shunt.planner.GoldenPlansTest</param>
                 <param>dev.shunt.planner.PremisesTest</param>
+                <param>dev.shunt.planner.reuse.WirePremisesTest</param>
               </targetTests>
               <mutators>
                 <mutator>REMOVE_CONDITIONALS_EQUAL_IF</mutator>

@@ -94,6 +94,34 @@ class MigrationTest {
     }
 
     @Test
+    void aRankingWithAnUnreadColumnIsNotKeptOnceItsJoinMayMeetNulls() throws SQLException, IOException {
+        String view = "v AS SELECT %s RANK() OVER (ORDER BY b.region) AS place"
+                + " FROM shops a LEFT JOIN shops b ON b.size = a.size AND b.region = a.region;";
+        start(view.formatted("a.city,"));
+        Plan plan = begin(view.formatted("")
+                + "CREATE TABLE shops (id BIGINT PRIMARY KEY, region TEXT NOT NULL, city TEXT, size INT)");
+        rig.fill();
+        rig.swap(plan);
+        Postgres.execute(postgres, "ALTER TABLE shops ALTER size DROP NOT NULL");
+        rig.epoch(List.of(new Write("shops", "UPDATE shops SET size = NULL WHERE id < 20")), 0);
+        rig.verify("with NULLs");
+    }
+
+    @Test
+    void groupsBySumsAreNotKeptWhenTheSumsBecomeNumeric() throws SQLException, IOException {
+        String views = "v AS SELECT region, SUM(size) AS total FROM shops GROUP BY region;"
+                + "w AS SELECT total, COUNT(*) AS n FROM v GROUP BY total;";
+        start(views);
+        Plan plan = begin(views
+                + "CREATE TABLE shops (id BIGINT PRIMARY KEY, region TEXT NOT NULL, city TEXT, size BIGINT NOT NULL)");
+        rig.fill();
+        rig.swap(plan);
+        Postgres.execute(postgres, "ALTER TABLE shops ALTER size TYPE BIGINT");
+        rig.epoch(writes.deletes(rig.live().catalog()), 0);
+        rig.verify("after deletes");
+    }
+
+    @Test
     void aFailingRowIsPutDownToItsViewEvenIfNoReaderUsesTheColumn() throws SQLException, IOException {
         start("");
         Plan plan = begin("v AS SELECT id, 10 / (size - 3) AS rate FROM shops; w AS SELECT id FROM v");
@@ -128,6 +156,33 @@ class MigrationTest {
         }
         start(views.toString());
         rig.verify("at the start");
+    }
+
+    @Test
+    void freeingARetainedAggregateMovesNoColumnThatIsRead() throws SQLException, IOException {
+        start("v AS SELECT shop, SUM(quantity) AS units, MAX(amount) AS most FROM orders GROUP BY 1;");
+
+        String edited = "v AS SELECT shop, MAX(amount) AS most FROM orders GROUP BY 1;";
+        rig.swap(rig.begin(Scenario.graph(edited), PlannerRig.RETAINING));
+        rig.release();
+        rig.epoch(List.of(), 0);
+
+        rig.verify("after the release");
+    }
+
+    @Test
+    void groupsThatWereRetainedAndThenFreedAreBuiltAgain() throws SQLException, IOException {
+        String view = "v AS SELECT shop, COUNT(*) AS n FROM orders GROUP BY 1;";
+        start(view);
+        rig.swap(rig.begin(Scenario.graph(""), PlannerRig.RETAINING));
+        rig.release();
+        rig.epoch(List.of(), 0);
+
+        Plan again = begin(view);
+        rig.fill();
+        rig.swap(again);
+
+        rig.verify("after it is built again");
     }
 
     private void start(String statements) throws SQLException, IOException {
