@@ -77,29 +77,38 @@ record DiskFaults(Stage stage, String name) {
     }
 
     void fillOne() {
-        fill(Set.of(stage.coordinatorOrFollower()), Set.of());
+        fill(Set.of(stage.coordinatorOrFollower()));
     }
 
     void fillAll() {
-        fill(stage.fleet().nodes(), Set.of());
+        fill(stage.fleet().nodes());
     }
 
-    /** The others then cannot write their votes. */
+    /** The others are frozen while the disks fill, so that the first thing that they fail to write is a vote. */
     void fillAllAndKillTheCoordinator() {
-        fill(stage.fleet().nodes(), Set.of(stage.coordinator()));
+        Fleet fleet = stage.fleet();
+        int coordinator = stage.coordinator();
+        stage.strike(name, fleet.nodes(), () -> {
+            fleet.kill(Set.of(coordinator));
+            fleet.nodes().forEach(fleet::freeze);
+            fleet.nodes().forEach(node -> fleet.disk(node).fill());
+            fleet.nodes().forEach(fleet::wake);
+            keepFull(fleet.nodes());
+        });
+    }
+
+    private void fill(Set<Integer> nodes) {
+        stage.strike(name, nodes, () -> keepFull(nodes));
     }
 
     /** A node may stop when its disk is full. It is started again once there is room. */
-    private void fill(Set<Integer> nodes, Set<Integer> killed) {
-        stage.strike(name, nodes, () -> {
-            for (int i = 0; i < FULL_SECONDS * 10; i++) {
-                nodes.forEach(node -> stage.fleet().disk(node).fill());
-                stage.fleet().kill(killed);
-                Pause.millis(100);
-            }
-            nodes.forEach(node -> stage.fleet().disk(node).makeRoom());
-            stage.fleet().startThoseDown();
-        });
+    private void keepFull(Set<Integer> nodes) {
+        for (int i = 0; i < FULL_SECONDS * 10; i++) {
+            nodes.forEach(node -> stage.fleet().disk(node).fill());
+            Pause.millis(100);
+        }
+        nodes.forEach(node -> stage.fleet().disk(node).makeRoom());
+        stage.fleet().startThoseDown();
     }
 
     private void whileDown(int node, Consumer<Disk> harm) {
