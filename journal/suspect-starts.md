@@ -73,3 +73,8 @@ vain. Now Ratis stays closed until a leader calls, and meanwhile `Member` votes 
 The audit filled every disk, and the cluster never had a leader again, though room came back. Two followers had stood for
 election while full. Ratis's election thread ended at the failed write and left them candidates for ever. A candidate that
 asks for no vote for 5 s now has its seat closed and opened again; if the disk is still full, the node exits.
+
+That was half of it, and our own test hid the rest: it made the file fail to open, where a full disk fails the write. Ratis
+then renames the empty file over the ballot. Both seats took themselves for damaged, and two damaged seats of three never
+serve. The audit showed that within minutes. A hard link, which needs no room, now keeps the last ballot that was acted on,
+and takes the place of an empty one.

@@ -200,6 +200,25 @@ class SuspectDiskTest {
         }
     }
 
+    @Test
+    void seatsWhoseBallotsMetAFullDiskAreNotTakenForDamaged() throws IOException {
+        try (var rig = new LogRig(folder, 3, 3)) {
+            rig.writeLittle();
+            rig.assertHealthy(0, 1, 2);
+            rig.stop(0, 1, 2);
+            for (int node = 1; node <= 2; node++) {
+                // This is what Ratis leaves.
+                Path ballot = Disks.files(rig.diskOf(node), "raft-meta").getFirst();
+                Files.delete(ballot);
+                Files.createFile(ballot);
+            }
+
+            rig.start(0, 1, 2);
+            rig.writeLittle();
+            rig.assertHealthy(0, 1, 2);
+        }
+    }
+
     private void growThenRestoreTheFounder(LogRig rig) throws IOException {
         rig.writeLittle();
         Disks.copy(rig.diskOf(0), oldCopy);

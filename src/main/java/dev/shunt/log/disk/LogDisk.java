@@ -1,5 +1,6 @@
 package dev.shunt.log.disk;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import dev.shunt.log.trust.Position;
@@ -71,6 +72,7 @@ public final class LogDisk {
     /** Leaves a snapshot and a log that continues it, either of which may be missing. Ratis must not be running. */
     public Contents repair() throws IOException {
         discardIfCondemned();
+        undoFailedBallot();
         var damaged = new ArrayList<Path>();
         Optional<SnapshotFile> snapshot = snapshots.newestSound(damaged);
         Position base = snapshot.map(SnapshotFile::last).orElse(Position.EMPTY);
@@ -147,6 +149,7 @@ public final class LogDisk {
         Optional<Ballot> kept = Ballot.read(ballot())
                 .filter(ballot -> ballot.term() == newest && !ballot.votedFor().isEmpty());
         kept.orElse(new Ballot(newest, self)).write(ballot());
+        syncNames();
         // Ratis's own record of the seats has no checksum, and may be ahead of a log that was repaired.
         Path seats = segments.resolve("raft-meta.conf");
         Files.deleteIfExists(seats);
@@ -174,8 +177,38 @@ public final class LogDisk {
     }
 
     /** Ratis flushes files but not their folder, so a vote or a new segment could vanish in a power cut. */
-    public void syncNames() throws IOException {
+    public synchronized void syncNames() throws IOException {
         Durable.sync(segments);
+        if (linkUnlessEmpty(ballot(), lastBallot())) {
+            Durable.sync(folder);
+        }
+    }
+
+    /**
+     * When the disk is full, Ratis puts an empty file in the ballot's place. It has then told nobody of what it meant to
+     * write, so the ballot before still holds all that this seat has promised.
+     */
+    private synchronized void undoFailedBallot() throws IOException {
+        if (Files.exists(ballot()) && Files.size(ballot()) == 0 && linkUnlessEmpty(lastBallot(), ballot())) {
+            LOG.warn("A ballot in {} could not be written, and the one before is back in its place", folder);
+            Durable.sync(segments);
+        }
+    }
+
+    /** A link, unlike a copy, needs no room on the disk. Says whether anything changed. */
+    private boolean linkUnlessEmpty(Path file, Path name) throws IOException {
+        if (!Files.exists(file) || (Files.exists(name) && Files.isSameFile(file, name))) {
+            return false;
+        }
+        Path link = folder.resolve("link");
+        Files.deleteIfExists(link);
+        Files.createLink(link, file);
+        if (Files.size(link) == 0) {
+            Files.delete(link);
+            return false;
+        }
+        Files.move(link, name, ATOMIC_MOVE);
+        return true;
     }
 
     /** Cheap enough to call before each flush of the log: a segment is renamed when the next one is made. */
@@ -224,6 +257,10 @@ public final class LogDisk {
 
     private Path ballot() {
         return segments.resolve("raft-meta");
+    }
+
+    private Path lastBallot() {
+        return folder.resolve("last-ballot");
     }
 
     private Path condemned() {
