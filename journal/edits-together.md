@@ -50,10 +50,7 @@ the scenarios against PostgreSQL. Eight were caught, and the other four after fu
 missed because the join order put the edited join last, where no side is exchanged. `isNullWithoutRow` is reached through a view
 that is large enough to be stored.
 
-Most of what is still unnoticed only steers cost, or is guarded twice. These are premises with no test, as we found no SQL that reaches them:
-in `SideExchange` and `JoinLaws`, that a joined or indexed row counts once, and that two stores have one partition width; in `GroupPlacer`,
-that no two aggregates take one accumulator, and two of the three guards against a cycle; in `Grouping`, that the keys can be restated.
-That equal keys look alike has no test in `Grouping`, `EarlyRollUp` and `SetOperations`, as SQL leaves the answer open there.
+That left some eight premises for which we had found no SQL. They and others [have tests now](last-premises.md), which also says what has none.
 
 **Left as it is.** Inlining a view that can fail under a filter makes it fail for fewer rows, so it is another check and needs its scan.
 A ranking by a redefined value is green, as every row may move.
