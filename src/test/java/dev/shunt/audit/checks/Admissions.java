@@ -32,7 +32,9 @@ record Admissions(History history, Findings findings) {
                 && (begun != 1 || migration.liveAfter() != command.graph().edition())) {
             findings.add(ADMITTED_MEANS_FINISHED, begun + " migrations began for " + migration);
         }
-        if (migration.kind() == Kind.OVER_BUDGET && !command.output().contains("would be admitted with --")) {
+        if (migration.kind() == Kind.OVER_BUDGET
+                && !command.touchedNoRow()
+                && !command.output().contains("would be admitted with --")) {
             findings.add(COMMANDS, "the refusal names no limit that would be admitted: " + command);
         }
     }

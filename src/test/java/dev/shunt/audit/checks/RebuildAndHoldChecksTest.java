@@ -133,6 +133,17 @@ class RebuildAndHoldChecksTest extends HonestHistory {
     }
 
     @Test
+    void letsOnlyAChangeThatTouchesNoRowPassALimit() {
+        String noWork = "{\"class\":\"metadata\"},\"work\":[]";
+        events.add(command(Kind.OVER_BUDGET, 40, 0, noWork, HELD, 4));
+        assertThat(broken()).isEmpty();
+        for (String output : List.of(LISTED + noWork, noWork.replace("[]", "[{}]"))) {
+            events.set(events.size() - 1, command(Kind.OVER_BUDGET, 40, 0, output, HELD, 4));
+            assertThat(broken()).containsExactly(Promise.COMMANDS);
+        }
+    }
+
+    @Test
     void findsARebuildThatWasAbandonedOrBegunAgain() {
         for (Migration rebuild : List.of(rebuild(4, OLD, 2), rebuild(0, NEW, 3))) {
             events.set(1, rebuild);

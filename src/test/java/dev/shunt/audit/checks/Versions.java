@@ -51,7 +51,8 @@ final class Versions {
             case CANCELLED_REBUILD -> Set.of(0, 3, 4);
             case RACE, REBUILD -> Set.of(0, 3);
             case FAILING_ROW -> Set.of(4);
-            case DATA_LOSS, OVER_BUDGET, BLOCKED -> Set.of(3);
+            case OVER_BUDGET -> migration.commands().getFirst().touchedNoRow() ? Set.of(0) : Set.of(3);
+            case DATA_LOSS, BLOCKED -> Set.of(3);
             case BAD_INPUT -> Set.of(1);
         };
         for (Command command : migration.commands()) {

@@ -8,6 +8,7 @@ import dev.shunt.audit.model.Probe;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** One line of a record. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
@@ -92,6 +93,14 @@ public sealed interface Event {
     /** A command that asked for a graph. It was run again for as long as it said that the cluster was out of reach. */
     record Command(Graph graph, long start, long end, int runs, int exit, String output) {
         public static final int REFUSED = 3;
+        private static final Pattern CLASS_WITH_WORK = Pattern.compile("\"class\":\"(?!metadata)");
+
+        /** As a change does that goes back to a retained version. Such a one fits every limit. */
+        public boolean touchedNoRow() {
+            return exit == 0
+                    && output.contains("\"work\":[]")
+                    && !CLASS_WITH_WORK.matcher(output).find();
+        }
 
         public boolean overlaps(Call call) {
             return start <= call.end() && call.start() <= end;
