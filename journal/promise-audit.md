@@ -90,7 +90,7 @@ last reads were missing, which leaves durability unshown. Runs 17 and 19 split t
   that no work is redone, which a client cannot see.
 - A frozen coordinator does not always hold a step. `history` counted 3 refused in run 4, 10 in run 10, and none in runs 3,
   8, 9 and 13. The audit checks the answers, and only reports the count.
-- The audit runs no rebuild and sets no budget, so promise 4 has not been checked from outside under faults. The simulation
+- These runs had no rebuild and no budget; [later ones](#large-copies-rebuilds-holds-and-backups) do. The simulation
   takes from the plan which views may stop; only `RebuildIT` and the planner's tests name them.
 - No unflushed write was ever dropped: that takes a power cut. The data was small, so repairs took seconds.
 - Under overlapping faults no node owes service, and one acknowledged nothing for 38 s in run 5 and 42 s in run 13. In the
@@ -106,3 +106,89 @@ last reads were missing, which leaves durability unshown. Runs 17 and 19 split t
 The complaint was the harness's. An earlier fault had made a node set segments aside as damaged, and the harness counted
 those as part of its log, so the purge could never be seen. It now leaves them out; someone else checked that it is as strict.
 The same seed and schedule then passed: 20,290 answers, and healthy nodes waited 4.7 s at most.
+
+## Large copies, rebuilds, holds and backups
+
+A third checker, who had not read the main code either, extended the audit to these, and so to promise 4.
+
+| Problem | Choice (reasoned) |
+|---|---|
+| A stopped view's warning names a commit point, which says nothing about which writes it holds. | The view `witness` repeats the lanes' numbers from below every view that can stop. It stops with them, and the same model judges their rows. |
+| Large `COPY`s would swell the record and the model. | Each is recorded as a seed, and overwrites the same 4,000 keys. Long notes take it past 1 MiB; the files were seen on the nodes' disks. |
+| Rebuilds here last 0.4 to 1.6 s, even at 5% of the cluster. Neither fault of run 21 met one. | `--aim` makes a fault wait for stopped views, a hold, or the commit of a `COPY`. Of the 27 faults of run 22, 15 began in a rebuild. |
+| A backup needs its own checks. | It does not: it promises what a flushed read does, so its files are recorded as one. |
+
+The new checks fail on doctored records in `RebuildAndHoldChecksTest` and `CheckerTest`. A real record, that of run 25, was also
+given a stale backup, a stopped and a held read at other points, and a `COPY` one line short; the checker then reported 46 violations of five kinds.
+
+The load average was mostly 35 to 160 on 32 cores. Runs 31 to 38 ran side by side and cover every fault, as do 39 to 46, after the last fix. Backups and `COPY`s of 200,000 rows begin with run 25.
+
+| # | Commit | Seed | Nodes | Faults | Writes, and `COPY`s | Answers; stopped, held, backups | Result | Longest, s |
+|--:|---|--:|--:|---|--:|--:|---|---|
+| 21 | 999c9fd | 301 | 3 | kill of the coordinator, and of a follower | 4,662, 43 | 3,889; 27, 106, 0 | Passed | 3.4, 3.6 |
+| 22 | 999c9fd | 302 | 3 | 24 brief faults, 40 overlapping ones, kill of all twice | 19,726, 234 | 16,955; 161, 374, 0 | Passed | 3.8, 5.3 |
+| 23 | 999c9fd | 303 | 3 | wiped, old and damaged disks, purged log, old disk in a majority, no majority | 8,133, 92 | 7,454; 70, 165, 0 | Passed | 2.3, 2.6 |
+| 24 | 999c9fd | 304 | 3 | every partition, 30 s freeze of the coordinator | 20,159, 171 | 15,082; 190, 225, 0 | Passed | 3.6, 4.5 |
+| 25 | 999c9fd | 305 | 3 | kill of the coordinator and of all, brief faults; each at the commit of a `COPY` | 6,407, 87 | 5,406; 72, 96, 13 | Passed | 3.7, 5.0 |
+| 26 | 220e874 | 306 | 3 | one disk full, all full | | | **Failed** (h) | |
+| 27 | 220e874 | 307 | 4 | node gone for good, 75 s freeze | 24,859, 222 | 19,565; 212, 208, 27 | Passed | 3.3, 3.3 |
+| 28 | 220e874 | 308 | 6 | a host lost twice, kill of all, kill and freeze of a follower | 21,669, 232 | 18,629; 140, 196, 17 | Passed | 5.3, 5.7 |
+| 29 | a6e9b73 | 309 | 3 | election on full disks | | | **Failed** (h) | |
+| 30 | f6feef2 | 309 | 3 | the same, after the first fix | | | **Failed** (h) | |
+| 31 | 6c4518f | 311 | 3 | every partition, 30 s freeze of the coordinator, no majority | 21,165, 189 | 18,045; 36, 243, 29 | Passed | 3.3, 4.5 |
+| 32 | 6c4518f | 312 | 3 | wiped, old and damaged disks, purged log, old disk in a majority | 6,727, 101 | 6,551; 63, 110, 12 | Passed | 3.0, 4.0 |
+| 33 | 6c4518f | 313 | 5 | kills, freeze of a follower, brief and overlapping faults | 33,197, 437 | 28,579; 143, 283, 33 | Passed | 5.1, 6.1 |
+| 34 | 6c4518f | 314 | 4 | node gone for good, 75 s freeze | 20,064, 213 | 17,839; 125, 149, 24 | Passed | 3.5, 4.5 |
+| 35 | 6c4518f | 315 | 6 | a host lost twice, kill of all | 3,088, 93 | 4,209; 26, 40, 8 | Passed | 7.5, 6.1 |
+| 36 | 6c4518f | 306 | 3 | as 26, and one disk full again | 7,348, 96 | 7,198; 48, 161, 14 | Passed, but no vote met a full disk | 7.7, 2.9 |
+| 37 | 6c4518f | 309 | 3 | as 29 | 378, 14 | 706; 7, 0, 3 | Passed, but the fault missed (h) | 1.2, 2.8 |
+| 38 | 6c4518f | 309 | 3 | as 29, made certain to hit | | | **Failed** (h) | |
+| 39 | fe1132b | 311 | 3 | as 31 | 25,839, 201 | 19,718; 52, 340, 24 | **Failed**, by a mistake of the checker (i) | 3.4, 4.1 |
+| 40 | fe1132b | 312 | 3 | as 32 | 9,315, 92 | 7,777; 67, 189, 12 | Passed | 1.8, 2.6 |
+| 41 | fe1132b | 313 | 5 | as 33 | 41,127, 387 | 31,097; 114, 422, 35 | Passed | 3.7, 4.4 |
+| 42 | fe1132b | 314 | 4 | as 34 | 22,238, 199 | 18,025; 112, 220, 24 | Passed | 3.3, 3.5 |
+| 43 | fe1132b | 315 | 6 | as 35 | 4,723, 85 | 4,955; 30, 49, 7 | Passed | 3.2, 5.2 |
+| 44 | fe1132b | 306 | 3 | as 36 | 9,358, 93 | 8,213; 31, 215, 14 | Passed | 2.0, 3.1 |
+| 45 | fe1132b | 309 | 3 | as 38 | 333, 10 | 420; 6, 0, 1 | Passed | 0.7, 1.1 |
+| 46 | fe1132b | 316 | 3 | election on full disks twice, old disk, kill of all | 4,901, 40 | 3,958; 29, 76, 6 | Passed | 2.2, 2.5 |
+
+`PromisesIT` with the new load passed in 174 s on two shared cores, at a6e9b73.
+
+**(g) A change with a limit was never answered.** Found by hand at a5f44e5, with no fault: `--full-refresh` with any limit hung for two
+minutes and exited with 5, where a refusal was due. The same steps no longer did so at 999c9fd.
+
+**(h) An election on full disks ended the cluster.** In run 26 the coordinator exited because it could not write its log, as it should. The
+other two stood for election, and could not write their votes. That ended their election threads, and left each one's `raft-meta` **empty**.
+Once there was room again, nobody was elected. Restarted by hand, both took their logs for damaged, and waited for ever for
+two intact ones. No answer was wrong and the logs' segments were still there, but the last reads could not be made, so these runs were ended by hand, unjudged.
+
+The first fix (f6feef2) reopens a seat whose election has died. It then meets the empty file, so run 30 failed too. Its own test
+keeps the new file from being opened, which leaves the old vote whole; a full disk fails the write. In run 37 filling the disks took so long that two
+nodes exited over their logs before any election. `ELECTION_ON_FULL_DISKS` now freezes the nodes meanwhile, and run 38 failed as before.
+The second fix (fe1132b) keeps the last good vote. In run 45 one vote failed to be written, and in run 46 five, on two nodes
+in each election; the cluster came back each time.
+
+**(i) A change with an impossible limit exited with 0.** It happened to go back to the version that was still retained, so it touched no row
+and took 5 ms, and [such a change fits every limit](../docs/budgets.md#limits). The checker now accepts that only if the command lists
+nothing but metadata and no work; a view that stops meanwhile is still a violation. The run was not repeated: its record was judged again, with no
+violation. Whoever wrote the check also changed it.
+
+**Not shown.** The audit adds and drains no node, restores no backup, follows no source, and sets no `--max-memory` or `may-go-stale`. A refusal
+is provoked with limits that nothing fits, so the audit says nothing of how good the estimates are. Few `COPY`s ended with an unknown outcome: 0 to 2 a run.
+
+### Fault tests changed since fd346b9, checked by someone who did not change them
+
+| Change | As strict as before? |
+|---|---|
+| `ADOPT` and `PUBLISH` also match after a swap that ended its migration | **Not quite.** The fault may now come after the migration, and nothing kept it from coming after the traffic had stopped. `Rehearsal` now fails on that (5a2e04c); no case did it. |
+| `migrateThrough` looked for its fault only at the very end | **No**, as all its cases were eased for the sake of one. The others again demand it before the migration ends, and that one waits for it under traffic (5a2e04c). All pass. |
+| `ROLL_UP` got shards four times slower, as one case no longer met a checkpoint | **No**, the timing of all its cases changed. `QUICK_ROLL_UP` has the old speed again, with new seeds, at the five steps that need no checkpoint in mid-scan (5a2e04c). All pass. The other three steps run only on slow shards. |
+| `RebuildIT` picks a share that is estimated at 6 s or more, not one computed for 10 s | Yes. It still fails unless the cancel and the kill meet stopped views, and no assertion changed. |
+| `MembershipIT` restarts the founder when one node grows | The test asserts more, but **the promise is weaker**: growth used to need no restart. The documents say so. |
+| `SimulatedLog.confirmLead` | Yes. Its answer is true of one moment after the question, and may be stale when heard. `maySeat` is always true there, so only real nodes test that rule. |
+| `Leaks` counts three more spaces for a table | Yes. It is still an equality, and now also finds files of loads. |
+| Holds and loads in `RandomRun`, `Storm` and `RareRacesTest` | Yes. They are further runs, and the old ones draw no new random numbers. With loads, a second disk is lost only when no load counts on the first, which is the documented limit. |
+| `CatchUpTest` alternates fills and writes | Yes. Writes that arrive during a fill's turn are still owed, and no bound changed. |
+| Reserved ports; `EventDrivenGateway`, `LedgerTest`, `LogRig`, `CrashTest` and `ReplicationTest` follow new signatures | Yes. No limit or assertion changed. |
+| `RatisLogTest` and `SuspectDiskTest` have a case each for (h) | They are new, and no other case changed. |
+| `LogFaultsIT`, `MembershipIT`, `LargeBackfillIT` and `MemoryBudgetIT` are tagged `long` | Unchanged, but only `./check --all` runs them. |
