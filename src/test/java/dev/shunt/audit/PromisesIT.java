@@ -10,11 +10,13 @@ import dev.shunt.audit.history.History;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A short audit. The longer ones are listed in docs/guarantees.md. */
+@Tag("long")
 class PromisesIT {
     private static final long SEED = 1;
 
