@@ -22,9 +22,22 @@ The runs of the promise audit are in [promise-audit.md](promise-audit.md).
 | `75e2c4a` | 3 | 32282, 46018, 45867 | 0 | 0 | 4.0, 4.3, 4.3 |
 | `75e2c4a` | 5 | 32438, 46148, 45995 | 0 | 0 | 5.1, 5.1, 4.5 |
 | `75e2c4a`, 5M rows, 15,000/s | 5 | 89600 twice, 89603 twice | 0 | 0, 0, 0, **1** | 8.9, 8.6, 7.5, 8.4 |
+| `3c7f971` | 3, 5 | 687396, 687651 | 0 | 0 | 4.8, 5.2 |
+| `3c7f971`, 5M rows, 15,000/s | 5 | 687497 | 0 | 0 | 7.1 |
+| `f6feef2` | 3 | 245953, 245941, 245910 | 0 | 0 | 4.1, 4.0, 4.3 |
+| `f6feef2` | 5 | 246076, 245933, 246137 | 0 | 0 | 4.8, 4.3, 4.1 |
+| `f6feef2`, 5M rows, 15,000/s | 5 | 89600, 89603 | 0 | 0 | 7.3, 6.1 |
+| `f6feef2` | 40 | 246071 | 0 | **1** (1,517/s) | 6.2 |
+| `fe1132b` | 3 | 991190, 991187, 991319 | 0 | 0 | 4.3, 4.5, 4.5 |
+| `fe1132b` | 5 | 991311, 991304, 991353 | 0 | 0 | 5.3, 4.4, 5.1 |
+| `fe1132b` | 40 | 991277 | 0 | 0 | 5.7 |
+| `fe1132b`, on 32 cores | 40 | 461233 | 0 | 0 | 4.0 |
 
 Every wrong finding was the lag, never a row; [failover-under-load.md](failover-under-load.md) has the cause and the
 fixes. One more batch was stopped within a minute, because it had been started from a stale jar.
+
+The logs of the run at `3c7f971` showed a generation being started on a node that had just been killed, which cost 3 s: its
+probe was still waiting for a connection. A broken connection now counts as a lost node at once.
 
 ## On separate machines
 
@@ -36,3 +49,7 @@ fixes. One more batch was stopped within a minute, because it had been started f
   The change was live after 7.5 s, the worst lag was 4.0 s, and 846 tables equalled PostgreSQL's. Replicas and the seat
   were made again after 60 s. The referee had not been told of a fault, so it called one lost read and a 3.0 s pause in
   writes short.
+- **Power cuts again**, at `fe1132b`, with large COPYs, rebuilds, holds and backups in the load: two cuts of one machine and two
+  of all five (`scripts/audit remote --seed 41`). 32,356 writes and 452 COPYs were acknowledged, and 29,157 answers compared,
+  with no violation. No node was named as spared, so the 10 s were not judged.
+- **3 billion rows on 40 machines**: see [benchmarks.md](../docs/benchmarks.md).

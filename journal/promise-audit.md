@@ -192,3 +192,6 @@ is provoked with limits that nothing fits, so the audit says nothing of how good
 | Reserved ports; `EventDrivenGateway`, `LedgerTest`, `LogRig`, `CrashTest` and `ReplicationTest` follow new signatures | Yes. No limit or assertion changed. |
 | `RatisLogTest` and `SuspectDiskTest` have a case each for (h) | They are new, and no other case changed. |
 | `LogFaultsIT`, `MembershipIT`, `LargeBackfillIT` and `MemoryBudgetIT` are tagged `long` | Unchanged, but only `./check --all` runs them. |
+
+The checker's own two later edits (878fb96, a2f703f) were read by someone who did not write them. The first excuses only a
+change that exited with 0 and touched no row, and a test shows that any work fails it. The second only makes its fault sure to strike.
