@@ -32,6 +32,7 @@ The runs of the promise audit are in [promise-audit.md](promise-audit.md).
 | `fe1132b` | 5 | 991311, 991304, 991353 | 0 | 0 | 5.3, 4.4, 5.1 |
 | `fe1132b` | 40 | 991277 | 0 | 0 | 5.7 |
 | `fe1132b`, on 32 cores | 40 | 461233 | 0 | 0 | 4.0 |
+| `fe1132b`, on 32 cores, 20M rows, 60,000/s, contents not compared | 5 | 516897 | 0 | 0 | 5.3 |
 
 Every wrong finding was the lag, never a row; [failover-under-load.md](failover-under-load.md) has the cause and the
 fixes. One more batch was stopped within a minute, because it had been started from a stale jar.
