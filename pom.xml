@@ -306,7 +306,7 @@
       </build>
     </profile>
     <profile>
-      <!-- mvn -Ppremises test-compile pitest:mutationCoverage: takes each test out of the planner's rules in turn. -->
+      <!-- mvn -Ppremises -pl engine -am test-compile pitest:mutationCoverage: takes each test out of the planner's rules in turn. -->
       <id>premises</id>
       <build>
         <plugins>
@@ -331,7 +331,7 @@
               <targetTests>
                 <param>dev.shunt.planner.GoldenPlansTest</param>
                 <param>dev.shunt.planner.PremisesTest</param>
-                <param>dev.shunt.planner.reuse.WirePremisesTest</param>
+                <param>dev.shunt.planner.reuse.EdgePremisesTest</param>
               </targetTests>
               <mutators>
                 <mutator>REMOVE_CONDITIONALS_EQUAL_IF</mutator>

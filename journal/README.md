@@ -28,7 +28,7 @@ with PostgreSQL's. `shunt bench` plays the same kind of workload. Older entries 
 - [Shard replicas have no Raft groups of their own](one-log-and-no-shard-groups.md)
 - [Ratis over our own transport](ratis-over-the-transport.md)
 - [One connection, with a lane for each endpoint](transport-lanes.md)
-- [A seat that comes back with an empty, old or damaged disk](suspect-starts.md)
+- [A voter that comes back with an empty, old or damaged disk](suspect-starts.md)
 - [A failover on a busy cluster](failover-under-load.md)
 - [Nodes join and leave by changing one word in the ledger](membership.md)
 
@@ -43,7 +43,7 @@ with PostgreSQL's. `shunt bench` plays the same kind of workload. Older entries 
 - [Proving that one filter implies another](proving-filters.md)
 - [Fills: a cursor in the shard's state, upstream first](fill-cursors.md)
 - [A fill keeps its cursor; a snapshot with a catch-up was no faster](snapshot-or-cursor.md)
-- [A fill's tallies wait in a spool, and a large MIN or MAX is packed](spooled-fills.md)
+- [A fill's partial aggregates wait in a spool, and a large MIN or MAX is packed](spooled-fills.md)
 - [Revert without recomputing](retaining-the-prior-version.md)
 - [A held version is the transition, read through a second set of names](holding-a-version.md)
 - [Base columns are widened and renamed without touching a row](base-columns.md)
@@ -79,7 +79,7 @@ with PostgreSQL's. `shunt bench` plays the same kind of workload. Older entries 
 - [pg_catalog is SQL over a few tables, and its dialect is rewritten](system-tables.md)
 - [A lookup in a join view traces its key upstream](lookups-in-join-views.md)
 - [One scanner for the parser and the session](one-scanner.md)
-- [Sources: one bookmark, a copy for each table, and a schema parsed once](sources.md)
+- [Sources: one source offset, a copy for each table, and a schema parsed once](sources.md)
 - [Changes that a source's stream does not tell of](gaps-in-sources.md)
 - [Backups are text, and a restore fills the views afterwards](backup.md)
 - [Four format numbers, and a test that notices a changed shape](formats.md)

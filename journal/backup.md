@@ -44,7 +44,7 @@ After the third, `verify` found all 241 views right, and a backup of the restore
 their hashes. The slower way stays for a backup in which some row makes a view fail, as no migration fills such a view.
 
 ## Sources
-- **Positions.** The ledger had each bookmark only as of the log's end, which is ahead of any point that can be read. It
+- **Positions.** The ledger had each source offset only as of the log's end, which is ahead of any point that can be read. It
   now keeps their moves since the checkpoint. With that undone on purpose, `SourceBackupIT` lost 3 of 583 rows.
 - **Positions are filed by a table's store,** which has another number after a restore, so they are translated.
 - **The right position is not enough for PostgreSQL.** The original goes on confirming its slot, so the server forgets
@@ -60,7 +60,7 @@ A batch whose outcome was unknown is sent again. Its first copy could commit muc
 over a newer change of that row. We found this by reasoning, and never saw it happen. Of three ways, only the last was built:
 
 - **Fail the restore** after any unknown outcome. A failover would then cost the whole restore, and a new cluster.
-- **A bookmark** with each batch, as sources have. SQL would need a way to set one, and they would stay in the ledger for good.
+- **A source offset** with each batch, as sources have. SQL would need a way to set one, and they would stay in the ledger for good.
 - **A table that each batch also writes to,** and that is dropped when the load ends (`LoadGate`). The log already refuses
   a transaction on a table that is not live, so the nodes need nothing new. It cannot be the table that marks the restore as
   unfinished, as sources start writing before that one goes.

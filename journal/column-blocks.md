@@ -55,7 +55,7 @@ make the first writes after it pay. That was reasoned and not built.
 - **A column is longs of one form, or a dictionary.** The values decide, not the declared type, so widened columns and
   mixed scales come back exactly.
 - **Kernels for the common calls, and the row evaluator for the rest** and for any batch that overflows. We did not compile to
-  bytecode: expressions are now a fifth of the scan of 04, and the rest is keys, tallies and copying.
+  bytecode: expressions are now a fifth of the scan of 04, and the rest is keys, partial aggregates and copying.
 - **Rows that seldom meet are not added up by the sender**, but written straight into parcels. The receiver, which sees all
   rows of its few groups, adds them up before they are spooled. A MIN or MAX sorts longs.
 

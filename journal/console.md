@@ -26,7 +26,7 @@ No setting makes the whole readable at 1280 × 800: fitted, its names are 4 pixe
 with a small map, and a migration, a neighbourhood or a column's lineage gets a layout of its own, in about 50 ms.
 
 ## What watching costs
-Every command first has the log confirm the coordinator, which is a flush on each seat. Reasoned, not measured: that is too
+Every command first has the log confirm the coordinator, which is a flush on each voter. Reasoned, not measured: that is too
 much for pages, scrapes and probes that ask all day. So `vitals` skips it, and may be stale for as long as a deposed
 coordinator takes to notice.
 

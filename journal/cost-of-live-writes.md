@@ -30,8 +30,8 @@ which filled the cache, the runs and the checkpoints. A join sought its partners
 in place and a probe is one get, and an epoch writes 435,000 entries. A key with more rows is spread as before, at the
 price of one more entry. A limit of 2,048 bytes saved another 1% of the writes and was no faster.
 
-**A call that a source's feeds repeat is evaluated once a row** (`SharedCalls`), and **a shard's tallies for itself stay
-objects**: together a sixth. Views are inlined and an average is two accumulators, so one feed of Larkspur computed the same
+**A call that a source's inputs repeat is evaluated once a row** (`SharedCalls`), and **a shard's partial aggregates for itself stay
+objects**: together a sixth. Views are inlined and an average is two accumulators, so one input of Larkspur computed the same
 cost formula four times, and its neighbour a fifth time. Compiling the dataflow still takes 5 to 6 ms.
 [Objects within a node](engine-exchange.md) had given nothing; these also skip the second hash table and the decoding of a row.
 

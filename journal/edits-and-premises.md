@@ -26,7 +26,7 @@ Nor is a self-join that is alike from both sides always recognised, nor a reader
 
 **Weighed by reasoning, and not built.**
 - A filter and a coarser grouping at once could be a roll-up plus a patch. But their fills run side by side, and the patch could
-  take back a row that has not yet arrived.
+  retract a row that has not yet arrived.
 - A view could skip a check that a view above it makes. Then dropping a column above would cost it a scan.
 - A check of fewer rows could start empty if the wider one is. The planner cannot know that it is.
 - Always testing keys after grouping would give one normal form, but `WHERE customer = 5` would store every customer. So

@@ -1,10 +1,10 @@
 # Several edits at once, long lists and chains, and the premises that were left
 
 ## A filter and a coarser grouping
-This was green, and [we had reasoned](edits-and-premises.md) that a patch could take back a row that the roll-up had not yet
+This was green, and [we had reasoned](edits-and-premises.md) that a patch could retract a row that the roll-up had not yet
 given. That was no obstacle: stores keep signed counts for forks already. Rolled up, the old groups are the sum of their old
-wires under the coarser key, which is all that a patch asks of a fork. So the new groups get the roll-up, the patch, and
-the old wires negated. The input is still scanned, but only the rows that differ are tallied. **We did not time it**, and
+edges under the coarser key, which is all that a patch asks of a fork. So the new groups get the roll-up, the patch, and
+the old edges negated. The input is still scanned, but only the rows that differ are tallied. **We did not time it**, and
 where the old groups are nearly as many as the rows it can hardly beat a second copy.
 
 ## Ties in join order
@@ -19,8 +19,8 @@ Its test for NULLs was a `BOOL_OR` in which the prover saw nothing. It is now tw
 test falls away, and so does the one row that was joined for it. What is left is the normal form of `NOT EXISTS`.
 
 ## Lists and chains
-- Each row of a `VALUES` list is a wire, and old and new wires were tried in pairs: going from 5,000 to 30,000 rows took over 60 s.
-  Constant wires now meet by hash, and it takes 2.3 s. A list has one shape, so its readers are patched by the rows that differ.
+- Each row of a `VALUES` list is an edge, and old and new edges were tried in pairs: going from 5,000 to 30,000 rows took over 60 s.
+  Constant edges now meet by hash, and it takes 2.3 s. A list has one shape, so its readers are patched by the rows that differ.
 - We planned 16 chains of 40 steps, as views and as CTEs. The binder refuses the CTEs that double. Of the views, three
   stalled: two of groupings whose keys were written out over the rows, and one of `UNION`s that were flattened. We had meant to refuse
   them. But both rewrites are optional, so they now decline beyond a size, and each chain plans in about 2 s from cold. There is no

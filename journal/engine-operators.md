@@ -5,7 +5,7 @@ those are updates of a few columns in a wide row. The work of an epoch must foll
 
 The first three choices were reasoned, and their alternatives were not built.
 
-**An update is one change of two rows**, with a mask of the columns that differ, and not a delete and an insert. A feed
+**An update is one change of two rows**, with a mask of the columns that differ, and not a delete and an insert. An input
 or join side skips it with one AND, and a group whose key is the same evaluates only the accumulators that it touches.
 An index has to split the pair to store it, and pairs neighbours again afterwards; any pairing within a key is right.
 

@@ -115,7 +115,7 @@ took 22.2, while 05 was put at 9.6 and took 3.5. So we timed single views on `Fi
   guess of the speed rose from 0.6M to 2M steps a second.
 - **A wrong guess:** we first charged a `MAX` for its distinct values. One over 10M small integers was put at 1.0 s and took
   3.9. Charged for all that it is given, it is 2.8 / 3.3.
-- **A spool is counted as it is saved:** at most two tallies a group for each piece, at four pieces a second, and the values of
+- **A spool is counted as it is saved:** at most two partial aggregates a group for each piece, at four pieces a second, and the values of
   extremes. With the least memory, and so the smallest pieces, 10M rows into 24,000 groups took 0.6 MB of a bound of 19, and 13
   of 99 with a `MAX`. For Larkspur up to 20M rows the bound hardly changes, as a group has few rows there.
 

@@ -47,7 +47,7 @@ probe was still waiting for a connection. A broken connection now counts as a lo
   violation. A cut closes no connection, so after a cut of all five the clients waited out their 100 s timeout. In seed 1
   the later faults fell into that wait and met no writes; seed 2 was spaced so that each met some.
 - **40 nodes on 5 machines**, 10M rows at 5,000 changes/s. The coordinator's machine was destroyed as change 04 was filling.
-  The change was live after 7.5 s, the worst lag was 4.0 s, and 846 tables equalled PostgreSQL's. Replicas and the seat
+  The change was live after 7.5 s, the worst lag was 4.0 s, and 846 tables equalled PostgreSQL's. Replicas and the voter
   were made again after 60 s. The referee had not been told of a fault, so it called one lost read and a 3.0 s pause in
   writes short.
 - **Power cuts again**, at `fe1132b`, with large COPYs, rebuilds, holds and backups in the load: two cuts of one machine and two

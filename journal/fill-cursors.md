@@ -3,7 +3,7 @@
 **Problem.** A new store must get the rows that its source already has while that source keeps changing, go on after a
 crash, and not make any epoch so long that writes are late.
 
-**The cursor** is the least position not yet scanned. An epoch applies the source's changes, feeds those behind the
+**The cursor** is the least position not yet scanned. An epoch applies the source's changes, inputs those behind the
 cursor, and then scans on. The cursor is an entry of the same state as the output, so no checkpoint has one without the
 other. A snapshot with a catch-up [was tried later](snapshot-or-cursor.md).
 
@@ -23,7 +23,7 @@ fan-out. Larkspur's first build at 5M rows, 8,000 rows a shard and epoch, in one
 It is not free. Change 12 now scans 645,000 entries instead of 23,000, and takes about 1 s of CPU instead of 0.55. And for
 totals that are added to existing groups the old way stays, as it measured better: change 05 took 3.6 s against 4.7.
 
-**The budget** counts an entry once for each feed that takes it. This was meant to even out the cost of epochs, and hardly
+**The budget** counts an entry once for each input that takes it. This was meant to even out the cost of epochs, and hardly
 did: the dearest still cost up to ten times the cheap ones. It is kept because it bounds an epoch over a table with many
 readers, which is reasoned. The coordinator's pace has to leave room for such jumps.
 

@@ -1,20 +1,20 @@
 # A join that only drops rows is a filter
 
 **Problem.** A changed `WHERE` was patched through forks, but "exclude customers on a block list" was green for 40 of
-Larkspur's views. A patch compares an old wire with a new one row by row, so both must read the same stores.
+Larkspur's views. A patch compares an old edge with a new one row by row, so both must read the same stores.
 
 **Options, weighed by reasoning.** In the normal form, the rows that differ are the same rows with the opposite join.
 But a live store's label is only a hash, so a removed join is nowhere to be found, and two edits at once match nothing.
-We restate wires instead, in steps that each keep the rows, until old and new read the same stores:
+We restate edges instead, in steps that each keep the rows, until old and new read the same stores:
 
 - A semi or anti join, or any join to a key, is its left side less the rows that it drops.
-- A scan of an index is the wires that feed it.
+- A scan of an index is the edges that feed it.
 - A join with an index is a join with a store of a few more rows, less a join with just those few.
 - A left join is the inner join and the unmatched rows. A full join is a left join and an anti join.
 
 The last is also how a full join with a filtered side is laid out, so that side needs no index.
 
-**Where that fails,** as for a join that repeats rows, groups are computed again into a fork, which also takes back what
+**Where that fails,** as for a join that repeats rows, groups are computed again into a fork, which also retracts what
 the old groups hold. The two cancel in one spool, and readers get only the groups that differ. We first meant to build a
 second copy and join it to the old one. But the readers' own joins would then have needed three sides.
 
@@ -56,6 +56,6 @@ rows written, as a sample of a live index says little of how many rows find no m
 
 **Can the tests fail?** We planted ten bugs in these rules, and ran only the scenarios' comparisons with PostgreSQL. Seven
 were caught at once, and two once a scenario was added: a key taken to survive a left join that repeats rows, and a removed
-join's wire not following a fork above it. One is not caught: a column that is not NULL for a missing row, moved above a
+join's edge not following a fork above it. One is not caught: a column that is not NULL for a missing row, moved above a
 left join. We know of no way to reach that but through a view so large that it is stored for its readers.
 [That case, and the views left green above, were seen to later](edits-together.md).

@@ -4,7 +4,7 @@
 complete, and the rest of what the mutation run left to be cost. Both were wrong.
 
 We read the conditions that the run left, and forced 85 by hand, one at a time. A test now fails for 75. That took 25 plans, 12 laws,
-4 migrations and `WirePremisesTest`, which makes its wires by hand. None found a wrong answer in the planner as it is.
+4 migrations and `EdgePremisesTest`, which makes its edges by hand. None found a wrong answer in the planner as it is.
 
 ## The list
 | Premise | Test in which it is the only obstacle |
@@ -14,7 +14,7 @@ We read the conditions that the run left, and forced 85 by hand, one at a time. 
 | The guards against a cycle | `own-state.txt`: lookups in the groups' own fork, roll-up or finer groups |
 | A key or a filter can be restated over the finer groups | `roll-up.txt`: the normal form takes `NOT flag` and `a AND b` apart |
 | Equal keys look alike | `roll-up.txt` twice, and a law of `UNION` that counts the rows, which SQL does not leave open |
-| A joined or indexed row counts once | `WirePremisesTest`. Only `INTERSECT ALL` and `EXCEPT ALL` count rows by a column, and they scan groups, so we still know no SQL |
+| A joined or indexed row counts once | `EdgePremisesTest`. Only `INTERSECT ALL` and `EXCEPT ALL` count rows by a column, and they scan groups, so we still know no SQL |
 
 ## Not on the list
 - In `reuse`: a total is owed nothing only if what it adds up is no fork and no formula; a label forgets freed state; retained
@@ -32,7 +32,7 @@ These are argued, and not measured.
 |---|---|
 | `Grouping`: the written keys can be restated over the new group | `Dependencies.minimal` drops only keys that the rest determine |
 | `Difference`: an aggregate's value may not change | Cost: a patch is right for any two parts of one shape |
-| `RowPlacer`: unread columns need a single old wire | Cost, for the same reason |
+| `RowPlacer`: unread columns need a single old edge | Cost, for the same reason |
 | `RowPlacer`: the old store has as many columns | Each new column has found a place of its own in it already |
 | `Canonical`, `BinaryJoin`: both operands are of one family of types | The binder casts them to one |
 | `Pivot`: the cell is not over finer levels | Its test then reads those levels, and cannot be restated over the keys |

@@ -1,6 +1,6 @@
 # Large writes travel as files
 
-**Problem.** Every row of a `COPY` went through the coordinator to all seats' heaps, and from the coordinator again to its
+**Problem.** Every row of a `COPY` went through the coordinator to all voters' heaps, and from the coordinator again to its
 shard. One transaction could hold a sixteenth of the heap at most, and more machines could not load faster: for 20M rows
 (1.3 GB as text) the coordinator sent 5.5 GB.
 

@@ -10,6 +10,6 @@
 2. Ask the store that feeds the join's side, which has that key, for the join key; then read that key's shard.
 
 **Choice.** The second: it costs nothing until somebody looks, and then one round trip for each join. It is right because
-an index equals its feeds within one snapshot, which is why it is not used while a rebuild has frozen some stores.
+an index equals its inputs within one snapshot, which is why it is not used while a rebuild has frozen some stores.
 
 **Limit.** The last step reads all rows of that join key on its shard, so a lookup under a hot key is slow.

@@ -19,9 +19,9 @@ up among the live ones. Following columns downstream is not a rule; it is what i
   values is a guess, and was not measured.
 
 **Wrong guesses.**
-- We first fed each accumulator through only the lookups that it used, to keep feeds narrow. A group's row count then
+- We first fed each accumulator through only the lookups that it used, to keep inputs narrow. A group's row count then
   did not depend on the left-joined side, so the group looked unchanged when that side was filtered. Change 11 came out
-  green, with 28 filled feeds. With one join for all of a group's accumulators it is a backfill, with 7.
+  green, with 28 filled inputs. With one join for all of a group's accumulators it is a backfill, with 7.
 - We argued that groups could never come to feed each other. The edit fuzzer found that they could, through forks and
   roll-ups; the planner now asks. It also found a key wrongly derived from a date, the columns of an empty union sharing
   one identity, and a failing column that lost its check when a filter was moved into a union's branches.

@@ -78,7 +78,7 @@ last reads were missing, which leaves durability unshown. Runs 17 and 19 split t
 |---|---|
 | `53100` is accepted only during a full disk (307d608) | Stricter. Runs 14 and 19 met it 2 and 6 times, all within the fault. |
 | `Change` compares all that a view reads from (307d608) | Yes, the whole list again. |
-| `SuspectDiskTest` wants files set aside after each kind of damage (307d608) | Yes, and it **failed**. A damaged ballot was noticed and repaired, but not kept. Repair now keeps a copy (d4fd67e), and the unchanged case passes. |
+| `SuspectDiskTest` wants files set aside after each kind of damage (307d608) | Yes, and it **failed**. A damaged persisted vote was noticed and repaired, but not kept. Repair now keeps a copy (d4fd67e), and the unchanged case passes. |
 | `CostModelTest` measures fan-out over a whole fill (68455c2) | Yes. It keeps the factor of 2, covers every epoch, and fails when the engine is made to ignore surcharges. |
 | The simulation's audits allow frozen reads (35a7e6b) | **No.** They accepted a rollback after the swap, a swap after any rollback, and any list of frozen views. d4fd67e refuses all three. All 454 simulation tests passed with those checks, so the gap had hidden nothing in them. |
 
@@ -162,7 +162,7 @@ other two stood for election, and could not write their votes. That ended their 
 Once there was room again, nobody was elected. Restarted by hand, both took their logs for damaged, and waited for ever for
 two intact ones. No answer was wrong and the logs' segments were still there, but the last reads could not be made, so these runs were ended by hand, unjudged.
 
-The first fix (f6feef2) reopens a seat whose election has died. It then meets the empty file, so run 30 failed too. Its own test
+The first fix (f6feef2) reopens a voter whose election has died. It then meets the empty file, so run 30 failed too. Its own test
 keeps the new file from being opened, which leaves the old vote whole; a full disk fails the write. In run 37 filling the disks took so long that two
 nodes exited over their logs before any election. `ELECTION_ON_FULL_DISKS` now freezes the nodes meanwhile, and run 38 failed as before.
 The second fix (fe1132b) keeps the last good vote. In run 45 one vote failed to be written, and in run 46 five, on two nodes

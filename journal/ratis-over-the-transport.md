@@ -4,7 +4,7 @@
 spikes had also shown that a wiped follower does not catch up, as the leader never lowers its match index, and had not
 tried snapshots, whose transfer has a long list of fixed bugs.
 
-**Choice.** Ratis keeps elections, the commit rule, changes of seats and the log files. Through its extension points we
+**Choice.** Ratis keeps elections, the commit rule, changes of voters and the log files. Through its extension points we
 supply the messages and the leader's sender (`log.raft.Replicator`), which forgets a follower's match index whenever a
 call fails. A snapshot is one checksummed file; to install it, a follower closes Ratis, swaps files and opens it again,
 which is the path that every restart takes. There is one port, one handshake, and one relay with which tests cut links.

@@ -4,16 +4,16 @@
 read from stores that fresh views may share. And replay uses only the newest dataflow, which would stop the stores at
 whichever checkpoint it started from.
 
-**What stops.** A pass over the finished green plan takes the feeds from each store that only the frozen views need. A
+**What stops.** A pass over the finished green plan takes the inputs from each store that only the frozen views need. A
 store that they read and that must stay fresh is forked, and the fork is never fed. The engine did not change. Base
 tables cannot be forked, so a view that is computed on read from one stays green.
 
-**A wrong guess.** We expected that pass to be enough. On Larkspur's change 13 it took the transition from 290 feeds only
-to 286, against 280 when nothing runs. The planner had patched `account_balances`, and a patch takes back the old rows, so
+**A wrong guess.** We expected that pass to be enough. On Larkspur's change 13 it took the transition from 290 inputs only
+to 286, against 280 when nothing runs. The planner had patched `account_balances`, and a patch retracts the old rows, so
 the old ledger had to stay fresh for it. The change is now planned a second time with no patches below the rebuilt views,
-which gives 280. These are counts of feeds; the time saved was not measured.
+which gives 280. These are counts of inputs; the time saved was not measured.
 
-**A trap.** Lookups [trace a key](lookups-in-join-views.md) through an index's feeds, trusting that both stand at one point.
+**A trap.** Lookups [trace a key](lookups-in-join-views.md) through an index's inputs, trusting that both stand at one point.
 For a frozen view they do not, and rows would be missed, so its lookups are not traced. Reading the code found this; the
 rebuild tests read only whole views. `KeyTracerTest` now holds it.
 
@@ -37,7 +37,7 @@ were right for that point. Such an epoch is now passed over; `RareRacesTest` sta
    follows the writes that were missed. But every rebuild would pay for that store, in upkeep like that which it set out to
    save, and in disk that grows with time. It needs negative counts, which indexes and extremes cannot hold, and a join of a
    stopped store with a fresh one needs the fresh side as it was, too.
-2. Give each stopped store a successor with the same feeds, fill those, and swap. This is an ordinary migration, so its
+2. Give each stopped store a successor with the same inputs, fill those, and swap. This is an ordinary migration, so its
    checkpoints, failovers and clean-up are those that were tested already. It is planned with the rebuild and journalled
    with it, so a roll-back cannot fail to plan.
 

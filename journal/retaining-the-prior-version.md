@@ -3,7 +3,7 @@
 **Problem.** Going back from a green change should not take as long as the change did.
 
 **Options, weighed by reasoning alone.** Swapping the prior catalog and dataflow back in would need its own path through
-the journal, and the prior dataflow's feeds may have been exchanged since. Instead the new dataflow simply keeps the old
+the journal, and the prior dataflow's inputs may have been exchanged since. Instead the new dataflow simply keeps the old
 version's stores and accumulators. Revert stays an ordinary plan, which finds all that it needs live. It is metadata in
 all 86 scenarios and for all 14 of Larkspur's changes, whose own plans are the same with and without retention.
 

@@ -1,4 +1,4 @@
-# Sources: one bookmark, a copy for each table, and a schema parsed once
+# Sources: one source offset, a copy for each table, and a schema parsed once
 
 Changes come from PostgreSQL and Kafka, and each must land once though the node that reads them dies or freezes.
 
@@ -9,8 +9,8 @@ These options were reasoned about, and only the last was built.
   state, but on the way a reader sees rows go back in time, and a deleted row return.
 - **In a row of a base table,** guarded by the ordinary check of keys read. That check remembers only the last million keys,
   so a source behind a bulk load would conflict for no reason, and each restart would wait for an epoch to read its position.
-- **A bookmark in the ledger:** a name, a version and a text, which a write may move only to the next version. It took about
-  20 lines of the ledger. The declaration is in the same bookmark, so changing it fences the reader as well.
+- **A source offset in the ledger:** a name, a version and a text, which a write may move only to the next version. It took about
+  20 lines of the ledger. The declaration is in the same source offset, so changing it fences the reader as well.
 
 Sources run beside the coordinator, which needs no assignment or lease of its own, and puts the status where `status` is
 answered. The price is that all sources share one node's cores, a thread each.
@@ -45,7 +45,7 @@ Reading and committing take turns on one thread; overlapping them was not needed
   stayed empty, with the source `streaming`. They are now kept by the table's store. Found by reading.
 - **The status said `streaming` just after a new declaration,** from the run before it. A test caught that by counting changes.
   A status now belongs to one revision of the declaration.
-- Casting every name in `pg_publication_tables` to `regclass` worked for a superuser and was denied for a real feed's user.
+- Casting every name in `pg_publication_tables` to `regclass` worked for a superuser and was denied for a real source's user.
 - Without a schema, `"1234"` is 1234 as text and -26588.24 as Debezium's Base64. So nothing is guessed, and a setting must say.
 
 ## Can the fault tests fail?
@@ -53,7 +53,7 @@ Reading and committing take turns on one thread; overlapping them was not needed
 |---|---|
 | The unfinished table is not emptied before it is copied again | Fails: deleted rows stay |
 | A batch may end inside a transaction | Fails: the money does not add up |
-| The ledger accepts any bookmark | **Passes** |
+| The ledger accepts any source offset | **Passes** |
 
 We expected the frozen node to commit old rows on waking. In that run it did not; presumably it learned first that it was
 deposed. So the fence is held by `LedgerTest` and `SinkTest`, which force that order.

@@ -1,7 +1,7 @@
-# A fill's tallies wait in a spool, and a large MIN or MAX is packed
+# A fill's partial aggregates wait in a spool, and a large MIN or MAX is packed
 
 **Problem.** At 100M rows, change 04 took 22 of the 45 s of Larkspur's 14 changes, and 05 took 7. Both scan 52M rows into
-1.2M groups in random order, so every piece met nearly every group. In the profile of 04 the scan and its feed were only
+1.2M groups in random order, so every piece met nearly every group. In the profile of 04 the scan and its input were only
 28% of the compute threads. The rest was unpacking, rewriting groups, an entry for each value of the MAX, and sealing
 them, and checkpoints and compaction added over half as much again.
 
@@ -16,10 +16,10 @@ Single runs, with pieces of 100,000 rows a shard:
 | | 04 | Entries written | 05 |
 |---|--:|--:|--:|
 | Before | 18.0 / 28.6 | 5.8M | 7.5 / 12.2 |
-| Tallies spooled until the scan ends | 12.8 / 27.5 | 4.3M | 5.6 / 7.4 |
+| Partial aggregates spooled until the scan ends | 12.8 / 27.5 | 4.3M | 5.6 / 7.4 |
 | And overflowing values packed | 10.7 / 20.5 | 0.8M | 5.6 / 7.5 |
 
-- **The spool** (`engine.shard.Spool`) keeps arriving tallies as bytes, in 128 buckets by key. It is part of the state, so
+- **The spool** (`engine.shard.Spool`) keeps arriving partial aggregates as bytes, in 128 buckets by key. It is part of the state, so
   it is checkpointed with the cursor. After the scan it is drained bucket by bucket out of the same budget. Each group is
   then written once, and passed downstream once.
 - **The pack** (`engine.store.Overflow`) is one entry for up to 4,096 values that overflow together. It needs the spool,
@@ -31,7 +31,7 @@ Then with pieces sized to 0.4 s of CPU a shard. The first two rows ran side by s
 |---|--:|--:|
 | Before | 18.1 / 27.5 | 5.8 / 8.5 |
 | Spool and pack | 9.5 / 16.7 | 4.7 / 5.9 |
-| And: no key for a row that adds nothing, values presorted as primitives, a tally visits only the range it was fed | 6.6 / 13.8 | 3.8 / 4.9 |
+| And: no key for a row that adds nothing, values presorted as primitives, a partial aggregate visits only the range it was fed | 6.6 / 13.8 | 3.8 / 4.9 |
 | That, adding up 256 groups before the exchange and not 4,096. Dropped: within the noise | 6.1 / 11.5 | 3.5 / 4.1 |
 | That, with 4,096 again, and no compaction for a dropped spool | 6.9 / 9.6 | 3.4 / 4.4 |
 

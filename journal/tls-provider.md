@@ -1,6 +1,6 @@
 # TLS between nodes uses BoringSSL
 
-**Problem.** Every write crosses the transport several times: to the log's seats, to the shards, between levels, and in
+**Problem.** Every write crosses the transport several times: to the log's voters, to the shards, between levels, and in
 checkpoint files. TLS is paid on all of it. Netty can use the JDK's engine, which needs no library, or BoringSSL, which
 is 6 MB of native code.
 

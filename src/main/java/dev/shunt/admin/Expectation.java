@@ -1,4 +1,5 @@
 package dev.shunt.admin;
+import dev.shunt.change.TableChange;
 
 import dev.shunt.algebra.SourceFile;
 import java.nio.charset.StandardCharsets;

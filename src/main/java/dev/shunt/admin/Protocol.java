@@ -1,12 +1,21 @@
 package dev.shunt.admin;
+import java.util.Set;
+import dev.shunt.inspect.Inspection;
+import dev.shunt.estimate.Sizes;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.TableChange;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.change.Lineage;
+import dev.shunt.change.Impact;
+import dev.shunt.change.Estimate;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.security.Role;
 import dev.shunt.security.UserChange;
-import dev.shunt.security.scram.Verifier;
-import dev.shunt.topology.Standing;
+import dev.shunt.security.scram.ScramVerifier;
+import dev.shunt.topology.MembershipState;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -134,6 +143,9 @@ public interface Protocol {
     @Needs(Role.READ)
     String CHANGE_OWN_PASSWORD = "change_own_password";
 
+    /** The commands that the node which receives them carries out by reading rows. */
+    Set<String> INSPECTIONS = Set.of(SUBJECTS, VERIFY, DIFF);
+
     record PlanRequest(List<SourceFile> sources, PlanOptions options) {}
 
     /** Holds a problem or a plan. {@code untouched} counts the live tables and views that the plan does not list. */
@@ -213,80 +225,8 @@ public interface Protocol {
 
     record Cancel(long migration, Optional<String> author) {}
 
-    /**
-     * The times are the coordinator's, and only for show. The counts stop when a version is held.
-     *
-     * @param detail why it was rolled back
-     * @param work what checkpoints hold
-     * @param unsavedWork what has been done since, and would be done again after a failover
-     * @param diskBytes what the fullest node has saved for the stores that it writes
-     */
-    record MigrationReport(
-            long id,
-            String author,
-            Phase phase,
-            String detail,
-            List<TableChange> tables,
-            List<TableWork> work,
-            List<TableWork> unsavedWork,
-            Estimate estimate,
-            long startedAtMillis,
-            long elapsedMillis,
-            long diskBytes,
-            int refusedSteps) {
-        /** A migration that is late still finishes. */
-        @JsonProperty(access = JsonProperty.Access.READ_ONLY)
-        public boolean late() {
-            return elapsedMillis > 1000 * estimate.upperSeconds();
-        }
 
-        /** Read and written, saved or not, for the tables and views whose names pass the test. */
-        public long rowsDone(Predicate<String> names) {
-            return Stream.concat(work.stream(), unsavedWork.stream())
-                    .filter(table -> names.test(table.name()))
-                    .mapToLong(table -> table.rowsRead() + table.rowsWritten())
-                    .sum();
-        }
 
-        public MigrationReport withRefusedSteps(int count) {
-            return new MigrationReport(
-                    id,
-                    author,
-                    phase,
-                    detail,
-                    tables,
-                    work,
-                    unsavedWork,
-                    estimate,
-                    startedAtMillis,
-                    elapsedMillis,
-                    diskBytes,
-                    count);
-        }
-    }
-
-    /** DONE means that the new version is readable, and fresh, from every node. */
-    enum Phase {
-        FILLING,
-        /** The new version is fresh and readable in the schema "held", and waits to be promoted or cancelled. */
-        HELD,
-        SWAPPING,
-        DONE,
-        /** The views that a rebuild stopped are being brought back up to date, under their old definitions. */
-        ROLLING_BACK,
-        ROLLED_BACK;
-
-        public boolean hasEnded() {
-            return this == DONE || this == ROLLED_BACK;
-        }
-
-        /** Whether nothing more will happen by itself. */
-        public boolean isAtRest() {
-            return hasEnded() || this == HELD;
-        }
-    }
-
-    record TableWork(String name, long rowsRead, long rowsWritten) {}
 
     /** {@code lagSeconds} is how long the oldest write that cannot be read yet has waited, under this coordinator. */
     record Status(
@@ -318,12 +258,24 @@ public interface Protocol {
             int node,
             String host,
             String endpoint,
-            Standing standing,
+            MembershipState membershipState,
             boolean up,
-            boolean seat,
+            boolean voter,
             int shardsLed,
             int replicas,
-            int replicasBehind) {}
+            int replicasBehind) {
+        /** The earlier name of {@link #membershipState}, which scripts may still read. */
+        @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+        public MembershipState standing() {
+            return membershipState;
+        }
+
+        /** The earlier name of {@link #voter}, which scripts may still read. */
+        @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+        public boolean seat() {
+            return voter;
+        }
+    }
 
     /** {@code endpoint} is the {@code ADDRESS:PORT} at which it will speak SQL. */
     record NewNode(String endpoint, Optional<String> host) {}
@@ -350,7 +302,7 @@ public interface Protocol {
         }
     }
 
-    record OwnPassword(String author, Verifier verifier) {
+    record OwnPassword(String author, ScramVerifier verifier) {
         public OwnPassword {
             Objects.requireNonNull(author, "author is missing");
             Objects.requireNonNull(verifier, "verifier is missing");
@@ -372,10 +324,7 @@ public interface Protocol {
     /** A sentence for each change. */
     record SourceChanges(List<String> changes) {}
 
-    record Sizes(List<Size> relations) {}
 
-    /** Both are estimates. The bytes are those of one copy before compression; shared state counts for its first view. */
-    record Size(String name, long rows, long bytes) {}
 
     record History(List<MigrationReport> migrations) {}
 

@@ -88,12 +88,12 @@ public final class BackupRun {
                 "Reading %d tables at point %d.".formatted(contents.tables().size(), contents.point()));
         Map<Integer, String> endpoints = cluster.status().nodes().stream()
                 .collect(Collectors.toMap(Protocol.NodeStatus::node, Protocol.NodeStatus::endpoint));
-        var tally = new Tally(commentary);
+        var counter = new RowCounter(commentary);
         var jobs = new ArrayList<Callable<List<Manifest.Piece>>>();
         for (Backup.Part part : begun.parts()) {
             int number = jobs.size();
             jobs.add(() -> {
-                try (var reader = new PartReader(cluster.open(endpoints.get(part.node())), folder, number, tally)) {
+                try (var reader = new PartReader(cluster.open(endpoints.get(part.node())), folder, number, counter)) {
                     return reader.read(part, contents.tables().keySet());
                 }
             });

@@ -1,7 +1,9 @@
 package dev.shunt.backup;
+import dev.shunt.change.Phase;
+import dev.shunt.change.MigrationReport;
 
 import dev.shunt.admin.Backup;
-import dev.shunt.admin.PlanOptions;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.admin.Protocol;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.client.AdminClient;
@@ -106,8 +108,8 @@ public final class RestoreRun {
                 .map(Protocol.Problem::message)
                 .or(() -> reply.migration()
                         .map(started -> cluster.follow(started, _ -> {}))
-                        .filter(ended -> ended.phase() != Protocol.Phase.DONE)
-                        .map(Protocol.MigrationReport::detail));
+                        .filter(ended -> ended.phase() != Phase.DONE)
+                        .map(MigrationReport::detail));
         if (trouble.isPresent()) {
             throw new Refused("The restore is unfinished, as its graph could not be applied: " + trouble.get());
         }
@@ -122,10 +124,10 @@ public final class RestoreRun {
         var waiting = new ConcurrentLinkedQueue<>(manifest.pieces().stream()
                 .sorted(Comparator.comparingLong(Manifest.Piece::bytes).reversed())
                 .toList());
-        var tally = new Tally(commentary);
+        var counter = new RowCounter(commentary);
         Jobs.runAll(addresses.stream()
                 .flatMap(address -> Collections.nCopies(jobsPerNode, address).stream())
-                .map(address -> new PieceLoader(cluster, address, folder, gate, waiting, tally))
+                .map(address -> new PieceLoader(cluster, address, folder, gate, waiting, counter))
                 .toList());
         Jobs.runAll(List.<Callable<Void>>of(() -> {
             compareCounts(addresses.getFirst());

@@ -4,9 +4,9 @@ import dev.shunt.algebra.SourceFile;
 import dev.shunt.bench.measure.DiskWatch;
 import dev.shunt.bench.measure.MachineWatch;
 import dev.shunt.bench.measure.Observer;
-import dev.shunt.bench.measure.Window;
-import dev.shunt.bench.peer.Contents;
-import dev.shunt.bench.peer.Peer;
+import dev.shunt.bench.measure.TimeSpan;
+import dev.shunt.bench.peer.ContentDigests;
+import dev.shunt.bench.peer.PeerDatabase;
 import dev.shunt.bench.peer.Recomputer;
 import dev.shunt.bench.report.Cost;
 import dev.shunt.bench.report.Report;
@@ -14,7 +14,7 @@ import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
 import dev.shunt.node.NodeFolder;
 import dev.shunt.workload.Marks;
-import dev.shunt.workload.Part;
+import dev.shunt.workload.KeySlice;
 import dev.shunt.workload.Routines;
 import dev.shunt.workload.TableData;
 import dev.shunt.workload.Totals;
@@ -102,8 +102,8 @@ public final class Benchmark {
                 loaded.map(all -> all.rows() / all.seconds()).orElse(0.0),
                 apply("first build", workload.graph(), List.of(), machine.disk()));
         try (var readers = new Routines(this::connect)) {
-            Window steady;
-            Window changing;
+            TimeSpan steady;
+            TimeSpan changing;
             MachineWatch.CpuSeconds cpuBefore;
             MachineWatch.CpuSeconds cpuAfter;
             Report.Times times;
@@ -115,10 +115,10 @@ public final class Benchmark {
                 cpuBefore = machine.cpu();
                 long start = System.nanoTime();
                 Thread.sleep(settings.hold);
-                steady = Window.since(start);
+                steady = TimeSpan.since(start);
                 cpuAfter = machine.cpu();
                 times = applyChanges(List.of(writers, readers), machine.disk());
-                changing = Window.since(steady.endNanos());
+                changing = TimeSpan.since(steady.endNanos());
             }
             observer.awaitAllWrites();
             return new Report(
@@ -135,13 +135,13 @@ public final class Benchmark {
     }
 
     /** What the cluster holds after {@link #measure}. */
-    public Contents contents() {
+    public ContentDigests contents() {
         progress.accept("Reading every table and view.");
-        return Contents.read(this::connect, workload);
+        return ContentDigests.read(this::connect, workload);
     }
 
     /** Adds a peer's times to the report, and checks the cluster's contents against its answers if they are given. */
-    public Report compare(Report report, Peer peer, Optional<Contents> toVerify) throws SQLException {
+    public Report compare(Report report, PeerDatabase peer, Optional<ContentDigests> toVerify) throws SQLException {
         progress.accept("Loading " + peer.name() + ", and timing its walks.");
         var recomputer = new Recomputer(peer, workload);
         Report timed = report.withPeer(recomputer.timeChanges());
@@ -150,14 +150,14 @@ public final class Benchmark {
         }
         progress.accept("Replaying the traffic in " + peer.name() + ", and comparing.");
         recomputer.catchUp(traffic);
-        Contents actual = toVerify.get();
-        return timed.withVerified(actual.digests().size(), actual.differencesFrom(Contents.read(peer, workload)));
+        ContentDigests actual = toVerify.get();
+        return timed.withVerified(actual.digests().size(), actual.differencesFrom(ContentDigests.read(peer, workload)));
     }
 
     private Optional<FirstLoad.Loaded> load() throws IOException, InterruptedException, SQLException {
         if (!settings.loaded) {
             progress.accept("Loading %,d rows.".formatted(workload.rows()));
-            return Optional.of(firstLoad.run(Part.WHOLE));
+            return Optional.of(firstLoad.run(KeySlice.WHOLE));
         }
         try (Connection connection = connect(0);
                 Statement statement = connection.createStatement();

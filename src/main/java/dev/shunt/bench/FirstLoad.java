@@ -2,13 +2,13 @@ package dev.shunt.bench;
 
 import dev.shunt.admin.Protocol.Status;
 import dev.shunt.algebra.SourceFile;
-import dev.shunt.bench.measure.Window;
+import dev.shunt.bench.measure.TimeSpan;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
 import dev.shunt.workload.Connections;
 import dev.shunt.workload.Loader;
 import dev.shunt.workload.Marks;
-import dev.shunt.workload.Part;
+import dev.shunt.workload.KeySlice;
 import dev.shunt.workload.TableData;
 import dev.shunt.workload.Totals;
 import dev.shunt.workload.Workload;
@@ -38,7 +38,7 @@ public record FirstLoad(Workload workload, long seed, ClusterUrl url, Path launc
     private static final int MOST_PIECE_ROWS = 190_000;
 
     /** The first part makes the tables, and the others wait for them. */
-    public Loaded run(Part part) throws IOException, InterruptedException, SQLException {
+    public Loaded run(KeySlice part) throws IOException, InterruptedException, SQLException {
         if (part.number() == 1) {
             makeTables();
         } else {
@@ -54,7 +54,7 @@ public record FirstLoad(Workload workload, long seed, ClusterUrl url, Path launc
         }
         return new Loaded(
                 totals.values().stream().mapToLong(Totals::rows).sum(),
-                Window.since(start).seconds());
+                TimeSpan.since(start).seconds());
     }
 
     int nodesUp() {

@@ -3,7 +3,7 @@ package dev.shunt.bench;
 import static java.util.stream.Collectors.joining;
 
 import dev.shunt.algebra.SourceFile;
-import dev.shunt.workload.Part;
+import dev.shunt.workload.KeySlice;
 import dev.shunt.workload.TableData;
 import dev.shunt.workload.Totals;
 import dev.shunt.workload.Workload;
@@ -30,7 +30,7 @@ record GeneratorTotals(Workload workload, long seed) {
                 total BIGINT NOT NULL, PRIMARY KEY (table_name, measure, part));""");
 
     /** Returns once all that this connection's process has loaded can be read. */
-    void save(Connection connection, Part part, Map<TableData, Totals> loaded) throws SQLException {
+    void save(Connection connection, KeySlice part, Map<TableData, Totals> loaded) throws SQLException {
         var rows = new StringJoiner(", ", "INSERT INTO generator_totals VALUES ", "; ").setEmptyValue("");
         loaded.forEach((table, totals) -> IntStream.range(0, table.measures().size())
                 .forEach(measure -> rows.add("('%s', %d, %d, %d, %d)"

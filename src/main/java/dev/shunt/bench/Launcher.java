@@ -3,7 +3,7 @@ package dev.shunt.bench;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shunt.algebra.SourceFile;
-import dev.shunt.bench.measure.Window;
+import dev.shunt.bench.measure.TimeSpan;
 import dev.shunt.client.ClusterUrl;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,6 +40,6 @@ record Launcher(Path script, ClusterUrl url) {
         if (process.waitFor() != 0) {
             throw new IOException("apply exited with " + process.exitValue() + ":\n" + output.strip());
         }
-        return Window.since(start).seconds();
+        return TimeSpan.since(start).seconds();
     }
 }

@@ -3,9 +3,9 @@ package dev.shunt.cli;
 import dev.shunt.admin.Json;
 import dev.shunt.bench.Benchmark;
 import dev.shunt.bench.FirstLoad;
-import dev.shunt.bench.peer.Contents;
+import dev.shunt.bench.peer.ContentDigests;
 import dev.shunt.bench.peer.DuckDbPeer;
-import dev.shunt.bench.peer.Peer;
+import dev.shunt.bench.peer.PeerDatabase;
 import dev.shunt.bench.peer.PostgresPeer;
 import dev.shunt.bench.report.Report;
 import dev.shunt.bench.report.ReportChart;
@@ -16,7 +16,7 @@ import dev.shunt.client.ClusterUrl;
 import dev.shunt.client.LocalLayout;
 import dev.shunt.client.ThrowawayCluster;
 import dev.shunt.node.NodeFolder;
-import dev.shunt.workload.Part;
+import dev.shunt.workload.KeySlice;
 import dev.shunt.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,7 +38,7 @@ import picocli.CommandLine.Option;
         description =
                 "Load a workload, hold a rate of writes, and time its changes. Exits with 6 if an answer is wrong.")
 final class BenchCommand implements Callable<Integer> {
-    private record Measured(Report report, Optional<Contents> contents) {}
+    private record Measured(Report report, Optional<ContentDigests> contents) {}
 
     @Option(names = "--workload", paramLabel = "FOLDER", description = "As in examples/FORMAT.md.")
     private Path folder = Installation.launcher().resolveSibling("examples/larkspur");
@@ -122,7 +122,7 @@ final class BenchCommand implements Callable<Integer> {
                 Workload.read(folder, rows, chosenSeed).firstChanges(changes == null ? Integer.MAX_VALUE : changes);
         if (part != null) {
             FirstLoad.Loaded done =
-                    new FirstLoad(workload, chosenSeed, url, Installation.launcher()).run(Part.parse(part));
+                    new FirstLoad(workload, chosenSeed, url, Installation.launcher()).run(KeySlice.parse(part));
             System.out.println(
                     json
                             ? Json.write(done)
@@ -142,8 +142,8 @@ final class BenchCommand implements Callable<Integer> {
         var benchmark = new Benchmark(
                 workload, settings, url == null ? layout.url() : url, Installation.launcher(), System.err::println);
         // The peers are opened first, so that a mistake in naming them does not cost a whole run.
-        try (Peer postgresPeer = postgres == null ? null : new PostgresPeer(postgres);
-                Peer duckDbPeer = duckDb == null ? null : new DuckDbPeer(duckDb)) {
+        try (PeerDatabase postgresPeer = postgres == null ? null : new PostgresPeer(postgres);
+                PeerDatabase duckDbPeer = duckDb == null ? null : new DuckDbPeer(duckDb)) {
             Measured measured = url == null ? measureLocally(benchmark, layout) : measure(benchmark, List.of());
             Report report = measured.report;
             try {

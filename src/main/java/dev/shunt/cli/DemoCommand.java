@@ -1,4 +1,5 @@
 package dev.shunt.cli;
+import dev.shunt.change.MigrationReport;
 
 import dev.shunt.admin.Protocol;
 import dev.shunt.cli.common.Exit;
@@ -83,8 +84,8 @@ final class DemoCommand implements Callable<Integer>, Demo.Narrator {
 
     @Override
     @SuppressWarnings("ClosingStandardOutputStreams") // Closing a Progress leaves its stream open.
-    public Protocol.MigrationReport watch(Protocol.MigrationReport migration, AdminClient admin) {
-        Protocol.MigrationReport outcome;
+    public MigrationReport watch(MigrationReport migration, AdminClient admin) {
+        MigrationReport outcome;
         try (var progress = new Progress(System.out)) {
             outcome = admin.follow(migration, progress);
         }

@@ -1,12 +1,12 @@
 package dev.shunt.client;
 
 import dev.shunt.admin.Backup;
-import dev.shunt.admin.Inspection;
+import dev.shunt.inspect.Inspection;
 import dev.shunt.admin.Json;
-import dev.shunt.admin.Lineage;
+import dev.shunt.change.Lineage;
 import dev.shunt.admin.Protocol;
 import dev.shunt.admin.Protocol.ApplyReply;
-import dev.shunt.admin.Protocol.MigrationReport;
+import dev.shunt.change.MigrationReport;
 import dev.shunt.admin.Protocol.PlanReply;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.value.SqlState;

@@ -1,7 +1,7 @@
 package dev.shunt.client;
 
-import dev.shunt.admin.Inspection.Finding;
-import dev.shunt.admin.Inspection.Request;
+import dev.shunt.inspect.Inspection.Finding;
+import dev.shunt.inspect.Inspection.Request;
 import dev.shunt.admin.Protocol;
 import java.util.Collections;
 import java.util.List;

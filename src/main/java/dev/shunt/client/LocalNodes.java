@@ -3,7 +3,7 @@ package dev.shunt.client;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.Protocol;
 import dev.shunt.node.NodeFolder;
-import dev.shunt.topology.Standing;
+import dev.shunt.topology.MembershipState;
 import java.io.File;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -112,7 +112,7 @@ public final class LocalNodes {
         for (int number = 0; number < layout.nodes(); number++) {
             node(number)
                     .shape()
-                    .ifPresent(shape -> shape.nodes(Standing.REMOVED).forEach(node -> drained.add(node.number())));
+                    .ifPresent(shape -> shape.nodes(MembershipState.REMOVED).forEach(node -> drained.add(node.number())));
         }
         drained.removeIf(number -> number >= layout.nodes());
         return drained;

@@ -1,10 +1,10 @@
 package dev.shunt.console;
 
 import dev.shunt.console.access.Origins;
-import dev.shunt.console.access.Sessions;
+import dev.shunt.console.access.ConsoleSessions;
 import dev.shunt.console.api.Api;
 import dev.shunt.console.http.HttpServer;
-import dev.shunt.console.http.Refusal;
+import dev.shunt.console.http.HttpRefusal;
 import dev.shunt.console.http.Request;
 import dev.shunt.console.http.Response;
 import dev.shunt.console.http.Status;
@@ -43,7 +43,7 @@ public final class Console {
     private final Database database;
     private final Optional<Credentials> credentials;
     private final Origins origins;
-    private final Sessions sessions;
+    private final ConsoleSessions sessions;
     private final Readiness readiness;
     private final Api api;
 
@@ -51,7 +51,7 @@ public final class Console {
         this.database = database;
         this.credentials = credentials;
         origins = new Origins(credentials.isPresent());
-        sessions = new Sessions(logins, InstantSource.system());
+        sessions = new ConsoleSessions(logins, InstantSource.system());
         readiness = new Readiness(self, database);
         api = new Api(self, database, sessions);
     }
@@ -67,7 +67,7 @@ public final class Console {
         try {
             origins.requireKnownHost(request);
             response = request.path().startsWith(API) ? call(request) : get(request);
-        } catch (Refusal refusal) {
+        } catch (HttpRefusal refusal) {
             response = Response.text(refusal.status(), refusal.getMessage());
         } catch (SqlException refusal) {
             response = Response.text(statusOf(refusal), refusal.getMessage());

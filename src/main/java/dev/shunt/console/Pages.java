@@ -1,6 +1,6 @@
 package dev.shunt.console;
 
-import dev.shunt.console.http.Refusal;
+import dev.shunt.console.http.HttpRefusal;
 import dev.shunt.console.http.Response;
 import dev.shunt.console.http.Status;
 import java.io.IOException;
@@ -25,7 +25,7 @@ final class Pages {
         Matcher name = FILE.matcher(path.equals("/") ? "/index.html" : path);
         try (InputStream file = name.matches() ? Pages.class.getResourceAsStream("web" + name.group()) : null) {
             if (file == null) {
-                throw new Refusal(Status.NOT_FOUND, "There is no such page.");
+                throw new HttpRefusal(Status.NOT_FOUND, "There is no such page.");
             }
             return Response.of(
                     Status.OK, MEDIA_TYPES.get(name.group(1)), new String(file.readAllBytes(), StandardCharsets.UTF_8));

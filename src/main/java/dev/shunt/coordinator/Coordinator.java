@@ -8,14 +8,14 @@ import dev.shunt.coordinator.epoch.Pace;
 import dev.shunt.coordinator.migration.Admissions;
 import dev.shunt.coordinator.migration.Explanations;
 import dev.shunt.coordinator.migration.Migrations;
-import dev.shunt.coordinator.migration.Retention;
+import dev.shunt.coordinator.migration.RetentionTimer;
 import dev.shunt.coordinator.migration.Surveyor;
 import dev.shunt.coordinator.placement.Prober;
 import dev.shunt.coordinator.placement.ReplicaKeeper;
-import dev.shunt.coordinator.placement.SeatKeeper;
+import dev.shunt.coordinator.placement.VoterKeeper;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.coordinator.term.Surroundings;
-import dev.shunt.coordinator.term.Term;
+import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.traffic.Layouts;
 import dev.shunt.coordinator.traffic.LoadKeeper;
 import dev.shunt.coordinator.traffic.ReadPoints;
@@ -32,11 +32,11 @@ import java.util.concurrent.CompletableFuture;
 /** The coordinator of one term. After anything has happened, each of its parts gets to take its next step. */
 final class Coordinator {
 
-    private final Term term;
+    private final LeaderTerm term;
     private final Roster roster;
     private final Prober prober;
     private final ReplicaKeeper replicas;
-    private final SeatKeeper seats;
+    private final VoterKeeper voters;
     private final Membership membership;
     private final Pace pace;
     private final Generations generations;
@@ -45,12 +45,12 @@ final class Coordinator {
     private final ReadPoints reads;
     private final Layouts layouts;
     private final Migrations migrations;
-    private final Retention retention;
+    private final RetentionTimer retention;
     private final Monitor monitor;
     private final Administration administration;
 
     Coordinator(long number, Surroundings surroundings) {
-        term = new Term(number, surroundings, this::review);
+        term = new LeaderTerm(number, surroundings, this::review);
         roster = new Roster(term);
         prober = new Prober(term, roster);
         replicas = new ReplicaKeeper(term, roster);
@@ -63,9 +63,9 @@ final class Coordinator {
         var surveyor = new Surveyor(term, roster, pace.meter());
         var admissions = new Admissions(term, surveyor, surroundings.planner(), surroundings.background());
         migrations = new Migrations(term, admissions, generations);
-        retention = new Retention(term);
+        retention = new RetentionTimer(term);
         monitor = new Monitor(term, roster, generations, pace);
-        seats = new SeatKeeper(term, roster);
+        voters = new VoterKeeper(term, roster);
         membership = new Membership(term, roster, replicas, generations);
         administration = new Administration(
                 term,
@@ -109,10 +109,10 @@ final class Coordinator {
                 new ToCoordinator.Sources(layouts.graph(version).sources()));
     }
 
-    CompletableFuture<ToCoordinator.Bookmarks> bookmarksAt(CommitPoint point) {
+    CompletableFuture<ToCoordinator.SourceOffsets> sourceOffsetsAt(CommitPoint point) {
         return CompletableFuture.completedFuture(term.ledger()
-                .bookmarksAt(point)
-                .map(ToCoordinator.Bookmarks::new)
+                .sourceOffsetsAt(point)
+                .map(ToCoordinator.SourceOffsets::new)
                 .orElseThrow(
                         () -> new SqlException(SqlState.SERIALIZATION_FAILURE, "a checkpoint has passed the point")));
     }
@@ -129,7 +129,7 @@ final class Coordinator {
         if (!term.hasEnded()) {
             term.wake();
             term.sources().review();
-            term.loop().schedule(Term.TICK, this::tick);
+            term.loop().schedule(LeaderTerm.TICK, this::tick);
         }
     }
 
@@ -137,7 +137,7 @@ final class Coordinator {
         pace.meter().committed(term.loop().now(), term.ledger().committed());
         prober.review();
         replicas.review();
-        seats.review();
+        voters.review();
         membership.review();
         migrations.review();
         retention.review();

@@ -3,7 +3,7 @@ package dev.shunt.coordinator;
 import dev.shunt.admin.SourceHost;
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.coordinator.term.Surroundings;
-import dev.shunt.coordinator.term.Term;
+import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.ledger.Ledger;
 import dev.shunt.log.ReplicatedLog;
 import dev.shunt.loop.EventLoop;
@@ -66,8 +66,8 @@ public final class CoordinatorService implements Ledger.Leadership {
                 ToCoordinator.SOURCES,
                 (_, request) -> loop.submit(() -> current().sources(request.version())));
         transport.serve(
-                ToCoordinator.BOOKMARKS,
-                (_, point) -> loop.submit(() -> current().bookmarksAt(point)));
+                ToCoordinator.SOURCE_OFFSETS,
+                (_, point) -> loop.submit(() -> current().sourceOffsetsAt(point)));
         transport.serve(
                 ToCoordinator.USERS, (_, _) -> loop.submit(() -> current().users()));
         transport.serve(
@@ -97,6 +97,6 @@ public final class CoordinatorService implements Ledger.Leadership {
     }
 
     private Coordinator current() {
-        return coordinator.orElseThrow(Term::notCoordinator);
+        return coordinator.orElseThrow(LeaderTerm::notCoordinator);
     }
 }

@@ -35,7 +35,7 @@ public interface Database {
     sealed interface Outcome {
         record Committed(CommitPoint point) implements Outcome {}
 
-        /** A key that the write depends on was written since it was read, or its bookmark has moved. Nothing was committed. */
+        /** A key that the write depends on was written since it was read, or its source offset has moved. Nothing was committed. */
         record Conflict() implements Outcome {}
 
         /** A table was redefined since the rows were checked. Nothing was committed. */

@@ -15,7 +15,7 @@ public interface Snapshot extends AutoCloseable {
 
     Catalog catalog();
 
-    /** Its feeds say nothing of the rows that a frozen view reads from it. */
+    /** Its inputs say nothing of the rows that a frozen view reads from it. */
     Store store(StoreId id);
 
     /** One row for each check that is not empty at this point. */

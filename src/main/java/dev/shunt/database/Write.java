@@ -14,7 +14,7 @@ import java.util.Optional;
  * @param reads keys that must not have been written since they were read
  */
 public record Write(
-        List<Catalog.Writable> tables, List<RowChange> changes, List<KeyRead> reads, Optional<Bookmark> bookmark) {
+        List<Catalog.Writable> tables, List<RowChange> changes, List<KeyRead> reads, Optional<SourceOffset> sourceOffset) {
     /** The most that one change's key and row may hold together. */
     public static final int MAX_ROW_BYTES = 2 << 20;
 

@@ -8,8 +8,8 @@ import java.util.function.UnaryOperator;
 /**
  * A source's rows, filtered and projected. All expressions see the source's row.
  *
- * @param copies how many times each row counts; usually {@link Expression#ONE}. It is negative only in a feed that
- *     takes back what another feed of the same store gave
+ * @param copies how many times each row counts; usually {@link Expression#ONE}. It is negative only in an input that
+ *     retracts what another input of the same store gave
  */
 public record Flow(Source source, Expression filter, List<Expression> columns, Expression copies) {
 

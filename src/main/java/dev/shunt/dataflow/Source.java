@@ -13,7 +13,7 @@ public sealed interface Source {
 
     /**
      * All that a MINIMUM or MAXIMUM of live groups has been fed: the group's key, then the value. Coarser groups are
-     * filled from it. It is only for feeds, and cannot be read.
+     * filled from it. It is only for inputs, and cannot be read.
      */
     record FedValues(StoreId store, int accumulator) implements Source {}
 

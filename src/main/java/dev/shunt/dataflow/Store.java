@@ -34,7 +34,7 @@ public sealed interface Store {
 
     /** A store whose contents are a function of the rows fed to it. */
     sealed interface Derived extends Store {
-        List<Feed> feeds();
+        List<StoreInput> inputs();
 
         /**
          * If present, a shard that first meets this store starts it as a copy-on-write fork of that one, as it stands
@@ -64,7 +64,7 @@ public sealed interface Store {
             int keyWidth,
             int partitionWidth,
             List<Accumulator> accumulators,
-            List<Feed> feeds,
+            List<StoreInput> inputs,
             Optional<StoreId> forkOf)
             implements Derived {
         @Override
@@ -74,7 +74,7 @@ public sealed interface Store {
     }
 
     /** The rows exactly as fed, as a multiset that is found by its first {@code keyWidth} columns. */
-    record Index(StoreId id, int keyWidth, int partitionWidth, List<Feed> feeds, Optional<StoreId> forkOf)
+    record Index(StoreId id, int keyWidth, int partitionWidth, List<StoreInput> inputs, Optional<StoreId> forkOf)
             implements Derived {
         @Override
         public List<Integer> keyColumns() {
@@ -92,7 +92,7 @@ public sealed interface Store {
             RankKind kind,
             List<SortKey> order,
             OptionalLong limit,
-            List<Feed> feeds,
+            List<StoreInput> inputs,
             Optional<StoreId> forkOf)
             implements Derived {
         @Override
@@ -110,7 +110,7 @@ public sealed interface Store {
      * The rows that make a view fail, as a multiset. A fed row is the text from FAILURE_OF, then values that help to
      * find the row. Nothing reads a check; every epoch reports those that are not empty.
      */
-    record Check(StoreId id, List<Feed> feeds, Optional<StoreId> forkOf) implements Derived {
+    record Check(StoreId id, List<StoreInput> inputs, Optional<StoreId> forkOf) implements Derived {
         @Override
         public List<Integer> keyColumns() {
             return leading(1);

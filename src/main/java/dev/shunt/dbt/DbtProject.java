@@ -20,15 +20,15 @@ public final class DbtProject {
 
     private final Path folder;
     private final String name;
-    private final Map<String, Node> nodes = new TreeMap<>();
+    private final Map<String, ManifestNode> nodes = new TreeMap<>();
 
     private DbtProject(Path folder, JsonNode manifest) {
         this.folder = folder;
         this.name = manifest.path("metadata").path("project_name").asText();
         Stream.of("nodes", "sources")
                 .flatMap(section -> manifest.path(section).propertyStream())
-                .map(entry -> new Node(entry.getKey(), entry.getValue()))
-                .filter(Node::isEnabled)
+                .map(entry -> new ManifestNode(entry.getKey(), entry.getValue()))
+                .filter(ManifestNode::isEnabled)
                 .forEach(node -> nodes.put(node.id(), node));
     }
 
@@ -60,11 +60,11 @@ public final class DbtProject {
         requireInputs(tables);
         requireDistinctNames(tables);
         var files = new ArrayList<>(tables.files());
-        for (Node seed : ofType("seed")) {
+        for (ManifestNode seed : ofType("seed")) {
             files.add(Seeds.view(seed, fileOf(seed)));
         }
-        var models = new Models(nodes.values().stream().filter(Node::isRelation).toList());
-        ofType("model").stream().filter(Node::isRelation).map(models::view).forEach(files::add);
+        var models = new Models(nodes.values().stream().filter(ManifestNode::isRelation).toList());
+        ofType("model").stream().filter(ManifestNode::isRelation).map(models::view).forEach(files::add);
         return files;
     }
 
@@ -81,12 +81,12 @@ public final class DbtProject {
         }
     }
 
-    private List<Node> ofType(String type) {
+    private List<ManifestNode> ofType(String type) {
         return nodes.values().stream().filter(node -> node.type().equals(type)).toList();
     }
 
     private void requireCurrent() throws IOException {
-        for (Node model : ofType("model")) {
+        for (ManifestNode model : ofType("model")) {
             Path file = folder.resolve(model.path());
             if (isOwn(model)
                     && !(Files.exists(file)
@@ -96,7 +96,7 @@ public final class DbtProject {
         }
     }
 
-    private boolean isOwn(Node node) {
+    private boolean isOwn(ManifestNode node) {
         return node.text("package_name").equals(name);
     }
 
@@ -105,8 +105,8 @@ public final class DbtProject {
     }
 
     private void requireInputs(SourceTables tables) {
-        for (Node model : ofType("model")) {
-            for (Node input : model.inputs().stream()
+        for (ManifestNode model : ofType("model")) {
+            for (ManifestNode input : model.inputs().stream()
                     .filter(nodes::containsKey)
                     .map(nodes::get)
                     .toList()) {
@@ -126,12 +126,12 @@ public final class DbtProject {
 
     /** Two sources may name one table. Nothing else may share a name, as the schemas that kept them apart are gone. */
     private void requireDistinctNames(SourceTables tables) {
-        var byName = new HashMap<String, Node>();
+        var byName = new HashMap<String, ManifestNode>();
         Stream.of("source", "seed", "model")
                 .flatMap(type -> ofType(type).stream())
                 .filter(node -> node.type().equals("source") ? tables.has(node.name()) : node.isRelation())
                 .forEach(node -> {
-                    Node other = byName.putIfAbsent(node.name(), node);
+                    ManifestNode other = byName.putIfAbsent(node.name(), node);
                     if (other != null && !other.qualifiedName().equals(node.qualifiedName())) {
                         throw new IllegalArgumentException(
                                 "%s and %s would both be called %s, as Shunt has one schema. Give one another alias or identifier."
@@ -141,7 +141,7 @@ public final class DbtProject {
     }
 
     /** {@code root_path} is a path on the machine that compiled the project, so it comes last. */
-    private Path fileOf(Node seed) throws IOException {
+    private Path fileOf(ManifestNode seed) throws IOException {
         Path root = isOwn(seed) || name.isEmpty()
                 ? folder
                 : folder.resolve("dbt_packages").resolve(seed.text("package_name"));

@@ -17,12 +17,12 @@ final class Models {
 
     private final Map<String, String> shortNames = new HashMap<>();
 
-    Models(Collection<Node> relations) {
-        relations.forEach(node -> shortNames.put(node.qualifiedName(), Node.quoted(node.name())));
+    Models(Collection<ManifestNode> relations) {
+        relations.forEach(node -> shortNames.put(node.qualifiedName(), ManifestNode.quoted(node.name())));
     }
 
     /** The statement begins on the query's first line, so that an error's line is that of the compiled file. */
-    SourceFile view(Node model) {
+    SourceFile view(ManifestNode model) {
         if (model.text("language").equals("python")) {
             throw new IllegalArgumentException(model.label() + " is in Python. Only SQL models can become views.");
         }
@@ -39,7 +39,7 @@ final class Models {
         String query = PIECE.matcher(code).replaceAll(piece -> Matcher.quoteReplacement(shorten(piece.group())));
         return new SourceFile(
                 model.path(),
-                "CREATE MATERIALIZED VIEW " + Node.quoted(model.name()) + " AS " + query.stripTrailing() + "\n;\n");
+                "CREATE MATERIALIZED VIEW " + ManifestNode.quoted(model.name()) + " AS " + query.stripTrailing() + "\n;\n");
     }
 
     /** A relation's name may have a column after it. */

@@ -31,12 +31,12 @@ final class Seeds {
             new Guess("date", "\\d{4}-\\d\\d-\\d\\d"),
             new Guess("timestamp", "\\d{4}-\\d\\d-\\d\\d([ T]\\d\\d:\\d\\d(:\\d\\d(\\.\\d+)?)?)?"));
 
-    /** Each row is a feed of its own in the dataflow, which every change sends to every node. */
+    /** Each row is an input of its own in the dataflow, which every change sends to every node. */
     private static final int MOST_ROWS = 2_000;
 
     private Seeds() {}
 
-    static SourceFile view(Node seed, Path file) throws IOException {
+    static SourceFile view(ManifestNode seed, Path file) throws IOException {
         List<List<String>> lines = read(seed, file);
         List<String> header = lines.getFirst();
         List<List<String>> rows = lines.subList(1, lines.size());
@@ -57,10 +57,10 @@ final class Seeds {
         return new SourceFile(
                 seed.path() + ".sql",
                 "CREATE MATERIALIZED VIEW %s AS SELECT\n%s\nFROM (VALUES\n%s\n) AS seed%s;\n"
-                        .formatted(Node.quoted(seed.name()), columns, values, rows.isEmpty() ? " WHERE FALSE" : ""));
+                        .formatted(ManifestNode.quoted(seed.name()), columns, values, rows.isEmpty() ? " WHERE FALSE" : ""));
     }
 
-    private static List<List<String>> read(Node seed, Path file) throws IOException {
+    private static List<List<String>> read(ManifestNode seed, Path file) throws IOException {
         CsvSchema schema = CsvSchema.emptySchema()
                 .withColumnSeparator(seed.config("delimiter").asText(",").charAt(0));
         try (MappingIterator<List<String>> reader = new CsvMapper()
@@ -76,7 +76,7 @@ final class Seeds {
         }
     }
 
-    private static String typeOf(Node seed, List<String> header, List<List<String>> rows, int column) {
+    private static String typeOf(ManifestNode seed, List<String> header, List<List<String>> rows, int column) {
         String guessed = GUESSES.stream()
                 .filter(guess -> rows.stream()
                         .map(row -> row.get(column))
@@ -88,8 +88,8 @@ final class Seeds {
         return seed.config("column_types").path(header.get(column)).asText(guessed);
     }
 
-    private static String nameOf(Node seed, String heading) {
-        return Node.quoted(seed.config("quote_columns").asBoolean(true) ? heading : heading.toLowerCase(Locale.ROOT));
+    private static String nameOf(ManifestNode seed, String heading) {
+        return ManifestNode.quoted(seed.config("quote_columns").asBoolean(true) ? heading : heading.toLowerCase(Locale.ROOT));
     }
 
     private static String literal(String value) {

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 final class SourceTables {
     private final Map<String, String> statements = new TreeMap<>();
 
-    SourceTables(List<SourceFile> live, List<Node> sources) {
+    SourceTables(List<SourceFile> live, List<ManifestNode> sources) {
         WrittenDefinition.allIn(live).stream()
                 .filter(definition -> !definition.isView())
                 .forEach(table -> statements.put(table.name(), table.sql()));
@@ -32,7 +32,7 @@ final class SourceTables {
                 .toList();
     }
 
-    private static String define(Node source) {
+    private static String define(ManifestNode source) {
         var lines = new ArrayList<String>();
         for (JsonNode column : source.json().path("columns")) {
             if (!column.hasNonNull("data_type")) {
@@ -44,10 +44,10 @@ final class SourceTables {
                     + (has(column, "not_null") ? " NOT NULL" : ""));
         }
         lines.add("PRIMARY KEY (" + String.join(", ", primaryKey(source)) + ")");
-        return "CREATE TABLE " + Node.quoted(source.name()) + " (\n  " + String.join(",\n  ", lines) + "\n)";
+        return "CREATE TABLE " + ManifestNode.quoted(source.name()) + " (\n  " + String.join(",\n  ", lines) + "\n)";
     }
 
-    private static List<String> primaryKey(Node source) {
+    private static List<String> primaryKey(ManifestNode source) {
         JsonNode named = source.meta("primary_key");
         JsonNode columns = source.json().path("columns");
         Stream<JsonNode> key = named.isMissingNode()
@@ -56,7 +56,7 @@ final class SourceTables {
         return key.map(SourceTables::nameOf).toList();
     }
 
-    private static JsonNode column(Node source, String name) {
+    private static JsonNode column(ManifestNode source, String name) {
         JsonNode column = source.json().path("columns").path(name);
         if (column.isMissingNode()) {
             throw new IllegalArgumentException(
@@ -67,7 +67,7 @@ final class SourceTables {
 
     private static String nameOf(JsonNode column) {
         String name = column.path("name").asText();
-        return column.path("quote").asBoolean() ? Node.quoted(name) : name;
+        return column.path("quote").asBoolean() ? ManifestNode.quoted(name) : name;
     }
 
     private static boolean has(JsonNode column, String constraint) {

@@ -1,8 +1,8 @@
 package dev.shunt.demo;
 
-import dev.shunt.admin.Inspection;
-import dev.shunt.admin.Inspection.Finding;
-import dev.shunt.admin.Inspection.Verdict;
+import dev.shunt.inspect.Inspection;
+import dev.shunt.inspect.Inspection.Finding;
+import dev.shunt.inspect.Inspection.Verdict;
 import dev.shunt.admin.Protocol;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.Inspections;

@@ -1,10 +1,11 @@
 package dev.shunt.demo;
+import dev.shunt.change.Phase;
 
-import dev.shunt.admin.Budget;
-import dev.shunt.admin.Impact;
-import dev.shunt.admin.PlanOptions;
+import dev.shunt.change.Budget;
+import dev.shunt.change.Impact;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.admin.Protocol;
-import dev.shunt.admin.Protocol.MigrationReport;
+import dev.shunt.change.MigrationReport;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
@@ -53,7 +54,7 @@ public final class Demo {
     private final AdminClient admin;
     private final Workload workload;
     private final Narrator narrator;
-    private final Draft draft;
+    private final AnalystFolder draft;
     private final Answers answers;
 
     public Demo(ThrowawayCluster cluster, ClusterUrl url, AdminClient admin, Workload workload, Narrator narrator) {
@@ -62,7 +63,7 @@ public final class Demo {
         this.admin = admin;
         this.workload = workload;
         this.narrator = narrator;
-        draft = new Draft(workload);
+        draft = new AnalystFolder(workload);
         answers = new Answers(admin);
     }
 
@@ -169,7 +170,7 @@ public final class Demo {
     }
 
     private static void requireDone(MigrationReport outcome) {
-        if (outcome.phase() != Protocol.Phase.DONE) {
+        if (outcome.phase() != Phase.DONE) {
             throw new IllegalStateException("the migration was rolled back: " + outcome.detail());
         }
     }

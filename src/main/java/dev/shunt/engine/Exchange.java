@@ -1,7 +1,7 @@
 package dev.shunt.engine;
 
 import dev.shunt.engine.exchange.Mailbox;
-import dev.shunt.engine.exchange.Message;
+import dev.shunt.engine.exchange.ExchangeMessage;
 import dev.shunt.engine.exchange.Parcel;
 import dev.shunt.engine.exchange.Round;
 import dev.shunt.engine.exchange.Shipment;
@@ -41,13 +41,13 @@ final class Exchange {
             leaving.getOrDefault(leaders.get(parcel.shard()), staying).add(parcel);
         }
         leaving.forEach((peer, parcels) ->
-                Message.encode(round, outgoing.withParcels(parcels)).forEach(part -> outbox.send(peer, part)));
+                ExchangeMessage.encode(round, outgoing.withParcels(parcels)).forEach(part -> outbox.send(peer, part)));
         Shipment own = outgoing.withParcels(staying);
         return mailbox.collect(round).thenApply(arrived -> Shipment.merge(List.of(own, arrived)));
     }
 
     void receive(NodeId from, byte[] message) {
-        mailbox.receive(from, Message.decode(message));
+        mailbox.receive(from, ExchangeMessage.decode(message));
     }
 
     /** Lets go of the messages of this epoch and those before, and ignores any more of them. */

@@ -7,7 +7,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.join.Join;
 import dev.shunt.engine.row.Projection;
 import dev.shunt.engine.row.RowScan;
-import dev.shunt.engine.store.Layout;
+import dev.shunt.engine.store.StoreReader;
 import dev.shunt.storage.StateReader;
 import dev.shunt.topology.ShardId;
 import dev.shunt.value.KeyCodec;
@@ -46,8 +46,8 @@ public final class FlowReader implements RowCursor {
             case Source.Stored(StoreId id) ->
                 new FlowReader(
                         projection,
-                        Layout.of(stores.apply(id), projection.inputs()).scan(state, range));
-            case Source.FedValues _ -> throw new IllegalArgumentException("Only a feed can take " + flow.source());
+                        StoreReader.of(stores.apply(id), projection.inputs()).scan(state, range));
+            case Source.FedValues _ -> throw new IllegalArgumentException("Only an input can take " + flow.source());
             case Source.Joined joined -> new FlowReader(projection, new Join(joined, stores).scan(state, range));
         };
     }

@@ -1,6 +1,5 @@
 package dev.shunt.estimate;
 
-import dev.shunt.admin.Protocol;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.sample.Depth;
@@ -22,17 +21,17 @@ public record Census(GraphVersion live) {
         return Depth.onAllShards(Math.clamp(ENTRIES_IN_ALL / Math.max(1, stores().size()), 200, 2_000), shards);
     }
 
-    public Protocol.Sizes sizes(Observations observed) {
-        var contents = new Contents(new Scope(live.dataflow(), live.dataflow()), observed.samples());
+    public Sizes sizes(Observations observed) {
+        var contents = new ExpectedContents(new Scope(live.dataflow(), live.dataflow()), observed.samples());
         var bytes = new HashMap<String, Double>();
         live.catalog()
                 .tables()
                 .forEach((name, table) -> bytes.put(name, bytesOf(table.store().id(), observed)));
         live.labels().forEach(label -> bytes.merge(label.view(), bytesOf(label.store(), observed), Double::sum));
-        var sizes = new ArrayList<Protocol.Size>();
+        var sizes = new ArrayList<Size>();
         live.catalog()
                 .relations()
-                .forEach((name, readable) -> sizes.add(new Protocol.Size(
+                .forEach((name, readable) -> sizes.add(new Size(
                         name,
                         Math.round(readable.flows().stream()
                                 .mapToDouble(flow -> contents.of(flow.source())
@@ -41,7 +40,7 @@ public record Census(GraphVersion live) {
                                         .size())
                                 .sum()),
                         Math.round(bytes.getOrDefault(name, 0.0)))));
-        return new Protocol.Sizes(sizes);
+        return new Sizes(sizes);
     }
 
     private static double bytesOf(StoreId store, Observations observed) {

@@ -1,7 +1,7 @@
 package dev.shunt.estimate;
 
-import dev.shunt.admin.Budget;
-import dev.shunt.admin.Estimate;
+import dev.shunt.change.Budget;
+import dev.shunt.change.Estimate;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.Store;
@@ -112,7 +112,7 @@ public final class CostModel {
                 seconds,
                 upperSeconds(slowSeconds, speed),
                 (long) count.fills().values().stream()
-                        .mapToDouble(Contents.Supply::entriesRead)
+                        .mapToDouble(ExpectedContents.Supply::entriesRead)
                         .sum(),
                 (long) rowsWritten,
                 footprint.diskBound(slowSeconds, speed.diskDoubt()),
@@ -145,7 +145,7 @@ public final class CostModel {
     private static Set<StoreId> fed(Dataflow dataflow) {
         return dataflow.stores().stream()
                 .filter(store -> !(store instanceof Store.Derived derived
-                        && derived.feeds().isEmpty()))
+                        && derived.inputs().isEmpty()))
                 .map(Store::id)
                 .collect(Collectors.toSet());
     }
@@ -176,7 +176,7 @@ public final class CostModel {
     }
 
     /** The same while one shard goes through the rows of a join's hottest key. */
-    private double waitForHotScan(Contents.Supply supply) {
+    private double waitForHotScan(ExpectedContents.Supply supply) {
         return Math.max(0, supply.partners() * shards - supply.rows().size()) * Steps.of(1, 0);
     }
 
@@ -196,13 +196,13 @@ public final class CostModel {
     private List<Estimate.Table> tables(Timing timing) {
         var tables = new ArrayList<Estimate.Table>();
         plan.work().forEach((view, work) -> {
-            List<Contents.Supply> scans = present(work.fills(), count.fills());
+            List<ExpectedContents.Supply> scans = present(work.fills(), count.fills());
             List<WorkCount.StoreWork> stores = present(work.stores(), count.stores());
             double workSeconds = secondsFor(sum(scans, scan -> scan.steps() + waitForHotScan(scan))
                     + sum(stores, store -> store.steps + waitForHotShard(store)));
             tables.add(new Estimate.Table(
                     view,
-                    (long) sum(scans, Contents.Supply::entriesRead),
+                    (long) sum(scans, ExpectedContents.Supply::entriesRead),
                     (long) sum(stores, store -> store.rowsWrittenIn(timing.seconds)),
                     workSeconds / timing.share,
                     speed.doubt() * workSeconds / timing.leastShare,

@@ -1,6 +1,6 @@
 package dev.shunt.estimate;
 
-import dev.shunt.admin.Estimate;
+import dev.shunt.change.Estimate;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
 import java.util.HashSet;
@@ -25,7 +25,7 @@ public final class Countdown {
         for (Store store : transition.stores()) {
             if (store instanceof Store.Derived derived) {
                 numbers.add(store.id().number());
-                derived.feeds().forEach(feed -> feed.fill().ifPresent(numbers::add));
+                derived.inputs().forEach(input -> input.fill().ifPresent(numbers::add));
             }
         }
     }

@@ -27,8 +27,8 @@ final class FanOut {
         }
     }
 
-    /** A fill: its feeds, and what they take in all for each row of its source, in steps and from the budget. */
-    record Scan(int fill, Contents.Supply supply, StoreId target, int feeds, double stepsPerRow, double chargePerRow) {
+    /** A fill: its inputs, and what they take in all for each row of its source, in steps and from the budget. */
+    record Scan(int fill, ExpectedContents.Supply supply, StoreId target, int inputs, double stepsPerRow, double chargePerRow) {
         double steps() {
             return supply.steps() + stepsPerRow * supply.rows().size();
         }
@@ -36,7 +36,7 @@ final class FanOut {
         /** How many times an entry must count, to cost no more than one that is fed and written once. */
         int surcharge() {
             double plain = Steps.of(1, 1);
-            return (int) Math.clamp(Math.round(steps() / Math.max(1, supply.entriesRead() * feeds) / plain), 1, 1e6);
+            return (int) Math.clamp(Math.round(steps() / Math.max(1, supply.entriesRead() * inputs) / plain), 1, 1e6);
         }
 
         /** What the engine takes from its budget for the whole scan. */
@@ -58,7 +58,7 @@ final class FanOut {
                     fill,
                     supply,
                     target,
-                    feeds + other.feeds,
+                    inputs + other.inputs,
                     stepsPerRow + other.stepsPerRow,
                     chargePerRow + other.chargePerRow);
         }
@@ -84,18 +84,18 @@ final class FanOut {
         return stages;
     }
 
-    private void add(WorkCount.Edge edge) {
+    private void add(WorkCount.InputWork edge) {
         double below = edge.writes().entries() * stepsBelow.getOrDefault(edge.target(), 0.0);
         double steps = edge.steps() + below;
         if (edge.writes().drainCharge(bulk) > 0) {
             double rows = edge.sourceRows();
             var drain = new Stage(rows * edge.writes().drainCharge(bulk), rows * (edge.writeSteps() + below));
-            drains.merge(edge.feed().fill().getAsInt(), drain, Stage::plus);
+            drains.merge(edge.input().fill().getAsInt(), drain, Stage::plus);
         }
-        if (edge.feed().fill().isPresent()) {
+        if (edge.input().fill().isPresent()) {
             scans.merge(
-                    edge.feed().fill().getAsInt(),
-                    new Scan(edge.feed().fill().getAsInt(), edge.supply(), edge.target(), 1, steps, edge.charge(bulk)),
+                    edge.input().fill().getAsInt(),
+                    new Scan(edge.input().fill().getAsInt(), edge.supply(), edge.target(), 1, steps, edge.charge(bulk)),
                     Scan::plus);
             // Upstream fills go first, so this one has not started while its source is being written.
             return;

@@ -1,6 +1,6 @@
 package dev.shunt.estimate;
 
-import dev.shunt.admin.Protocol.MigrationReport;
+import dev.shunt.change.MigrationReport;
 import dev.shunt.topology.ClusterShape;
 import java.util.List;
 

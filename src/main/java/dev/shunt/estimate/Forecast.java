@@ -1,7 +1,7 @@
 package dev.shunt.estimate;
 
-import dev.shunt.admin.Budget;
-import dev.shunt.admin.Estimate;
+import dev.shunt.change.Budget;
+import dev.shunt.change.Estimate;
 import java.util.List;
 import java.util.Optional;
 

@@ -1,8 +1,8 @@
 package dev.shunt.estimate;
 
-import dev.shunt.admin.Budget;
-import dev.shunt.admin.Estimate;
-import dev.shunt.admin.Units;
+import dev.shunt.change.Budget;
+import dev.shunt.change.Estimate;
+import dev.shunt.change.Units;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;

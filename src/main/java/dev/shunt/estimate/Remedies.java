@@ -1,7 +1,7 @@
 package dev.shunt.estimate;
 
-import dev.shunt.admin.Budget;
-import dev.shunt.admin.Units;
+import dev.shunt.change.Budget;
+import dev.shunt.change.Units;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.DoubleStream;

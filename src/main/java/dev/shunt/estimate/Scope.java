@@ -1,7 +1,7 @@
 package dev.shunt.estimate;
 
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.StoreInput;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -12,38 +12,38 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** The part of a transition that is work: the feeds that it adds to the live dataflow. */
+/** The part of a transition that is work: the inputs that it adds to the live dataflow. */
 public final class Scope {
-    /** Rows that all feeds together evaluate for one estimate, which bounds the time that it takes. */
+    /** Rows that all inputs together evaluate for one estimate, which bounds the time that it takes. */
     private static final int ROWS_OF_A_GLANCE = 10_000;
 
     private static final int ROWS_OF_A_CLOSE_LOOK = 100_000;
 
     private final Map<StoreId, Store> live;
     private final Map<StoreId, Store> stores;
-    private final Map<StoreId, List<Feed>> added = new LinkedHashMap<>();
+    private final Map<StoreId, List<StoreInput>> added = new LinkedHashMap<>();
 
     public Scope(Dataflow live, Dataflow transition) {
         this.live = live.storesById();
         stores = transition.storesById();
         for (Store store : transition.stores()) {
             if (store instanceof Store.Derived derived) {
-                List<Feed> before = this.live.get(store.id()) instanceof Store.Derived old ? old.feeds() : List.of();
-                List<Feed> feeds = derived.feeds().stream()
-                        .filter(feed -> !before.contains(feed))
+                List<StoreInput> before = this.live.get(store.id()) instanceof Store.Derived old ? old.inputs() : List.of();
+                List<StoreInput> inputs = derived.inputs().stream()
+                        .filter(input -> !before.contains(input))
                         .toList();
-                if (!feeds.isEmpty() || !isLive(store.id())) {
-                    added.put(store.id(), feeds);
+                if (!inputs.isEmpty() || !isLive(store.id())) {
+                    added.put(store.id(), inputs);
                 }
             }
         }
     }
 
-    /** The live stores whose rows the added feeds will read or write. */
+    /** The live stores whose rows the added inputs will read or write. */
     public List<StoreId> sampled() {
         Stream<StoreId> read = added.values().stream()
                 .flatMap(List::stream)
-                .flatMap(feed -> storesOf(feed.flow().source()).stream());
+                .flatMap(input -> storesOf(input.flow().source()).stream());
         return Stream.concat(read, added.keySet().stream())
                 .flatMap(store -> holderOf(store).stream())
                 .distinct()
@@ -52,19 +52,19 @@ public final class Scope {
 
     /** For an {@code apply} that is waiting, and that only a gross excess would stop. */
     public Depth glance(int shards) {
-        return Depth.onFewShards(Math.clamp(ROWS_OF_A_GLANCE / feeds(), 64, 400), shards);
+        return Depth.onFewShards(Math.clamp(ROWS_OF_A_GLANCE / inputs(), 64, 400), shards);
     }
 
     public Depth closeLook(int shards) {
-        return Depth.onAllShards(Math.clamp(ROWS_OF_A_CLOSE_LOOK / feeds(), 400, 2_000), shards);
+        return Depth.onAllShards(Math.clamp(ROWS_OF_A_CLOSE_LOOK / inputs(), 400, 2_000), shards);
     }
 
-    private int feeds() {
+    private int inputs() {
         return Math.max(1, added.values().stream().mapToInt(List::size).sum());
     }
 
     /** In the order of the dataflow. */
-    Map<StoreId, List<Feed>> added() {
+    Map<StoreId, List<StoreInput>> added() {
         return added;
     }
 

@@ -1,8 +1,8 @@
 package dev.shunt.estimate;
+import dev.shunt.change.Phase;
 
-import dev.shunt.admin.Estimate;
-import dev.shunt.admin.Protocol;
-import dev.shunt.admin.Protocol.MigrationReport;
+import dev.shunt.change.Estimate;
+import dev.shunt.change.MigrationReport;
 import java.util.List;
 
 /**
@@ -38,7 +38,7 @@ public record Speed(double stepsPerSecond, double overheadSeconds, double coldSe
         double cold = FIRST_GUESS.coldSeconds;
         for (MigrationReport report : history) {
             Estimate.Basis basis = report.estimate().basis();
-            if (report.phase() == Protocol.Phase.DONE && basis.stepsPerShard() > 0) {
+            if (report.phase() == Phase.DONE && basis.stepsPerShard() > 0) {
                 double seconds = Math.max(
                         report.elapsedMillis() / 1000.0 - basis.waitSeconds(), report.elapsedMillis() / 3000.0);
                 double steps = basis.stepsPerShard() * miscount(report) / basis.share();

@@ -1,10 +1,10 @@
 package dev.shunt.estimate;
 
 /**
- * The size of a store's spools. A receiver adds up each piece's tallies before it saves them, if that halves them. So a
- * piece leaves at most two tallies' worth for each group, and the values of extremes, which do not add up.
+ * The size of a store's spools. A receiver adds up each piece's partial aggregates before it saves them, if that halves them. So a
+ * piece leaves at most two partial aggregates' worth for each group, and the values of extremes, which do not add up.
  *
- * @param sentBytes all tallies, as they arrive
+ * @param sentBytes all partial aggregates, as they arrive
  * @param pieceBytes the most that one piece leaves, without those values
  */
 record Spools(double sentBytes, double pieceBytes, double valueBytes) {
@@ -18,11 +18,11 @@ record Spools(double sentBytes, double pieceBytes, double valueBytes) {
 
     /** {@code writes} are for each of so many {@code rows}. */
     static Spools of(Writes writes, double rows, double entryBytes) {
-        // A tally is only a key and amounts, so half an entry is allowed for it.
-        double tallyBytes = entryBytes / 2;
-        double sent = rows * writes.spooled() * tallyBytes;
-        // Tallies that only cancel others have no count of groups.
-        double piece = writes.groups() > 0 ? 2 * rows * writes.groups() * tallyBytes : sent;
+        // A partial aggregate is only a key and amounts, so half an entry is allowed for it.
+        double partialBytes = entryBytes / 2;
+        double sent = rows * writes.spooled() * partialBytes;
+        // Partial aggregates that only cancel others have no count of groups.
+        double piece = writes.groups() > 0 ? 2 * rows * writes.groups() * partialBytes : sent;
         return new Spools(sent, piece, rows * writes.extremes().givenBytes());
     }
 

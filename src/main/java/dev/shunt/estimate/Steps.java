@@ -10,13 +10,13 @@ final class Steps {
     /** Putting two rows of a join together, and testing them. */
     static final double PAIR = 0.2;
 
-    /** Testing a row against a feed's filter. */
+    /** Testing a row against an input's filter. */
     static final double FILTER = 0.2;
 
-    /** Computing a row that passed, and adding it to a tally. */
-    static final double FEED = 1.5;
+    /** Computing a row that passed, and adding it to a partial aggregate. */
+    static final double INPUT = 1.5;
 
-    /** Sending a tally, reading and writing its entry, and saving that on every replica. */
+    /** Sending a partial aggregate, reading and writing its entry, and saving that on every replica. */
     static final double WRITE = 8;
 
     /** Sorting a value of a MINIMUM or MAXIMUM in among the others of its group, and saving it. */
@@ -28,23 +28,23 @@ final class Steps {
     /** Reading a row of a table's block, in a batch. */
     static final double READ_IN_BATCH = 0.05;
 
-    /** Finding whether such a row passes a feed's filter and adds anything. */
+    /** Finding whether such a row passes an input's filter and adds anything. */
     static final double FILTER_IN_BATCH = 0.04;
 
     private Steps() {}
 
-    /** Making a tally of such a row. */
+    /** Making a partial aggregate of such a row. */
     static double feedInBatch(int columns) {
         return 0.2 + 0.08 * columns;
     }
 
-    /** Sending a tally, adding it up with others, keeping it in a spool on every replica, and reading it back. */
+    /** Sending a partial aggregate, adding it up with others, keeping it in a spool on every replica, and reading it back. */
     static double spool(int columns) {
         return 0.3 + 0.1 * columns;
     }
 
     /** If each row that is read is fed once. */
     static double of(double rowsRead, double rowsWritten) {
-        return rowsRead * (READ + FILTER + FEED) + rowsWritten * WRITE;
+        return rowsRead * (READ + FILTER + INPUT) + rowsWritten * WRITE;
     }
 }

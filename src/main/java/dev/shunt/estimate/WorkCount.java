@@ -1,6 +1,6 @@
 package dev.shunt.estimate;
 
-import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.StoreInput;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -13,19 +13,19 @@ import java.util.Map;
 import java.util.function.ToDoubleFunction;
 
 /**
- * Counts a transition's work by following samples down it. A fill pays for all the rows of its source. A feed also pays
+ * Counts a transition's work by following samples down it. A fill pays for all the rows of its source. An input also pays
  * for the changes of its source: once for those that the migration makes, and for ever for those that writers make.
  */
 final class WorkCount {
-    /** A change takes one row back and gives another. */
+    /** A change retracts one row and gives another. */
     static final int ROWS_OF_A_CHANGE = 2;
     /** A smaller store may owe its entries to the writes that are yet to come. */
     private static final double LEAST_ENTRIES = 10_000;
 
-    /** One added feed, and what it does for each row of its source. */
-    record Edge(Feed feed, StoreId target, Contents.Supply supply, double feedSteps, Writes writes, boolean inBatches) {
+    /** One added input, and what it does for each row of its source. */
+    record InputWork(StoreInput input, StoreId target, ExpectedContents.Supply supply, double inputSteps, Writes writes, boolean inBatches) {
         Source source() {
-            return feed.flow().source();
+            return input.flow().source();
         }
 
         double sourceRows() {
@@ -34,7 +34,7 @@ final class WorkCount {
 
         double steps() {
             double feeding =
-                    inBatches ? Steps.FILTER_IN_BATCH + writes.tallied() * Steps.feedInBatch(columns()) : feedSteps;
+                    inBatches ? Steps.FILTER_IN_BATCH + writes.aggregated() * Steps.feedInBatch(columns()) : inputSteps;
             return feeding + writeSteps();
         }
 
@@ -43,7 +43,7 @@ final class WorkCount {
         }
 
         private int columns() {
-            return feed.flow().columns().size();
+            return input.flow().columns().size();
         }
 
         /** What the engine takes from a budget with this bulk. */
@@ -85,20 +85,20 @@ final class WorkCount {
 
     private final Scope scope;
     private final Observations observed;
-    private final Contents contents;
-    private final List<Edge> edges = new ArrayList<>();
+    private final ExpectedContents contents;
+    private final List<InputWork> edges = new ArrayList<>();
     private final Map<StoreId, StoreWork> stores = new LinkedHashMap<>();
-    private final Map<Integer, Contents.Supply> fills = new LinkedHashMap<>();
+    private final Map<Integer, ExpectedContents.Supply> fills = new LinkedHashMap<>();
 
     WorkCount(Scope scope, Observations observed) {
         this.scope = scope;
         this.observed = observed;
-        contents = new Contents(scope, observed.samples());
-        scope.added().forEach((id, feeds) -> count((Store.Derived) scope.store(id), feeds));
+        contents = new ExpectedContents(scope, observed.samples());
+        scope.added().forEach((id, inputs) -> count((Store.Derived) scope.store(id), inputs));
     }
 
     /** In the order of the dataflow. */
-    List<Edge> edges() {
+    List<InputWork> edges() {
         return edges;
     }
 
@@ -106,7 +106,7 @@ final class WorkCount {
         return stores;
     }
 
-    Map<Integer, Contents.Supply> fills() {
+    Map<Integer, ExpectedContents.Supply> fills() {
         return fills;
     }
 
@@ -120,10 +120,10 @@ final class WorkCount {
 
     double steps() {
         return total(work -> work.steps)
-                + fills.values().stream().mapToDouble(Contents.Supply::steps).sum();
+                + fills.values().stream().mapToDouble(ExpectedContents.Supply::steps).sum();
     }
 
-    /** The changes of live stores that the added feeds take in. */
+    /** The changes of live stores that the added inputs take in. */
     double arrivalsPerSecond() {
         return edges.stream()
                 .flatMap(edge -> Scope.storesOf(edge.source()).stream())
@@ -133,38 +133,38 @@ final class WorkCount {
                 .sum();
     }
 
-    private void count(Store.Derived store, List<Feed> feeds) {
+    private void count(Store.Derived store, List<StoreInput> inputs) {
         var work = new StoreWork();
         var given = new ArrayList<Sample>();
-        for (Feed feed : feeds) {
-            Contents.Supply supply = contents.of(feed.flow().source());
+        for (StoreInput input : inputs) {
+            ExpectedContents.Supply supply = contents.of(input.flow().source());
             Sample fed =
-                    supply.rows().where(feed.flow().filter()).select(feed.flow().columns());
+                    supply.rows().where(input.flow().filter()).select(input.flow().columns());
             given.add(fed);
             double rows = Math.max(1, supply.rows().size());
             boolean inBatches =
-                    feed.fill().isPresent() && contents.isTable(feed.flow().source());
-            var edge = new Edge(
-                    feed,
+                    input.fill().isPresent() && contents.isTable(input.flow().source());
+            var edge = new InputWork(
+                    input,
                     store.id(),
                     supply,
-                    Steps.FILTER + Steps.FEED * fed.size() / rows,
+                    Steps.FILTER + Steps.INPUT * fed.size() / rows,
                     Writes.of(
                                     store,
-                                    feed,
+                                    input,
                                     fed,
                                     rows,
                                     observed.shape().shardCount(),
                                     contents.heldEntries(store.id()),
                                     inBatches)
-                            .dividedBy(rows * sharers(store, feed, feeds)),
+                            .dividedBy(rows * sharers(store, input, inputs)),
                     inBatches);
-            work.entryBytes = Math.max(work.entryBytes, Contents.entryBytes(store, fed));
+            work.entryBytes = Math.max(work.entryBytes, ExpectedContents.entryBytes(store, fed));
             edges.add(edge);
             charge(edge, work);
         }
         if (scope.holderOf(store.id()).isEmpty()) {
-            contents.define(store, feeds, given);
+            contents.define(store, inputs, given);
             work.skew = skew(store);
             work.entries = rowsOf(store.id());
         } else {
@@ -176,23 +176,23 @@ final class WorkCount {
         stores.put(store.id(), work);
     }
 
-    private void charge(Edge edge, StoreWork work) {
+    private void charge(InputWork edge, StoreWork work) {
         double rows = edge.sourceRows();
-        double migrated = edge.feed.fill().isPresent() ? rows : changes(edge, this::migrated);
-        edge.feed.fill().ifPresent(fill -> fills.put(fill, edge.supply));
+        double migrated = edge.input.fill().isPresent() ? rows : changes(edge, this::migrated);
+        edge.input.fill().ifPresent(fill -> fills.put(fill, edge.supply));
         double probes = edge.source() instanceof Source.Joined ? Steps.PROBE : 0;
-        work.steps += migrated * (edge.steps() + (edge.feed.fill().isPresent() ? 0 : probes));
+        work.steps += migrated * (edge.steps() + (edge.input.fill().isPresent() ? 0 : probes));
         work.rowsWritten += migrated * edge.writes.entries();
         work.valueBytes += migrated * edge.writes.extremes().keptBytes();
         work.spools = work.spools.plus(Spools.of(edge.writes, migrated, work.entryBytes));
 
         double changes = changes(edge, this::changesPerSecond);
-        work.upkeepSteps += changes * (edge.feedSteps + edge.writes.ofAChange() * Steps.WRITE + probes);
+        work.upkeepSteps += changes * (edge.inputSteps + edge.writes.ofAChange() * Steps.WRITE + probes);
         work.changesPerSecond += changes * edge.writes.ofAChange();
     }
 
     /** A source changes by the same share of its rows as its stores do. */
-    private double changes(Edge edge, ToDoubleFunction<StoreId> changesOfStore) {
+    private double changes(InputWork edge, ToDoubleFunction<StoreId> changesOfStore) {
         return Scope.storesOf(edge.source()).stream()
                 .mapToDouble(
                         store -> changesOfStore.applyAsDouble(store) * edge.sourceRows() / Math.max(1, rowsOf(store)))
@@ -209,12 +209,12 @@ final class WorkCount {
                 : observed.traffic().of(store);
     }
 
-    /** Feeds of one source into the same groups mostly add to the same tallies. */
-    private static long sharers(Store store, Feed feed, List<Feed> feeds) {
+    /** Inputs of one source into the same groups mostly add to the same partial aggregates. */
+    private static long sharers(Store store, StoreInput input, List<StoreInput> inputs) {
         return store instanceof Store.Groups
-                ? feeds.stream()
+                ? inputs.stream()
                         .filter(other ->
-                                other.flow().source().equals(feed.flow().source()))
+                                other.flow().source().equals(input.flow().source()))
                         .count()
                 : 1;
     }

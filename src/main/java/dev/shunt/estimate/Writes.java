@@ -1,7 +1,7 @@
 package dev.shunt.estimate;
 
 import dev.shunt.dataflow.Accumulator;
-import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.StoreInput;
 import dev.shunt.dataflow.Store;
 import dev.shunt.estimate.sample.KeyCounts;
 import dev.shunt.estimate.sample.Sample;
@@ -12,14 +12,14 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * What one feed puts into a shard's state.
+ * What one input puts into a shard's state.
  *
- * @param tallied the rows that add something to the store
- * @param spooled the rows that wait in a spool, where the tallies of a fill of groups stay until its scan ends
+ * @param aggregated the rows that add something to the store
+ * @param spooled the rows that wait in a spool, where the partial aggregates of a fill of groups stay until its scan ends
  * @param groups the groups that draining the spool writes
  * @param ofAChange the entries that the same rows write if they come as changes, which are neither spooled nor packed
  */
-record Writes(double entries, double tallied, double spooled, double groups, Extremes extremes, double ofAChange) {
+record Writes(double entries, double aggregated, double spooled, double groups, Extremes extremes, double ofAChange) {
     /** How many values all MINIMUMs and MAXIMUMs are given, their size, and that of the distinct ones, which are kept. */
     record Extremes(double given, double givenBytes, double keptBytes) {
         static final Extremes NONE = new Extremes(0, 0, 0);
@@ -46,12 +46,12 @@ record Writes(double entries, double tallied, double spooled, double groups, Ext
     private static final int CHARGE_OF_A_GROUP = 3;
 
     /** The engine goes by their bytes, and this holds for a key and one amount. */
-    private static final int TALLIES_FOR_A_ROW = 4;
+    private static final int PARTIALS_FOR_A_ROW = 4;
 
-    /** {@code given} is what the feed gives for {@code sourceRows} rows. The store starts with {@code heldEntries}. */
+    /** {@code given} is what the input gives for {@code sourceRows} rows. The store starts with {@code heldEntries}. */
     static Writes of(
             Store store,
-            Feed feed,
+            StoreInput input,
             Sample given,
             double sourceRows,
             int shards,
@@ -69,22 +69,22 @@ record Writes(double entries, double tallied, double spooled, double groups, Ext
         var keys = new KeyCounts(fed, groups.keyColumns());
         // A sample seldom meets one of very many groups twice. But only the first accumulator makes new ones.
         boolean addsGroups = heldEntries == 0
-                || feed.accumulators().contains(groups.accumulators().getFirst().id());
+                || input.accumulators().contains(groups.accumulators().getFirst().id());
         double count = addsGroups ? keys.distinct() : Math.min(keys.distinct(), heldEntries);
         double epochs = Math.ceil(sourceRows / (ROWS_OF_AN_EPOCH * shards));
-        Map<Integer, Double> values = valuesOfExtremes(groups, feed, fed);
+        Map<Integer, Double> values = valuesOfExtremes(groups, input, fed);
         double overflowing = values.values().stream()
                 .mapToDouble(kept -> Math.max(0, kept - count * VALUES_IN_A_GROUP))
                 .sum();
         // Changes write a group once in each epoch that meets it.
         double met = epochs * count * -Math.expm1(-fed.size() / epochs / count);
         double changed = Math.max(count, Math.min(met, keys.keysOfRuns())) + overflowing;
-        if (feed.fill().isEmpty()) {
+        if (input.fill().isEmpty()) {
             return asChanges(changed, fed.size());
         }
         boolean addedUp = count < (inBatches ? GROUPS_ADDED_UP_IN_BATCHES : GROUPS_ADDED_UP);
         double sent = Math.min(keys.keysOfRuns(), addedUp ? count * shards * epochs : fed.size());
-        if (takesBackOrigin(groups, feed)) {
+        if (takesBackOrigin(groups, input)) {
             // These meet the groups that are computed again, and can only cancel their writes. How many is not known.
             return new Writes(0, fed.size(), sent, 0, Extremes.NONE, 0);
         }
@@ -110,35 +110,35 @@ record Writes(double entries, double tallied, double spooled, double groups, Ext
         return new Extremes(fed.size() * keptByColumn.size(), givenBytes, keptBytes);
     }
 
-    private static boolean takesBackOrigin(Store.Groups groups, Feed feed) {
-        return !feed.flow().copies().equals(Expression.ONE)
+    private static boolean takesBackOrigin(Store.Groups groups, StoreInput input) {
+        return !input.flow().copies().equals(Expression.ONE)
                 && groups.forkOf()
-                        .filter(origin -> Scope.storesOf(feed.flow().source()).equals(List.of(origin)))
+                        .filter(origin -> Scope.storesOf(input.flow().source()).equals(List.of(origin)))
                         .isPresent();
     }
 
-    private static Writes asChanges(double entries, double tallied) {
-        return new Writes(entries, tallied, 0, 0, Extremes.NONE, entries);
+    private static Writes asChanges(double entries, double aggregated) {
+        return new Writes(entries, aggregated, 0, 0, Extremes.NONE, entries);
     }
 
     Writes dividedBy(double rows) {
         return new Writes(
                 entries / rows,
-                tallied / rows,
+                aggregated / rows,
                 spooled / rows,
                 groups / rows,
                 extremes.dividedBy(rows),
                 ofAChange / rows);
     }
 
-    /** {@code columns} are those of the feed. */
+    /** {@code columns} are those of the input. */
     double steps(int columns) {
         return entries * Steps.WRITE + spooled * Steps.spool(columns) + extremes.given * Steps.KEEP_VALUE;
     }
 
     /** What it takes for making these of a table's batches. */
     double batchCharge() {
-        return spooled > 0 ? spooled / TALLIES_FOR_A_ROW : entries;
+        return spooled > 0 ? spooled / PARTIALS_FOR_A_ROW : entries;
     }
 
     /** What the engine takes from its budget for draining the spool. */
@@ -147,10 +147,10 @@ record Writes(double entries, double tallied, double spooled, double groups, Ext
     }
 
     /** For each column that is fed to a MINIMUM or MAXIMUM, how many values all groups together keep. */
-    private static Map<Integer, Double> valuesOfExtremes(Store.Groups groups, Feed feed, Sample fed) {
+    private static Map<Integer, Double> valuesOfExtremes(Store.Groups groups, StoreInput input, Sample fed) {
         var values = new TreeMap<Integer, Double>();
         for (Accumulator accumulator : groups.accumulators()) {
-            int column = feed.accumulators().indexOf(accumulator.id());
+            int column = input.accumulators().indexOf(accumulator.id());
             if (column >= 0
                     && (accumulator.kind() == Accumulator.Kind.MINIMUM
                             || accumulator.kind() == Accumulator.Kind.MAXIMUM)) {

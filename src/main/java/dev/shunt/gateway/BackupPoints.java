@@ -4,7 +4,7 @@ import dev.shunt.admin.Backup;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.Frontier;
 import dev.shunt.topology.NodeId;
-import dev.shunt.transport.Codec;
+import dev.shunt.codec.Codec;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.io.UncheckedIOException;
@@ -64,9 +64,9 @@ final class BackupPoints {
     private Backup.Contents contents(ClusterSnapshot snapshot) {
         // These come first, as the next checkpoint forgets them.
         var sources = new TreeMap<String, String>();
-        coordinator.ask(ToCoordinator.BOOKMARKS, snapshot.point()).all().stream()
-                .filter(bookmark -> !bookmark.text().isEmpty())
-                .forEach(bookmark -> sources.put(bookmark.name(), bookmark.text()));
+        coordinator.ask(ToCoordinator.SOURCE_OFFSETS, snapshot.point()).all().stream()
+                .filter(sourceOffset -> !sourceOffset.text().isEmpty())
+                .forEach(sourceOffset -> sources.put(sourceOffset.name(), sourceOffset.text()));
         var tables = new TreeMap<String, Integer>();
         snapshot.catalog()
                 .tables()

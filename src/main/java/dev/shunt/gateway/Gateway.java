@@ -1,7 +1,7 @@
 package dev.shunt.gateway;
 
 import dev.shunt.admin.Backup;
-import dev.shunt.admin.Inspection;
+import dev.shunt.inspect.Inspection;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.Protocol;
 import dev.shunt.database.CommitPoint;
@@ -10,7 +10,7 @@ import dev.shunt.database.Load;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
-import dev.shunt.load.Depot;
+import dev.shunt.load.LoadFiles;
 import dev.shunt.loop.ThreadLoop;
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.Retention;
@@ -44,13 +44,13 @@ public final class Gateway implements Database, Worker.Readers {
     private final UserCache users;
     private final long maxWriteBytes;
 
-    public Gateway(long incarnation, Transport transport, Depot depot, long maxWriteBytes, SpillSpace spill) {
+    public Gateway(long incarnation, Transport transport, LoadFiles loadFiles, long maxWriteBytes, SpillSpace spill) {
         this.transport = transport;
         this.maxWriteBytes = maxWriteBytes;
         coordinator = new CoordinatorLink(transport);
         layouts = new LayoutCache(coordinator);
         writes = new WriteSender(incarnation, coordinator);
-        loads = new Loads(new ThreadLoop("loads"), depot, coordinator, writes, maxWriteBytes);
+        loads = new Loads(new ThreadLoop("loads"), loadFiles, coordinator, writes, maxWriteBytes);
         inspector = new Inspector(() -> pin(new FindFrontier(CommitPoint.START, true)), coordinator, spill);
         backups = new BackupPoints(() -> pin(new FindFrontier(CommitPoint.START, true)), coordinator);
         users = new UserCache(coordinator);
@@ -120,7 +120,7 @@ public final class Gateway implements Database, Worker.Readers {
         if (command.equals(Protocol.BEGIN_BACKUP)) {
             return Json.write(backups.begin(Json.read(request, Backup.Begin.class)));
         }
-        if (Inspection.COMMANDS.contains(command)) {
+        if (Protocol.INSPECTIONS.contains(command)) {
             return inspector.run(command, request);
         }
         return coordinator

@@ -1,10 +1,10 @@
 package dev.shunt.gateway;
 
-import dev.shunt.admin.Inspection;
-import dev.shunt.admin.Inspection.Finding;
-import dev.shunt.admin.Inspection.Request;
-import dev.shunt.admin.Inspection.Tally;
-import dev.shunt.admin.Inspection.Verdict;
+import dev.shunt.inspect.Inspection;
+import dev.shunt.inspect.Inspection.Finding;
+import dev.shunt.inspect.Inspection.Request;
+import dev.shunt.inspect.Inspection.RowCounts;
+import dev.shunt.inspect.Inspection.Verdict;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.Protocol;
 import dev.shunt.algebra.SourceFile;
@@ -76,7 +76,7 @@ final class Inspector {
                     throw failure;
                 }
                 if (failure.state() != SqlState.SERIALIZATION_FAILURE || attempt == MAX_ATTEMPTS) {
-                    return new Finding(request.name(), Verdict.UNDECIDED, 0, Tally.NONE, failure.getMessage());
+                    return new Finding(request.name(), Verdict.UNDECIDED, 0, RowCounts.NONE, failure.getMessage());
                 }
             }
         }

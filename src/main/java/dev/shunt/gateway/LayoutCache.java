@@ -3,11 +3,11 @@ package dev.shunt.gateway;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.protocol.Layout;
+import dev.shunt.protocol.VersionLayout;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.FetchLayout;
-import dev.shunt.transport.Codec;
+import dev.shunt.codec.Codec;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -28,7 +28,7 @@ final class LayoutCache {
     private final AtomicBoolean prefetching = new AtomicBoolean();
     private volatile Version newest = new Version(FetchLayout.of(Publication.NONE), Catalog.EMPTY, Map.of());
 
-    private Layout newestLayout = Layout.NONE;
+    private VersionLayout newestLayout = VersionLayout.NONE;
 
     LayoutCache(CoordinatorLink coordinator) {
         this.coordinator = coordinator;
@@ -58,7 +58,7 @@ final class LayoutCache {
         }
         byte[] edits =
                 coordinator.ask(ToCoordinator.LAYOUT, new ToCoordinator.UpdateLayout(newestLayout.stamp(), name));
-        Layout layout = newestLayout.with(Codec.decodeCompressed(edits, Layout.Edits.class));
+        VersionLayout layout = newestLayout.with(Codec.decodeCompressed(edits, VersionLayout.Edits.class));
         var version = new Version(name, layout.catalog(), layout.dataflow().storesById());
         // Holds come and go under one version, so of those the last that was asked for is kept.
         if (name.version() >= newest.name.version()) {

@@ -5,12 +5,12 @@ import dev.shunt.database.Load;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
-import dev.shunt.load.Courier;
-import dev.shunt.load.Depot;
+import dev.shunt.load.LoadUploader;
+import dev.shunt.load.LoadFiles;
 import dev.shunt.load.Upload;
 import dev.shunt.loop.EventLoop;
 import dev.shunt.loop.Futures;
-import dev.shunt.protocol.Manifest;
+import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -29,21 +29,21 @@ final class Loads {
 
     private static final long MOST_SLICE_BYTES = 16 << 20;
 
-    private final Depot depot;
-    private final Courier courier;
+    private final LoadFiles loadFiles;
+    private final LoadUploader uploader;
     private final WriteSender writes;
     private final long mostSliceBytes;
     private final Set<Long> open = ConcurrentHashMap.newKeySet();
 
-    Loads(EventLoop loop, Depot depot, CoordinatorLink coordinator, WriteSender writes, long maxWriteBytes) {
-        this.depot = depot;
+    Loads(EventLoop loop, LoadFiles loadFiles, CoordinatorLink coordinator, WriteSender writes, long maxWriteBytes) {
+        this.loadFiles = loadFiles;
         this.writes = writes;
-        courier = new Courier(loop, depot, request -> coordinator.call(ToCoordinator.ROUTES, request));
+        uploader = new LoadUploader(loop, loadFiles, request -> coordinator.call(ToCoordinator.ROUTES, request));
         mostSliceBytes = Math.min(MOST_SLICE_BYTES, maxWriteBytes / SLICES_IN_MEMORY);
     }
 
     Load begin() {
-        Upload upload = await(Upload.open(courier, mostSliceBytes));
+        Upload upload = await(Upload.open(uploader, mostSliceBytes));
         open.add(upload.number());
         return new OpenLoad(upload);
     }
@@ -93,7 +93,7 @@ final class Loads {
         public void recall(List<Catalog.Writable> tables, Consumer<RowChange> action) {
             finish(tables)
                     .files()
-                    .forEach(file -> await(depot.read(file, file.holders())).forEach(action));
+                    .forEach(file -> await(loadFiles.read(file, file.holders())).forEach(action));
         }
 
         @Override
@@ -106,7 +106,7 @@ final class Loads {
             open.remove(upload.number());
         }
 
-        private Manifest finish(List<Catalog.Writable> tables) {
+        private LoadManifest finish(List<Catalog.Writable> tables) {
             await(sending);
             return await(upload.finish(
                     tables.stream().map(table -> table.store().id()).toList()));

@@ -7,7 +7,7 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.protocol.ChangeBlock;
-import dev.shunt.protocol.Manifest;
+import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
@@ -49,9 +49,9 @@ final class WriteSender {
         this.coordinator = coordinator;
     }
 
-    Outcome send(Write write, Optional<Manifest> load) {
+    Outcome send(Write write, Optional<LoadManifest> load) {
         Outcome outcome = deliver(write, conditions(write, load));
-        long rows = load.map(Manifest::rows).orElse(0L) + write.changes().size();
+        long rows = load.map(LoadManifest::rows).orElse(0L) + write.changes().size();
         if (outcome instanceof Outcome.Committed(CommitPoint point) && rows >= ROWS_ACKNOWLEDGED_ONCE_VISIBLE) {
             awaitVisible(point);
         }
@@ -89,7 +89,7 @@ final class WriteSender {
         }
     }
 
-    private WritePart.Conditions conditions(Write write, Optional<Manifest> load) {
+    private WritePart.Conditions conditions(Write write, Optional<LoadManifest> load) {
         if (write.reads().size() > MOST_KEYS_READ) {
             throw new SqlException(
                     SqlState.LIMIT_EXCEEDED,
@@ -111,7 +111,7 @@ final class WriteSender {
                                         .mapToLong(read -> read.readAt().position()),
                                 tablesRead.values().stream().mapToLong(Long::longValue))
                         .toArray(),
-                write.bookmark(),
+                write.sourceOffset(),
                 load);
     }
 

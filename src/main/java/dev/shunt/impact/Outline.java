@@ -1,6 +1,6 @@
 package dev.shunt.impact;
 
-import dev.shunt.admin.Lineage;
+import dev.shunt.change.Lineage;
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Graph;
 import dev.shunt.algebra.TableDefinition;

@@ -1,6 +1,6 @@
 package dev.shunt.impact;
 
-import dev.shunt.admin.Lineage.Origin;
+import dev.shunt.change.Lineage.Origin;
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.SetOperator;

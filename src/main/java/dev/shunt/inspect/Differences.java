@@ -1,7 +1,7 @@
 package dev.shunt.inspect;
 
-import dev.shunt.admin.Inspection.Example;
-import dev.shunt.admin.Inspection.Tally;
+import dev.shunt.inspect.Inspection.Example;
+import dev.shunt.inspect.Inspection.RowCounts;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.ValueText;
 import java.util.Arrays;
@@ -34,8 +34,8 @@ final class Differences {
         }
     }
 
-    Tally tally(double share, long compared, List<String> columns) {
-        return new Tally(
+    RowCounts counts(double share, long compared, List<String> columns) {
+        return new RowCounts(
                 share,
                 compared,
                 onlyInFirst,

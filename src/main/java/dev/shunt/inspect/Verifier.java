@@ -1,9 +1,9 @@
 package dev.shunt.inspect;
 
-import dev.shunt.admin.Inspection.Finding;
-import dev.shunt.admin.Inspection.Request;
-import dev.shunt.admin.Inspection.Tally;
-import dev.shunt.admin.Inspection.Verdict;
+import dev.shunt.inspect.Inspection.Finding;
+import dev.shunt.inspect.Inspection.Request;
+import dev.shunt.inspect.Inspection.RowCounts;
+import dev.shunt.inspect.Inspection.Verdict;
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.ViewDefinition;
@@ -24,10 +24,10 @@ public record Verifier(QueryRunner runner, Snapshot snapshot) {
         if (snapshot.freeze()
                 .filter(freeze -> !Collections.disjoint(freeze.views(), read))
                 .isPresent()) {
-            return finding(view, Verdict.UNDECIDED, Tally.NONE, "it is being rebuilt");
+            return finding(view, Verdict.UNDECIDED, RowCounts.NONE, "it is being rebuilt");
         }
         var stored = new Relation.Scan(view.name(), view.query().types());
-        Tally rows = new Comparison(runner, snapshot, view.query(), stored)
+        RowCounts rows = new RowComparison(runner, snapshot, view.query(), stored)
                 .run(request, view.fields().stream().map(Field::name).toList());
         if (!rows.differs()) {
             return finding(view, Verdict.SAME, rows, "");
@@ -47,7 +47,7 @@ public record Verifier(QueryRunner runner, Snapshot snapshot) {
         }
     }
 
-    private Finding finding(ViewDefinition view, Verdict verdict, Tally rows, String note) {
+    private Finding finding(ViewDefinition view, Verdict verdict, RowCounts rows, String note) {
         return new Finding(view.name(), verdict, snapshot.point().position(), rows, note);
     }
 }

@@ -1,9 +1,9 @@
 package dev.shunt.inspect;
 
-import dev.shunt.admin.Inspection.Finding;
-import dev.shunt.admin.Inspection.Request;
-import dev.shunt.admin.Inspection.Tally;
-import dev.shunt.admin.Inspection.Verdict;
+import dev.shunt.inspect.Inspection.Finding;
+import dev.shunt.inspect.Inspection.Request;
+import dev.shunt.inspect.Inspection.RowCounts;
+import dev.shunt.inspect.Inspection.Verdict;
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Relation;
 import dev.shunt.database.Snapshot;
@@ -43,7 +43,7 @@ public record VersionDiff(QueryRunner runner, Snapshot snapshot) {
         List<Field> shared = before.stream()
                 .flatMap(field -> named(field.name(), after).map(other -> common(field, other)).stream())
                 .toList();
-        Tally rows = new Comparison(runner, snapshot, select(name, shared), select(Catalog.held(name), shared))
+        RowCounts rows = new RowComparison(runner, snapshot, select(name, shared), select(Catalog.held(name), shared))
                 .run(request, shared.stream().map(Field::name).toList());
         String note = live.isEmpty() ? "it is new" : held.isEmpty() ? "it is dropped" : describeColumns(before, after);
         return new Finding(

@@ -2,8 +2,8 @@ package dev.shunt.ledger;
 
 import dev.shunt.admin.Milestone;
 import dev.shunt.admin.Milestone.Kind;
-import dev.shunt.admin.Protocol.MigrationReport;
-import dev.shunt.admin.Protocol.Phase;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

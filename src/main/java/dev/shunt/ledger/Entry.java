@@ -1,6 +1,6 @@
 package dev.shunt.ledger;
 
-import dev.shunt.transport.Codec;
+import dev.shunt.codec.Codec;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 

@@ -1,6 +1,6 @@
 package dev.shunt.ledger;
 
-import dev.shunt.admin.Protocol.TableWork;
+import dev.shunt.change.TableWork;
 import dev.shunt.planner.Plan;
 import dev.shunt.topology.NodeId;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package dev.shunt.ledger;
 
-import dev.shunt.admin.Protocol.MigrationReport;
-import dev.shunt.admin.Protocol.Phase;
-import dev.shunt.admin.Protocol.TableWork;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
+import dev.shunt.change.TableWork;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;

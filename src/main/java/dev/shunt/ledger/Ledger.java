@@ -1,6 +1,6 @@
 package dev.shunt.ledger;
 
-import dev.shunt.database.Bookmark;
+import dev.shunt.database.SourceOffset;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
 import dev.shunt.log.LogApplier;
@@ -9,7 +9,7 @@ import dev.shunt.protocol.LoadFile;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.security.Users;
 import dev.shunt.topology.ClusterShape;
-import dev.shunt.transport.Codec;
+import dev.shunt.codec.Codec;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -95,20 +95,20 @@ public final class Ledger implements LogApplier {
         return transactions.backlog().rowsAfter(point);
     }
 
-    /** The memory that writes take on every seat, or will once all their pieces have come. */
+    /** The memory that writes take on every voter, or will once all their pieces have come. */
     public synchronized long heldBytes() {
         return transactions.backlog().bytes() + transactions.reservedBytes();
     }
 
     /** As of {@link #committed}. */
-    public synchronized List<Bookmark> bookmarks() {
-        return transactions.bookmarksAt(committed());
+    public synchronized List<SourceOffset> sourceOffsets() {
+        return transactions.sourceOffsetsAt(committed());
     }
 
     /** Empty if a checkpoint has passed the point, or this node has not reached it. */
-    public synchronized Optional<List<Bookmark>> bookmarksAt(CommitPoint point) {
+    public synchronized Optional<List<SourceOffset>> sourceOffsetsAt(CommitPoint point) {
         return point.covers(state.checkpoint().point()) && committed().covers(point)
-                ? Optional.of(transactions.bookmarksAt(point))
+                ? Optional.of(transactions.sourceOffsetsAt(point))
                 : Optional.empty();
     }
 

@@ -1,6 +1,6 @@
 package dev.shunt.ledger;
 
-import dev.shunt.admin.Estimate;
+import dev.shunt.change.Estimate;
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.Store;
 import dev.shunt.estimate.Pacing;
@@ -34,8 +34,8 @@ public record Migration(
         return plan.transition().stores().stream()
                 .anyMatch(store -> store instanceof Store.Derived derived
                         && (derived.forkOf().isPresent()
-                                || derived.feeds().stream()
-                                        .anyMatch(feed -> feed.fill().isPresent())));
+                                || derived.inputs().stream()
+                                        .anyMatch(input -> input.fill().isPresent())));
     }
 
     public boolean addsChecks() {

@@ -1,12 +1,12 @@
 package dev.shunt.ledger;
 
-import dev.shunt.database.Bookmark;
+import dev.shunt.database.SourceOffset;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.KeptFiles;
 import dev.shunt.protocol.LoadFile;
-import dev.shunt.protocol.Manifest;
+import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
@@ -29,7 +29,7 @@ final class Transactions {
             List<RecentKeys.Written> recentKeys,
             List<Outcomes.Gateway> outcomes,
             List<Staged> staged,
-            List<Bookmarks.Move> bookmarks,
+            List<SourceOffsets.Move> sourceOffsets,
             OpenLoads.Saved loads) {}
 
     static final Saved EMPTY = new Saved(Backlog.EMPTY, List.of(), List.of(), List.of(), List.of(), OpenLoads.EMPTY);
@@ -39,7 +39,7 @@ final class Transactions {
     private final Outcomes outcomes;
     private final OpenLoads loads;
     private final Map<WritePart.Id, Staged> staged = new LinkedHashMap<>();
-    private final Bookmarks bookmarks;
+    private final SourceOffsets sourceOffsets;
 
     Transactions(Saved saved) {
         backlog = new Backlog(saved.backlog);
@@ -47,7 +47,7 @@ final class Transactions {
         outcomes = new Outcomes(saved.outcomes);
         loads = new OpenLoads(saved.loads);
         saved.staged.forEach(partial -> staged.put(partial.transaction, partial));
-        bookmarks = new Bookmarks(saved.bookmarks);
+        sourceOffsets = new SourceOffsets(saved.sourceOffsets);
     }
 
     Saved save() {
@@ -56,17 +56,17 @@ final class Transactions {
                 recentKeys.save(),
                 outcomes.save(),
                 List.copyOf(staged.values()),
-                bookmarks.save(),
+                sourceOffsets.save(),
                 loads.save());
     }
 
-    List<Bookmark> bookmarksAt(CommitPoint point) {
-        return bookmarks.at(point);
+    List<SourceOffset> sourceOffsetsAt(CommitPoint point) {
+        return sourceOffsets.at(point);
     }
 
     void trimTo(CommitPoint point) {
         backlog.trimTo(point);
-        bookmarks.forgetBefore(point);
+        sourceOffsets.forgetBefore(point);
     }
 
     Backlog backlog() {
@@ -134,14 +134,14 @@ final class Transactions {
             return new Outcome.StaleCatalog();
         }
         if (recentKeys.conflictsWith(conditions)
-                || !conditions.bookmark().map(bookmarks::isNext).orElse(true)) {
+                || !conditions.sourceOffset().map(sourceOffsets::isNext).orElse(true)) {
             return new Outcome.Conflict();
         }
         // A source that only notes its position must not cost an idle cluster an epoch.
-        if (conditions.bookmark().isEmpty() || blocks.getFirst().rows() > 0) {
+        if (conditions.sourceOffset().isEmpty() || blocks.getFirst().rows() > 0) {
             conditions.load().ifPresentOrElse(this::append, () -> append(blocks));
         }
-        conditions.bookmark().ifPresent(bookmark -> bookmarks.move(backlog.end(), bookmark));
+        conditions.sourceOffset().ifPresent(sourceOffset -> sourceOffsets.move(backlog.end(), sourceOffset));
         return new Outcome.Committed(backlog.end());
     }
 
@@ -152,7 +152,7 @@ final class Transactions {
         }
     }
 
-    private void append(Manifest load) {
+    private void append(LoadManifest load) {
         long[] keys = load.tables().stream().mapToLong(WritePart::anyKeyHash).toArray();
         for (int i = 0; i < load.slices().size(); i++) {
             backlog.add(

@@ -1,7 +1,7 @@
 package dev.shunt.load;
 
 import dev.shunt.dataflow.RowChange;
-import dev.shunt.load.Depot.Delivery;
+import dev.shunt.load.LoadFiles.Delivery;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.LoadFile;
 import dev.shunt.protocol.ToCoordinator.Routes;

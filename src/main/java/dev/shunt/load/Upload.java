@@ -2,10 +2,10 @@ package dev.shunt.load;
 
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.load.Depot.Delivery;
+import dev.shunt.load.LoadFiles.Delivery;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.LoadFile;
-import dev.shunt.protocol.Manifest;
+import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.ToCoordinator.FindRoutes;
 import dev.shunt.protocol.ToCoordinator.Routes;
 import dev.shunt.value.SqlException;
@@ -26,7 +26,7 @@ public final class Upload {
     /** Large enough to be worth a flush. */
     private static final long FILE_BYTES = 1 << 20;
 
-    private final Courier courier;
+    private final LoadUploader uploader;
     private final long sliceBytes;
     private final List<CompletableFuture<List<LoadFile>>> sent = new ArrayList<>();
     private volatile Routes routes;
@@ -34,17 +34,17 @@ public final class Upload {
     private int files;
     private long bytes;
 
-    private Upload(Courier courier, Routes routes, long mostSliceBytes) {
-        this.courier = courier;
+    private Upload(LoadUploader uploader, Routes routes, long mostSliceBytes) {
+        this.uploader = uploader;
         this.routes = routes;
         sliceBytes = Math.min(mostSliceBytes, FILE_BYTES * routes.usable().size());
         slice = new Slice(routes);
     }
 
     /** The log abandons the load unless this node's reports name it from now on. */
-    public static CompletableFuture<Upload> open(Courier courier, long mostSliceBytes) {
-        return courier.routes(new FindRoutes(Optional.empty(), 0))
-                .thenApply(routes -> new Upload(courier, routes, mostSliceBytes));
+    public static CompletableFuture<Upload> open(LoadUploader uploader, long mostSliceBytes) {
+        return uploader.routes(new FindRoutes(Optional.empty(), 0))
+                .thenApply(routes -> new Upload(uploader, routes, mostSliceBytes));
     }
 
     public long number() {
@@ -79,24 +79,24 @@ public final class Upload {
                             .formatted(Math.min(bytes, MOST_BYTES)));
         }
         FindRoutes request = request();
-        sent.add(courier.routes(request).thenCompose(newer -> {
+        sent.add(uploader.routes(request).thenCompose(newer -> {
             routes = newer;
             return Futures.all(deliveries.stream()
-                    .map(delivery -> courier.deliver(delivery, newer, request))
+                    .map(delivery -> uploader.deliver(delivery, newer, request))
                     .toList());
         }));
         return sent.getLast();
     }
 
     /** Sends the rest, and completes once every file is known to be on enough nodes. */
-    public CompletableFuture<Manifest> finish(List<StoreId> tables) {
+    public CompletableFuture<LoadManifest> finish(List<StoreId> tables) {
         var _ = sendSlice();
         FindRoutes request = request();
         return Futures.all(sent)
-                .thenCompose(slices -> courier.routes(request)
-                        .thenCompose(newer -> courier.confirm(
+                .thenCompose(slices -> uploader.routes(request)
+                        .thenCompose(newer -> uploader.confirm(
                                 slices.stream().flatMap(List::stream).toList(), newer, request))
-                        .thenApply(confirmed -> new Manifest(
+                        .thenApply(confirmed -> new LoadManifest(
                                 number(),
                                 tables,
                                 slices.stream()

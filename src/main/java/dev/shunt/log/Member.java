@@ -2,16 +2,16 @@ package dev.shunt.log;
 
 import dev.shunt.log.disk.LogDisk;
 import dev.shunt.log.disk.SnapshotFile;
-import dev.shunt.log.raft.Budget;
+import dev.shunt.log.raft.RaftSettings;
 import dev.shunt.log.raft.Candidacy;
 import dev.shunt.log.raft.Host;
-import dev.shunt.log.raft.Names;
-import dev.shunt.log.raft.Seat;
-import dev.shunt.log.raft.Wire;
+import dev.shunt.log.raft.RatisNames;
+import dev.shunt.log.raft.RaftVoter;
+import dev.shunt.log.raft.LogMessages;
 import dev.shunt.log.trust.Floor;
-import dev.shunt.log.trust.Position;
-import dev.shunt.log.trust.Report;
-import dev.shunt.log.trust.Seating;
+import dev.shunt.log.trust.LogPosition;
+import dev.shunt.log.trust.LogReport;
+import dev.shunt.log.trust.VoterSet;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Transport;
 import java.io.ByteArrayInputStream;
@@ -26,15 +26,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Opens and closes this node's seat. A node that starts goes through three stages:
+ * Opens and closes this node's voter. A node that starts goes through three stages:
  *
  * <ol>
  *   <li>It only tells others what its disk holds, and asks them, until it knows its {@link Floor}.
- *   <li>If it has a seat, Ratis runs. It follows a leader, but votes only for a log that reaches the floor.
+ *   <li>If it is a voter, Ratis runs. It follows a leader, but votes only for a log that reaches the floor.
  *   <li>Once its own log reaches the floor it is trusted, and may stand.
  * </ol>
  *
- * One thread calls everything but {@link #seat}, {@link #seats} and {@link #report}. That also keeps a vote from falling
+ * One thread calls everything but {@link #voter}, {@link #voters} and {@link #report}. That also keeps a vote from falling
  * between Ratis's check of an append and its writing of it.
  */
 final class Member {
@@ -49,13 +49,13 @@ final class Member {
     private final Host host;
     private final LogDisk disk;
     private final Survey survey;
-    private final SortedSet<NodeId> firstSeats;
+    private final SortedSet<NodeId> firstVoters;
 
-    private volatile Optional<Seat> seat = Optional.empty();
-    /** Present exactly while no seat is open. */
+    private volatile Optional<RaftVoter> voter = Optional.empty();
+    /** Present exactly while no voter is open. */
     private volatile Optional<LogDisk.Contents> resting = Optional.empty();
 
-    private volatile Seating seating = Seating.UNKNOWN;
+    private volatile VoterSet voterSet = VoterSet.UNKNOWN;
     private volatile boolean intact;
     private volatile boolean trusted;
     private Optional<Floor> floor = Optional.empty();
@@ -67,33 +67,33 @@ final class Member {
             Transport transport,
             LogDisk disk,
             LogApplier applier,
-            Budget budget,
+            RaftSettings budget,
             Survey survey,
-            SortedSet<NodeId> firstSeats,
+            SortedSet<NodeId> firstVoters,
             Consumer<Throwable> fatal) {
         this.disk = disk;
         this.survey = survey;
-        this.firstSeats = firstSeats;
+        this.firstVoters = firstVoters;
         self = transport.self();
         host = new Host(transport, disk, applier, budget, () -> trusted, fatal);
     }
 
-    Optional<Seat> seat() {
-        return seat;
+    Optional<RaftVoter> voter() {
+        return voter;
     }
 
-    SortedSet<NodeId> seats() {
-        Seating known = seat.filter(Seat::leads).map(Seat::seating).orElse(seating);
-        return known.isKnown() ? known.current() : firstSeats;
+    SortedSet<NodeId> voters() {
+        VoterSet known = voter.filter(RaftVoter::leads).map(RaftVoter::voterSet).orElse(voterSet);
+        return known.isKnown() ? known.current() : firstVoters;
     }
 
-    /** Empty while the seat is being opened or closed. */
-    Optional<Report> report() {
-        return seat.flatMap(open -> open.report(intact)).or(() -> resting.map(this::reportOf));
+    /** Empty while the voter is being opened or closed. */
+    Optional<LogReport> report() {
+        return voter.flatMap(open -> open.report(intact)).or(() -> resting.map(this::reportOf));
     }
 
     void start(boolean firstStart) throws IOException {
-        if (firstStart && firstSeats.contains(self) && !disk.wasEverUsed()) {
+        if (firstStart && firstVoters.contains(self) && !disk.wasEverUsed()) {
             disk.format();
             floor = Optional.of(Floor.NONE);
         }
@@ -101,21 +101,21 @@ final class Member {
     }
 
     void tick() throws IOException {
-        if (seat.isPresent()) {
-            supervise(seat.get());
+        if (voter.isPresent()) {
+            supervise(voter.get());
         }
-        boolean seated = seats().contains(self) || seating.includes(self) || calledByLeader();
+        boolean voting = voters().contains(self) || voterSet.includes(self) || calledByLeader();
         boolean content =
-                trusted && (calledByLeader() || seat.filter(Seat::leads).isPresent());
-        if (!content && ((seated && !trusted) || ticks % TICKS_BETWEEN_IDLE_SURVEYS == 0)) {
-            survey.refresh(seating.all());
+                trusted && (calledByLeader() || voter.filter(RaftVoter::leads).isPresent());
+        if (!content && ((voting && !trusted) || ticks % TICKS_BETWEEN_IDLE_SURVEYS == 0)) {
+            survey.refresh(voterSet.all());
         }
         review();
-        if (++ticks % TICKS_BETWEEN_COMPLAINTS == 0 && seated && floor.isEmpty()) {
+        if (++ticks % TICKS_BETWEEN_COMPLAINTS == 0 && voting && floor.isEmpty()) {
             LOG.warn(
                     "This node cannot tell whether its log is complete until more of the nodes {} answer with an intact"
                             + " one. Its own is {}; it has heard from {}",
-                    seats().size() == 1 ? survey.expected() : seats(),
+                    voters().size() == 1 ? survey.expected() : voters(),
                     intact ? "intact" : "empty or damaged",
                     survey.reports().keySet());
         }
@@ -123,29 +123,29 @@ final class Member {
 
     /** Acts on what is known now. */
     void review() throws IOException {
-        Optional<Report> own = report();
+        Optional<LogReport> own = report();
         if (own.isEmpty()) {
             return;
         }
-        seating = Floor.newestSeating(own.get(), survey.reports());
-        if (!trusted && (seating.all().equals(Set.of(self)) ? isSurelySoleSeat() : survey.hasTried(seating.all()))) {
+        voterSet = Floor.newestVoterSet(own.get(), survey.reports());
+        if (!trusted && (voterSet.all().equals(Set.of(self)) ? isSurelySoleVoter() : survey.hasTried(voterSet.all()))) {
             Floor.of(self, own.get(), survey.reports())
                     .ifPresent(next -> floor = Optional.of(floor.orElse(next).lowerOf(next)));
         }
-        boolean wanted = seating.includes(self) || calledByLeader();
-        if (floor.isPresent() && (wanted || seat.isPresent())) {
+        boolean wanted = voterSet.includes(self) || calledByLeader();
+        if (floor.isPresent() && (wanted || voter.isPresent())) {
             if (own.get().last().reaches(floor.get().position())) {
                 trusted = true;
             }
-            if (seat.isEmpty()) {
+            if (voter.isEmpty()) {
                 // Ratis would only wait for a leader, and meanwhile refuse to vote.
-                if (calledByLeader() || own.get().seating().isFirmlyHeldBy(self)) {
+                if (calledByLeader() || own.get().voterSet().isFirmlyHeldBy(self)) {
                     open();
                 }
-            } else if (!seat.get().votes() && !calledByLeader()) {
+            } else if (!voter.get().votes() && !calledByLeader()) {
                 rest();
             } else if (!wanted && !own.get().leads() && survey.foundLeader()) {
-                LOG.info("This node no longer has a seat in the log");
+                LOG.info("This node no longer is a voter in the log");
                 rest();
             }
             if (trusted && !intact) {
@@ -155,7 +155,7 @@ final class Member {
         }
     }
 
-    /** Refuses a candidate whose log might lack something that this seat has forgotten. */
+    /** Refuses a candidate whose log might lack something that this voter has forgotten. */
     byte[] vote(Candidacy candidacy) throws IOException {
         review();
         Floor bound = floor.orElseThrow(() -> new IOException(self + " does not yet know what it has forgotten"));
@@ -164,10 +164,10 @@ final class Member {
         }
         return resting.isPresent()
                 ? voteAtRest(candidacy, resting.get(), bound)
-                : requireSeat().vote(candidacy);
+                : requireVoter().vote(candidacy);
     }
 
-    /** Raft's rules, without Ratis: a leader that logged this node's new seat and then died needs this vote. */
+    /** Raft's rules, without Ratis: a leader that logged this node's new voter and then died needs this vote. */
     private byte[] voteAtRest(Candidacy candidacy, LogDisk.Contents own, Floor bound) throws IOException {
         long spent = Math.max(own.term(), bound.term());
         long sought = candidacy.isTrial() ? candidacy.term() + 1 : candidacy.term();
@@ -176,17 +176,17 @@ final class Member {
             return candidacy.answer(granted, spent);
         }
         disk.castVote(sought, candidacy.candidate());
-        resting = Optional.of(new LogDisk.Contents(sought, own.last(), own.seats(), own.snapshot(), own.intact()));
+        resting = Optional.of(new LogDisk.Contents(sought, own.last(), own.voters(), own.snapshot(), own.intact()));
         return candidacy.answer(true, sought);
     }
 
-    Wire.Appended follow(byte[] request) throws IOException {
-        return seatForLeader().follow(request);
+    LogMessages.Appended follow(byte[] request) throws IOException {
+        return voterForLeader().follow(request);
     }
 
     /** As Raft says, a snapshot replaces the whole log unless that has the snapshot's last entry. */
-    boolean receive(Wire.SnapshotPiece piece) throws IOException {
-        if (seatForLeader().holds(piece.last())) {
+    boolean receive(LogMessages.SnapshotPiece piece) throws IOException {
+        if (voterForLeader().holds(piece.last())) {
             return true;
         }
         disk.snapshots().receive(piece.offset(), piece.bytes());
@@ -206,18 +206,18 @@ final class Member {
     }
 
     void close() throws IOException {
-        if (seat.isPresent()) {
-            seat.get().close();
-            seat = Optional.empty();
+        if (voter.isPresent()) {
+            voter.get().close();
+            voter = Optional.empty();
         }
     }
 
-    /** Its disk may be from before the seats were moved, so it listens for other nodes, and asks all that it knows of. */
-    private boolean isSurelySoleSeat() {
+    /** Its disk may be from before the voters were moved, so it listens for other nodes, and asks all that it knows of. */
+    private boolean isSurelySoleVoter() {
         return ticks >= TICKS_OF_LISTENING && survey.hasHeardEnoughToStandAlone();
     }
 
-    private void supervise(Seat open) throws IOException {
+    private void supervise(RaftVoter open) throws IOException {
         if (open.hasFailed()) {
             throw new IOException("Ratis has closed the log");
         } else if (open.isAlive() && !open.hasStoppedStanding()) {
@@ -243,15 +243,15 @@ final class Member {
         LogDisk.Contents contents = resting.orElseThrow();
         orDie(() -> {
             restore(contents.snapshot());
-            boolean founder = contents.intact() && firstSeats.contains(self);
-            var opened = new Seat(host, contents, floor.orElseThrow(), founder ? firstSeats : Set.of());
+            boolean founder = contents.intact() && firstVoters.contains(self);
+            var opened = new RaftVoter(host, contents, floor.orElseThrow(), founder ? firstVoters : Set.of());
             resting = Optional.empty();
-            seat = Optional.of(opened);
+            voter = Optional.of(opened);
             opened.start();
         });
     }
 
-    /** A failure while answering a request normally goes to the caller, but these would leave the seat half open. */
+    /** A failure while answering a request normally goes to the caller, but these would leave the voter half open. */
     private void orDie(Work work) throws IOException {
         try {
             work.run();
@@ -277,26 +277,26 @@ final class Member {
         }
     }
 
-    private Report reportOf(LogDisk.Contents contents) {
-        boolean justFormatted = contents.intact() && contents.last().equals(Position.EMPTY);
-        Seating known =
-                contents.seats().map(Names::seating).orElse(justFormatted ? Seating.of(firstSeats) : Seating.UNKNOWN);
-        return new Report(contents.term(), contents.last(), known, contents.intact(), false);
+    private LogReport reportOf(LogDisk.Contents contents) {
+        boolean justFormatted = contents.intact() && contents.last().equals(LogPosition.EMPTY);
+        VoterSet known =
+                contents.voters().map(RatisNames::voterSet).orElse(justFormatted ? VoterSet.of(firstVoters) : VoterSet.UNKNOWN);
+        return new LogReport(contents.term(), contents.last(), known, contents.intact(), false);
     }
 
     private boolean calledByLeader() {
         return ticks - tickOfLeaderCall < TICKS_OF_NEGLECT;
     }
 
-    private Seat seatForLeader() throws IOException {
+    private RaftVoter voterForLeader() throws IOException {
         tickOfLeaderCall = ticks;
-        if (seat.isEmpty()) {
+        if (voter.isEmpty()) {
             review();
         }
-        return requireSeat();
+        return requireVoter();
     }
 
-    private Seat requireSeat() throws IOException {
-        return seat.filter(Seat::isAlive).orElseThrow(() -> new IOException(self + " has not taken a seat"));
+    private RaftVoter requireVoter() throws IOException {
+        return voter.filter(RaftVoter::isAlive).orElseThrow(() -> new IOException(self + " has not taken a voter"));
     }
 }

@@ -3,10 +3,10 @@ package dev.shunt.log;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.shunt.log.disk.LogDisk;
-import dev.shunt.log.raft.Budget;
+import dev.shunt.log.raft.RaftSettings;
 import dev.shunt.log.raft.Candidacy;
-import dev.shunt.log.raft.Seat;
-import dev.shunt.log.raft.Wire;
+import dev.shunt.log.raft.RaftVoter;
+import dev.shunt.log.raft.LogMessages;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
 import dev.shunt.transport.Endpoint;
@@ -33,11 +33,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The log on Apache Ratis, whose messages travel over the transport. A node without a seat runs no Ratis server, and
+ * The log on Apache Ratis, whose messages travel over the transport. A node that is not a voter runs no Ratis server, and
  * opens one when a leader calls on it. If the log cannot be written or applied, the process halts.
  *
- * <p>A seat that restarts takes no part until it has heard from enough others, which with three seats is both of them:
- * it cannot know that its disk is not an old copy. So a dead seat should be moved before another is restarted.
+ * <p>A voter that restarts takes no part until it has heard from enough others, which with three voters is both of them:
+ * it cannot know that its disk is not an old copy. So a dead voter should be moved before another is restarted.
  */
 public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
@@ -60,14 +60,14 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
     /**
      * @param peers those on the command line, which an old copy of the disk cannot make this node forget
-     * @param firstSeats the seats at the cluster's first start, the same ever after
-     * @param firstStart lets one of those seats begin an empty log; must never be true for a disk that was wiped
+     * @param firstVoters the voters at the cluster's first start, the same ever after
+     * @param firstStart lets one of those voters begin an empty log; must never be true for a disk that was wiped
      */
     public RatisLog(
             Path folder,
             Transport transport,
             List<Peer> peers,
-            SortedSet<NodeId> firstSeats,
+            SortedSet<NodeId> firstVoters,
             boolean firstStart,
             LogApplier applier,
             long memoryBudgetBytes) {
@@ -80,9 +80,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 transport,
                 new LogDisk(folder),
                 applier,
-                new Budget(memoryBudgetBytes),
+                new RaftSettings(memoryBudgetBytes),
                 survey,
-                Collections.unmodifiableSortedSet(new TreeSet<>(firstSeats)),
+                Collections.unmodifiableSortedSet(new TreeSet<>(firstVoters)),
                 this::fail);
     }
 
@@ -90,18 +90,18 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     public void start() {
         thread.execute(() -> orFail(() -> member.start(firstStart)));
         var _ = thread.scheduleWithFixedDelay(() -> orFail(member::tick), 0, Member.TICK_MILLIS, MILLISECONDS);
-        serve(Wire.VOTE, thread, request -> member.vote(Candidacy.parse(request)));
-        serve(Wire.APPEND, thread, member::follow);
-        serve(Wire.SNAPSHOT, thread, member::receive);
+        serve(LogMessages.VOTE, thread, request -> member.vote(Candidacy.parse(request)));
+        serve(LogMessages.APPEND, thread, member::follow);
+        serve(LogMessages.SNAPSHOT, thread, member::receive);
         serve(
-                Wire.TERM,
+                LogMessages.TERM,
                 Runnable::run,
-                _ -> member.seat().filter(Seat::isAlive).orElseThrow().term());
-        serve(Wire.KEEP_ALIVE, sideThread, this::keepAlive);
-        serve(Wire.REPORT, sideThread, _ -> member.report().orElseThrow());
+                _ -> member.voter().filter(RaftVoter::isAlive).orElseThrow().term());
+        serve(LogMessages.KEEP_ALIVE, sideThread, this::keepAlive);
+        serve(LogMessages.REPORT, sideThread, _ -> member.report().orElseThrow());
     }
 
-    /** Another node to ask where the seats are. The transport must know it too. */
+    /** Another node to ask where the voters are. The transport must know it too. */
     public void addPeer(NodeId peer) {
         peers.add(peer);
     }
@@ -129,34 +129,34 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     /** The entry is not copied, and must not change afterwards. */
     @Override
     public CompletableFuture<byte[]> append(byte[] entry) {
-        return member.seat().map(seat -> seat.append(entry)).orElseGet(Seat::notLeading);
+        return member.voter().map(voter -> voter.append(entry)).orElseGet(RaftVoter::notLeading);
     }
 
     @Override
     public CompletableFuture<Void> confirmLead(long term) {
-        return member.seat().map(seat -> seat.confirmLead(term)).orElseGet(Seat::notLeading);
+        return member.voter().map(voter -> voter.confirmLead(term)).orElseGet(RaftVoter::notLeading);
     }
 
     @Override
-    public SortedSet<NodeId> seats() {
-        return member.seats();
+    public SortedSet<NodeId> voters() {
+        return member.voters();
     }
 
     @Override
-    public SortedSet<NodeId> seatsCaughtUp() {
-        return member.seat().map(Seat::seatsCaughtUp).orElseGet(TreeSet::new);
+    public SortedSet<NodeId> votersCaughtUp() {
+        return member.voter().map(RaftVoter::votersCaughtUp).orElseGet(TreeSet::new);
     }
 
     @Override
-    public boolean maySeat(NodeId node) {
-        return seats().size() > 1 || named.contains(node);
+    public boolean mayVote(NodeId node) {
+        return voters().size() > 1 || named.contains(node);
     }
 
     @Override
-    public CompletableFuture<Void> reseat(SortedSet<NodeId> seats) {
+    public CompletableFuture<Void> changeVoters(SortedSet<NodeId> voters) {
         // Ratis takes a lock for this that it also holds while it waits for the disk.
-        return on(thread, member::seat)
-                .thenComposeAsync(seat -> seat.map(open -> open.reseat(seats)).orElseGet(Seat::notLeading), thread);
+        return on(thread, member::voter)
+                .thenComposeAsync(voter -> voter.map(open -> open.changeVoters(voters)).orElseGet(RaftVoter::notLeading), thread);
     }
 
     /** For tests, which share a process among nodes. */
@@ -179,9 +179,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     private Void keepAlive(byte[] request) throws IOException {
-        Optional<Seat> seat = member.seat().filter(Seat::isAlive);
-        if (seat.isPresent()) {
-            seat.get().keepAlive(request);
+        Optional<RaftVoter> voter = member.voter().filter(RaftVoter::isAlive);
+        if (voter.isPresent()) {
+            voter.get().keepAlive(request);
         }
         return null;
     }

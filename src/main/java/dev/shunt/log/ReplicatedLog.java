@@ -4,7 +4,7 @@ import dev.shunt.topology.NodeId;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 
-/** This node's part in the log. A node without a seat runs one too, and may be given a seat later. */
+/** This node's part in the log. A node that is not a voter runs one too, and may be given a voter later. */
 public interface ReplicatedLog {
     int MAX_ENTRY_BYTES = 15 << 20;
 
@@ -19,17 +19,17 @@ public interface ReplicatedLog {
     CompletableFuture<Void> confirmLead(long term);
 
     /** The voting members, as far as this node knows. */
-    SortedSet<NodeId> seats();
+    SortedSet<NodeId> voters();
 
-    /** On the leader, the seats that are up to date and may vote. */
-    SortedSet<NodeId> seatsCaughtUp();
+    /** On the leader, the voters that are up to date and may vote. */
+    SortedSet<NodeId> votersCaughtUp();
 
     /**
-     * A sole seat gives one only to a node that its command line names. Otherwise an old copy of its disk would know of
+     * A sole voter gives one only to a node that its command line names. Otherwise an old copy of its disk would know of
      * nobody to ask, and would serve alone.
      */
-    boolean maySeat(NodeId node);
+    boolean mayVote(NodeId node);
 
-    /** On the leader, moves the seats to these nodes, which catch up before they count. */
-    CompletableFuture<Void> reseat(SortedSet<NodeId> seats);
+    /** On the leader, moves the voters to these nodes, which catch up before they count. */
+    CompletableFuture<Void> changeVoters(SortedSet<NodeId> voters);
 }

@@ -1,7 +1,7 @@
 package dev.shunt.log;
 
-import dev.shunt.log.raft.Wire;
-import dev.shunt.log.trust.Report;
+import dev.shunt.log.raft.LogMessages;
+import dev.shunt.log.trust.LogReport;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Transport;
 import java.util.Collection;
@@ -19,7 +19,7 @@ final class Survey {
     private final Set<NodeId> peers;
     private final Set<NodeId> expected;
     private final Executor thread;
-    private final Map<NodeId, Report> reports = new HashMap<>();
+    private final Map<NodeId, LogReport> reports = new HashMap<>();
     private final Set<NodeId> beingAsked = new HashSet<>();
     private final Set<NodeId> tried = new HashSet<>();
     private final Set<NodeId> leaders = new HashSet<>();
@@ -33,7 +33,7 @@ final class Survey {
         tried.add(transport.self());
     }
 
-    Map<NodeId, Report> reports() {
+    Map<NodeId, LogReport> reports() {
         return Collections.unmodifiableMap(reports);
     }
 
@@ -59,21 +59,21 @@ final class Survey {
         reports.clear();
     }
 
-    /** Asks the seats, and everyone else too if none of them leads, as the seats may have moved. */
-    void refresh(Collection<NodeId> seats) {
-        var asked = new TreeSet<>(seats);
+    /** Asks the voters, and everyone else too if none of them leads, as the voters may have moved. */
+    void refresh(Collection<NodeId> voters) {
+        var asked = new TreeSet<>(voters);
         asked.addAll(foundLeader() ? leaders : peers);
         asked.remove(transport.self());
         for (NodeId node : asked) {
             if (beingAsked.add(node)) {
                 var _ = transport
-                        .call(node, Wire.REPORT, null)
+                        .call(node, LogMessages.REPORT, null)
                         .whenCompleteAsync((report, _) -> record(node, report), thread);
             }
         }
     }
 
-    private void record(NodeId node, Report reportOrNull) {
+    private void record(NodeId node, LogReport reportOrNull) {
         beingAsked.remove(node);
         tried.add(node);
         leaders.remove(node);

@@ -4,7 +4,7 @@ import dev.shunt.loop.EventLoop;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
-import dev.shunt.topology.Standing;
+import dev.shunt.topology.MembershipState;
 import dev.shunt.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What this node knows of the others. It is kept on disk, because the log cannot say where the seats are until they
+ * What this node knows of the others. It is kept on disk, because the log cannot say where the voters are until they
  * have been found. The coordinator brings each new shape. Nodes also compare theirs, which reaches those that no
  * coordinator does: one that was removed, or one without which none can be elected.
  */
@@ -88,6 +88,6 @@ final class Directory {
     }
 
     private boolean isRemoved() {
-        return known.nodes(Standing.REMOVED).contains(settings.self());
+        return known.nodes(MembershipState.REMOVED).contains(settings.self());
     }
 }

@@ -1,11 +1,11 @@
 package dev.shunt.node;
 
-import dev.shunt.admin.Units;
+import dev.shunt.change.Units;
 import dev.shunt.console.Console;
 import dev.shunt.coordinator.CoordinatorService;
 import dev.shunt.gateway.Gateway;
-import dev.shunt.load.Depot;
-import dev.shunt.load.FolderShelf;
+import dev.shunt.load.LoadFiles;
+import dev.shunt.load.FolderLoadDisk;
 import dev.shunt.log.RatisLog;
 import dev.shunt.loop.ThreadLoop;
 import dev.shunt.loop.Urgency;
@@ -19,7 +19,7 @@ import dev.shunt.security.tls.Credentials;
 import dev.shunt.sources.Sources;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.Peer;
-import dev.shunt.topology.Standing;
+import dev.shunt.topology.MembershipState;
 import dev.shunt.transport.NettyTransport;
 import dev.shunt.worker.Worker;
 import java.io.IOException;
@@ -33,7 +33,7 @@ import java.util.concurrent.Executors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One node: gateway, worker, perhaps a seat in the log, and the coordinator while it leads. It has no gentle way to stop. */
+/** One node: gateway, worker, perhaps a voter in the log, and the coordinator while it leads. It has no gentle way to stop. */
 public final class Node {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
@@ -82,14 +82,14 @@ public final class Node {
                 settings.credentials());
         var replicas =
                 new DiskReplicas(folder.shards(), transport, memory.shardHeapBytes(), memory.shardNativeBytes(), cores);
-        var depot = new Depot(transport, new FolderShelf(folder.loads()), background);
-        var gateway = new Gateway(incarnation, transport, depot, memory.maxWriteBytes(), new SpillSpace(folder.path()));
+        var loadFiles = new LoadFiles(transport, new FolderLoadDisk(folder.loads()), background);
+        var gateway = new Gateway(incarnation, transport, loadFiles, memory.maxWriteBytes(), new SpillSpace(folder.path()));
         new Worker(
                         incarnation,
                         new Worker.Threads(new ThreadLoop("worker"), compute, background),
                         transport,
                         replicas,
-                        depot,
+                        loadFiles,
                         gateway)
                 .start();
 
@@ -98,7 +98,7 @@ public final class Node {
                 folder.log(),
                 transport,
                 settings.peers(),
-                shape.firstSeats(),
+                shape.firstVoters(),
                 settings.firstStart(),
                 coordinator.ledger(),
                 memory.logBytes());
@@ -108,7 +108,7 @@ public final class Node {
                 shape,
                 memory.limits(folder.shape().orElse(shape)),
                 background,
-                new Sources(gateway, coordinator.ledger()::bookmarks));
+                new Sources(gateway, coordinator.ledger()::sourceOffsets));
 
         CompletableFuture<Void> removed = new Directory(
                         settings, new ThreadLoop("directory"), transport, known -> connect(known, transport, log))
@@ -156,7 +156,7 @@ public final class Node {
     /** An address on the command line wins over the log's, so that a node can be moved by restarting the others. */
     private static void connect(ClusterShape shape, NettyTransport transport, RatisLog log) {
         for (ClusterShape.Place place : shape.places()) {
-            if (place.standing() == Standing.REMOVED) {
+            if (place.membershipState() == MembershipState.REMOVED) {
                 transport.removePeer(place.peer().id());
                 log.removePeer(place.peer().id());
             } else {

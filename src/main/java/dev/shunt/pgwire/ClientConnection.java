@@ -4,7 +4,7 @@ import dev.shunt.pgwire.format.Formats;
 import dev.shunt.pgwire.message.Backend;
 import dev.shunt.pgwire.message.FatalException;
 import dev.shunt.pgwire.message.Frontend;
-import dev.shunt.pgwire.message.Message;
+import dev.shunt.pgwire.message.FrontendMessage;
 import dev.shunt.session.Client;
 import dev.shunt.session.Prepared;
 import dev.shunt.session.Result;
@@ -39,7 +39,7 @@ final class ClientConnection implements Client {
         this.replies = new Replies(backend);
     }
 
-    void serve(Sessions sessions, Handshake.Guest guest, Function<Session, Roster.CancelKey> admission) {
+    void serve(Sessions sessions, Handshake.Guest guest, Function<Session, OpenConnections.CancelKey> admission) {
         try (Session session = sessions.open(this, guest.login(), guest.settings())) {
             replies.welcome(session, admission.apply(session));
             converse(session);
@@ -69,8 +69,8 @@ final class ClientConnection implements Client {
         // After an error in the extended protocol, the rest of the batch is ignored.
         boolean skippingToSync = false;
         boolean betweenBatches = true;
-        for (Message next = next(session, true); next.type() != 'X'; next = next(session, betweenBatches)) {
-            Message message = next;
+        for (FrontendMessage next = next(session, true); next.type() != 'X'; next = next(session, betweenBatches)) {
+            FrontendMessage message = next;
             betweenBatches = message.type() == 'S' || (message.type() == 'Q' && !skippingToSync);
             if (betweenBatches) {
                 skippingToSync = false;
@@ -86,7 +86,7 @@ final class ClientConnection implements Client {
     }
 
     /** Only a client that holds nothing, not even part of a batch or of a message, may be silent for ever. */
-    private Message next(Session session, boolean betweenBatches) {
+    private FrontendMessage next(Session session, boolean betweenBatches) {
         if (betweenBatches && session.status() == Session.Status.IDLE) {
             frontend.release();
             line.allowSilence(Duration.ZERO);
@@ -96,7 +96,7 @@ final class ClientConnection implements Client {
         return frontend.read();
     }
 
-    private void handle(ExtendedProtocol extended, Message message) {
+    private void handle(ExtendedProtocol extended, FrontendMessage message) {
         switch (message.type()) {
             case 'P' -> extended.parse(message);
             case 'B' -> extended.bind(message);

@@ -2,7 +2,7 @@ package dev.shunt.pgwire;
 
 import dev.shunt.pgwire.message.FatalException;
 import dev.shunt.pgwire.message.Frontend;
-import dev.shunt.pgwire.message.Message;
+import dev.shunt.pgwire.message.FrontendMessage;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.io.InputStream;
@@ -35,7 +35,7 @@ final class CopyData extends InputStream {
 
     private boolean hasMore() {
         while (!done && !chunk.hasRemaining()) {
-            Message message = frontend.read();
+            FrontendMessage message = frontend.read();
             switch (message.type()) {
                 case 'd' -> chunk = message.rest();
                 case 'c' -> done = true;

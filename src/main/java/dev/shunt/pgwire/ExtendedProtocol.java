@@ -5,7 +5,7 @@ import dev.shunt.pgwire.format.Formats;
 import dev.shunt.pgwire.format.WireType;
 import dev.shunt.pgwire.format.WireValues;
 import dev.shunt.pgwire.message.Backend;
-import dev.shunt.pgwire.message.Message;
+import dev.shunt.pgwire.message.FrontendMessage;
 import dev.shunt.session.Prepared;
 import dev.shunt.session.Session;
 import dev.shunt.value.SqlException;
@@ -35,7 +35,7 @@ final class ExtendedProtocol {
         this.replies = replies;
     }
 
-    void parse(Message message) {
+    void parse(FrontendMessage message) {
         String name = message.readString();
         String sql = message.readString();
         List<WireType> declared = counted(message, () -> WireType.withOid(message.readInt()));
@@ -53,7 +53,7 @@ final class ExtendedProtocol {
         backend.begin('1').end();
     }
 
-    void bind(Message message) {
+    void bind(FrontendMessage message) {
         String name = message.readString();
         PreparedStatements.Entry entry = statements.get(message.readString());
         List<Object> parameters = parameters(message, entry.parameterTypes());
@@ -69,7 +69,7 @@ final class ExtendedProtocol {
         backend.begin('2').end();
     }
 
-    void describe(Message message) {
+    void describe(FrontendMessage message) {
         if (namesPortal(message)) {
             Portal portal = portal(message.readString());
             describeRows(portal.describe(), portal.formats());
@@ -84,13 +84,13 @@ final class ExtendedProtocol {
         describeRows(fields, Formats.TEXT);
     }
 
-    void execute(Message message, boolean endsBatch) {
+    void execute(FrontendMessage message, boolean endsBatch) {
         if (!portal(message.readString()).execute(message.readInt(), endsBatch, replies)) {
             backend.begin('s').end();
         }
     }
 
-    void close(Message message) {
+    void close(FrontendMessage message) {
         if (namesPortal(message)) {
             closePortal(message.readString());
         } else {
@@ -112,7 +112,7 @@ final class ExtendedProtocol {
                 () -> backend.begin('n').end());
     }
 
-    private List<Object> parameters(Message message, List<WireType> types) {
+    private List<Object> parameters(FrontendMessage message, List<WireType> types) {
         Formats formats = formats(message);
         int count = message.readCount();
         if (count != types.size()) {
@@ -147,7 +147,7 @@ final class ExtendedProtocol {
         Optional.ofNullable(portals.remove(name)).ifPresent(Portal::close);
     }
 
-    private static boolean namesPortal(Message message) {
+    private static boolean namesPortal(FrontendMessage message) {
         char kind = message.readLetter();
         if (kind != 'P' && kind != 'S') {
             throw new SqlException(SqlState.PROTOCOL_VIOLATION, "expected a statement or a portal to be named");
@@ -155,11 +155,11 @@ final class ExtendedProtocol {
         return kind == 'P';
     }
 
-    private static Formats formats(Message message) {
+    private static Formats formats(FrontendMessage message) {
         return new Formats(counted(message, () -> message.readCount() != 0));
     }
 
-    private static <T> List<T> counted(Message message, Supplier<T> item) {
+    private static <T> List<T> counted(FrontendMessage message, Supplier<T> item) {
         return Stream.generate(item).limit(message.readCount()).toList();
     }
 }

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shunt.pgwire.message.Backend;
 import dev.shunt.pgwire.message.FatalException;
-import dev.shunt.pgwire.message.Message;
+import dev.shunt.pgwire.message.FrontendMessage;
 import dev.shunt.security.Login;
 import dev.shunt.security.Logins;
 import dev.shunt.security.scram.Scram;
@@ -50,8 +50,8 @@ final class Handshake {
     }
 
     /** Empty if the client only came to cancel another's statement, which most do without TLS. */
-    Optional<Guest> perform(Roster roster) throws IOException {
-        Message greeting = line.frontend().readGreeting();
+    Optional<Guest> perform(OpenConnections roster) throws IOException {
+        FrontendMessage greeting = line.frontend().readGreeting();
         int code = greeting.readInt();
         var unanswered = new HashSet<>(Set.of(SSL_REQUEST, GSS_REQUEST));
         while (unanswered.remove(code)) {
@@ -64,7 +64,7 @@ final class Handshake {
             code = greeting.readInt();
         }
         if (code == CANCEL_REQUEST) {
-            roster.cancel(new Roster.CancelKey(greeting.readInt(), greeting.readInt()));
+            roster.cancel(new OpenConnections.CancelKey(greeting.readInt(), greeting.readInt()));
             return Optional.empty();
         }
         var parameters = new LinkedHashMap<String, String>();
@@ -80,7 +80,7 @@ final class Handshake {
     }
 
     /** Reads the parameters, and tells a client that offers more than version 3.0 to do without. */
-    private void negotiate(int version, Message greeting, Map<String, String> parameters) {
+    private void negotiate(int version, FrontendMessage greeting, Map<String, String> parameters) {
         if (version >> 16 != PROTOCOL_3_0 >> 16) {
             throw new FatalException(SqlState.FEATURE_NOT_SUPPORTED, "only version 3 of the protocol is supported");
         }
@@ -124,7 +124,7 @@ final class Handshake {
         Backend backend = line.backend().begin('R').int32(SASL_OFFER);
         scram.mechanisms().forEach(backend::string);
         backend.string("").end();
-        Message choice = answer();
+        FrontendMessage choice = answer();
         String mechanism = choice.readString();
         Optional<String> serverFinal = Optional.ofNullable(choice.readValue())
                 .flatMap(first -> scram.verify(mechanism, new String(first, UTF_8), this::challenge));
@@ -142,9 +142,9 @@ final class Handshake {
         return UTF_8.decode(answer().rest()).toString();
     }
 
-    private Message answer() {
+    private FrontendMessage answer() {
         line.backend().flush();
-        Message answer = line.frontend().readUnauthenticated();
+        FrontendMessage answer = line.frontend().readUnauthenticated();
         if (answer.type() != 'p') {
             throw new FatalException(SqlState.PROTOCOL_VIOLATION, "expected a SASL response");
         }

@@ -25,11 +25,11 @@ final class Reception {
     private final Sessions sessions;
     private final Logins logins;
     private final Optional<Credentials> credentials;
-    private final Roster roster;
+    private final OpenConnections roster;
     private final MessageMemory memory =
             new MessageMemory(Runtime.getRuntime().maxMemory() / MESSAGE_HEAP_SHARE_DIVISOR, MEMORY_PATIENCE);
 
-    Reception(Database database, Logins logins, Optional<Credentials> credentials, Roster roster) {
+    Reception(Database database, Logins logins, Optional<Credentials> credentials, OpenConnections roster) {
         this.sessions = new Sessions(database);
         this.logins = logins;
         this.credentials = credentials;

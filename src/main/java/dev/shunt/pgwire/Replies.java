@@ -28,7 +28,7 @@ final class Replies {
         this.backend = backend;
     }
 
-    void welcome(Session session, Roster.CancelKey key) {
+    void welcome(Session session, OpenConnections.CancelKey key) {
         changedSettings(session);
         backend.begin('K').int32(key.process()).int32(key.secret()).end();
         ready(session);

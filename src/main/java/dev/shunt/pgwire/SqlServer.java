@@ -22,7 +22,7 @@ public final class SqlServer implements AutoCloseable {
 
     private final InetSocketAddress address;
     private final Reception reception;
-    private final Roster roster;
+    private final OpenConnections roster;
     private ServerSocket listener;
 
     /** With credentials, clients must use TLS. Port 0 takes any free port. */
@@ -37,7 +37,7 @@ public final class SqlServer implements AutoCloseable {
             InetSocketAddress address,
             int maxConnections) {
         this.address = address;
-        this.roster = new Roster(maxConnections);
+        this.roster = new OpenConnections(maxConnections);
         this.reception = new Reception(database, logins, credentials, roster);
     }
 

@@ -1,6 +1,6 @@
 package dev.shunt.planner;
 
-import dev.shunt.admin.TableChange;
+import dev.shunt.change.TableChange;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.StoreId;
 import java.util.HashSet;

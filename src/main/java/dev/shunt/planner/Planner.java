@@ -1,6 +1,6 @@
 package dev.shunt.planner;
 
-import dev.shunt.admin.PlanOptions;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.algebra.Graph;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.planner.normalize.GraphNormalizer;

@@ -1,6 +1,6 @@
 package dev.shunt.planner;
 
-import dev.shunt.admin.PlanOptions;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Graph;
 import dev.shunt.algebra.SourceFile;
@@ -18,7 +18,7 @@ import dev.shunt.planner.reuse.LiveState;
 import dev.shunt.planner.reuse.Placer;
 import dev.shunt.planner.reuse.Transition;
 import dev.shunt.planner.tables.BaseTables;
-import dev.shunt.planner.wiring.Wire;
+import dev.shunt.planner.wiring.Edge;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -32,7 +32,7 @@ import java.util.stream.Collectors;
 /** One run through the planner's stages. */
 final class Planning {
     /** How a table or view is read. */
-    private record Reading(List<Field> fields, List<Wire> wires, List<StoreId> checks) {}
+    private record Reading(List<Field> fields, List<Edge> edges, List<StoreId> checks) {}
 
     private final GraphVersion live;
     private final BaseTables base;
@@ -71,11 +71,11 @@ final class Planning {
         var placer = new Placer(state, tables, blueprint.designs(), refreshed, stopping, this::takeNumber);
         readings.replaceAll((_, reading) -> new Reading(
                 reading.fields,
-                placer.bind(reading.wires),
+                placer.bind(reading.edges),
                 reading.checks.stream().map(placer::bind).toList()));
         Transition transition = placer.transition(
                 readings.values().stream()
-                        .flatMap(reading -> reading.wires.stream())
+                        .flatMap(reading -> reading.edges.stream())
                         .toList(),
                 readings.values().stream()
                         .flatMap(reading -> reading.checks.stream())
@@ -84,7 +84,7 @@ final class Planning {
                 retainMillis > 0);
 
         GraphVersion next = version(sources, readings, transition);
-        var report = new Report(live, next, transition, refreshed);
+        var report = new StepsByView(live, next, transition, refreshed);
         var changes = new ArrayList<>(base.changes());
         changes.addAll(report.viewChanges());
         return new Plan(List.copyOf(changes), transition.during(), next, nextNumber, report.work());
@@ -142,11 +142,11 @@ final class Planning {
         for (NormalView view : views.stream()
                 .sorted(Comparator.comparing(each -> refreshed.contains(each.name())))
                 .toList()) {
-            List<Wire> wires = blueprint.read(view.name(), view.block());
+            List<Edge> edges = blueprint.read(view.name(), view.block());
             var checks = new LinkedHashSet<StoreId>();
             view.inputs().forEach(input -> checks.addAll(readings.get(input).checks));
             view.hazards().forEach(hazard -> checks.add(blueprint.watch(view.name(), hazard)));
-            readings.put(view.name(), new Reading(view.definition().fields(), wires, List.copyOf(checks)));
+            readings.put(view.name(), new Reading(view.definition().fields(), edges, List.copyOf(checks)));
         }
         return readings;
     }
@@ -157,7 +157,7 @@ final class Planning {
                 name,
                 new Catalog.Readable(
                         reading.fields,
-                        reading.wires.stream().map(transition::flow).toList(),
+                        reading.edges.stream().map(transition::flow).toList(),
                         reading.checks)));
         var digests = new LinkedHashMap<String, ViewDigest>();
         views.forEach(view -> digests.put(view.name(), ViewDigest.of(view)));

@@ -1,7 +1,7 @@
 package dev.shunt.planner;
 
-import dev.shunt.admin.ChangeClass;
-import dev.shunt.admin.TableChange;
+import dev.shunt.change.ChangeClass;
+import dev.shunt.change.TableChange;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 /**
  * Turns the green views of a finished plan into rebuilds, where that lets some store stop.
  *
- * <p>Such a view freezes with all its descendants. A store that only they need loses its feeds, or is freed if they do
+ * <p>Such a view freezes with all its descendants. A store that only they need loses its inputs, or is freed if they do
  * not read it themselves. One that they read and that must stay fresh is forked for them, and the fork is never fed.
  */
 final class RebuildPlanning {
@@ -53,7 +53,7 @@ final class RebuildPlanning {
     }
 
     /**
-     * Empty if no view is worth stopping. A patch below a green view takes back the old copy's rows, which would have to
+     * Empty if no view is worth stopping. A patch below a green view retracts the old copy's rows, which would have to
      * stay fresh for that, so the change is first planned again without any there.
      *
      * @param planning gives a plan that patches none of the given views, and retains nothing
@@ -198,6 +198,6 @@ final class RebuildPlanning {
     }
 
     private static boolean hasFill(Store store) {
-        return Upkeep.feedsOf(store).stream().anyMatch(feed -> feed.fill().isPresent());
+        return Upkeep.inputsOf(store).stream().anyMatch(storeInput -> storeInput.fill().isPresent());
     }
 }

@@ -2,7 +2,7 @@ package dev.shunt.planner;
 
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.StoreInput;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
@@ -21,7 +21,7 @@ import java.util.function.Function;
 
 /**
  * Plans the way back from a rebuild: a green migration to the live definitions, in which each store that stopped is
- * replaced by a new one with the same feeds. Nothing has to be kept for it while the rebuild runs.
+ * replaced by a new one with the same inputs. Nothing has to be kept for it while the rebuild runs.
  */
 final class Restoration {
     private final GraphVersion live;
@@ -70,12 +70,12 @@ final class Restoration {
     }
 
     private Store replace(Store.Derived store, Function<Source, OptionalInt> fill) {
-        var feeds = new ArrayList<Feed>();
-        for (Feed feed : store.feeds()) {
-            Flow flow = feed.flow().over(this::replacement);
-            feeds.add(new Feed(flow, feed.accumulators(), fill.apply(flow.source())));
+        var inputs = new ArrayList<StoreInput>();
+        for (StoreInput input : store.inputs()) {
+            Flow flow = input.flow().over(this::replacement);
+            inputs.add(new StoreInput(flow, input.accumulators(), fill.apply(flow.source())));
         }
-        return Stores.like(store, replacement(store.id()), List.copyOf(feeds), Optional.empty());
+        return Stores.like(store, replacement(store.id()), List.copyOf(inputs), Optional.empty());
     }
 
     private OptionalInt fillOf(Source source) {

@@ -2,7 +2,7 @@ package dev.shunt.planner;
 
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.StoreInput;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
@@ -53,7 +53,7 @@ public record SideBySide(Catalog catalog, Dataflow dataflow) {
         /** A live store, with the columns and accumulators that the transition adds at its end. */
         Store widened(Store store) {
             return store instanceof Store.Derived derived
-                    ? Stores.like((Store.Derived) to.get(store.id()), store.id(), derived.feeds(), Optional.empty())
+                    ? Stores.like((Store.Derived) to.get(store.id()), store.id(), derived.inputs(), Optional.empty())
                     : to.get(store.id());
         }
 
@@ -61,10 +61,10 @@ public record SideBySide(Catalog catalog, Dataflow dataflow) {
             if (!(store instanceof Store.Derived derived)) {
                 return store;
             }
-            List<Feed> feeds = derived.feeds().stream()
-                    .map(feed -> new Feed(flow(feed.flow()), feed.accumulators(), feed.fill()))
+            List<StoreInput> inputs = derived.inputs().stream()
+                    .map(input -> new StoreInput(flow(input.flow()), input.accumulators(), input.fill()))
                     .toList();
-            return Stores.like((Store.Derived) to.get(store.id()), store.id(), feeds, Optional.empty());
+            return Stores.like((Store.Derived) to.get(store.id()), store.id(), inputs, Optional.empty());
         }
 
         Flow flow(Flow flow) {

@@ -2,7 +2,7 @@ package dev.shunt.planner;
 
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.StoreInput;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.wiring.Lifting;
@@ -28,8 +28,8 @@ final class Upkeep {
                 readable.flows().stream().flatMap(flow -> Lifting.storesOf(flow).stream()), readable.checks().stream());
     }
 
-    static List<Feed> feedsOf(Store store) {
-        return store instanceof Store.Derived derived ? derived.feeds() : List.of();
+    static List<StoreInput> inputsOf(Store store) {
+        return store instanceof Store.Derived derived ? derived.inputs() : List.of();
     }
 
     /** These stores, and all that feed them, however indirectly. */
@@ -37,8 +37,8 @@ final class Upkeep {
         var found = new HashSet<>(roots);
         var open = new ArrayDeque<>(roots);
         while (!open.isEmpty()) {
-            for (Feed feed : feedsOf(stores.get(open.remove()))) {
-                Lifting.storesOf(feed.flow()).stream().filter(found::add).forEach(open::add);
+            for (StoreInput input : inputsOf(stores.get(open.remove()))) {
+                Lifting.storesOf(input.flow()).stream().filter(found::add).forEach(open::add);
             }
         }
         return found;

@@ -1,7 +1,7 @@
 package dev.shunt.protocol;
 
 import dev.shunt.algebra.SourceFile;
-import dev.shunt.database.Bookmark;
+import dev.shunt.database.SourceOffset;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.security.Users;
 import dev.shunt.topology.ClusterShape;
@@ -15,12 +15,12 @@ import java.util.Optional;
 public interface ToCoordinator {
     Endpoint<WritePart, WriteResult> WRITE = new Endpoint<>("write", WritePart.class, WriteResult.class);
     Endpoint<FindFrontier, Frontier> FRONTIER = new Endpoint<>("frontier", FindFrontier.class, Frontier.class);
-    /** Gives compressed {@link Layout.Edits}. */
+    /** Gives compressed {@link VersionLayout.Edits}. */
     Endpoint<UpdateLayout, byte[]> LAYOUT = new Endpoint<>("layout", UpdateLayout.class, byte[].class);
 
     Endpoint<FetchLayout, Sources> SOURCES = new Endpoint<>("sources", FetchLayout.class, Sources.class);
 
-    Endpoint<CommitPoint, Bookmarks> BOOKMARKS = new Endpoint<>("bookmarks", CommitPoint.class, Bookmarks.class);
+    Endpoint<CommitPoint, SourceOffsets> SOURCE_OFFSETS = new Endpoint<>("bookmarks", CommitPoint.class, SourceOffsets.class);
 
     Endpoint<FindRoutes, Routes> ROUTES = new Endpoint<>("routes", FindRoutes.class, Routes.class);
     Endpoint<Void, Users> USERS = new Endpoint<>("users", Void.class, Users.class);
@@ -40,13 +40,13 @@ public interface ToCoordinator {
         }
     }
 
-    record UpdateLayout(Layout.Stamp known, FetchLayout wanted) {}
+    record UpdateLayout(VersionLayout.Stamp known, FetchLayout wanted) {}
 
     /** The SQL of the version itself, never of a held one. */
     record Sources(List<SourceFile> files) {}
 
     /** As they stood at the point that was asked for. */
-    record Bookmarks(List<Bookmark> all) {}
+    record SourceOffsets(List<SourceOffset> all) {}
 
     /** Without {@code load}, it opens one. {@code bytes} is its size so far. */
     record FindRoutes(Optional<Long> load, long bytes) {}

@@ -1,10 +1,10 @@
 package dev.shunt.protocol;
 
-import dev.shunt.database.Bookmark;
+import dev.shunt.database.SourceOffset;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Partitioner;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.transport.Codec;
+import dev.shunt.codec.Codec;
 import java.util.Optional;
 
 /**
@@ -29,7 +29,7 @@ public record WritePart(
      * @param load the rows, if they are in files and not in the pieces
      */
     public record Conditions(
-            long[] tables, long[] keysRead, long[] readAt, Optional<Bookmark> bookmark, Optional<Manifest> load) {
+            long[] tables, long[] keysRead, long[] readAt, Optional<SourceOffset> sourceOffset, Optional<LoadManifest> load) {
         public Conditions(long[] tables, long[] keysRead, long[] readAt) {
             this(tables, keysRead, readAt, Optional.empty(), Optional.empty());
         }
@@ -50,7 +50,7 @@ public record WritePart(
         return Partitioner.hash(definition, definition.length);
     }
 
-    public Optional<Manifest> load() {
+    public Optional<LoadManifest> load() {
         return commitIf.flatMap(Conditions::load);
     }
 

@@ -19,8 +19,8 @@ import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.query.operator.Ranker;
 import dev.shunt.query.operator.Sorter;
 import dev.shunt.query.scan.ShardRead;
-import dev.shunt.query.spill.Keyed;
-import dev.shunt.query.spill.Keyed.Holds;
+import dev.shunt.query.spill.KeyedOperator;
+import dev.shunt.query.spill.KeyedOperator.Holds;
 import dev.shunt.query.spill.Spill;
 import dev.shunt.value.ChainedCursor;
 import dev.shunt.value.RowCursor;
@@ -51,7 +51,7 @@ final class OperatorBuilder {
             case Relation.Aggregate aggregate -> aggregate(aggregate);
             case Relation.Rank rank ->
                 keyed(
-                        new Keyed(
+                        new KeyedOperator(
                                 Holds.ROWS,
                                 List.of(rank.partition()),
                                 rows -> new Ranker(rank, rows.getFirst(), memory)),
@@ -88,7 +88,7 @@ final class OperatorBuilder {
     /** A part of a spilled join cannot ask for its right rows again, so it filters those that it has. */
     private RowCursor join(Relation.Join join) {
         var keys = new JoinKeys(join);
-        var keyed = new Keyed(
+        var keyed = new KeyedOperator(
                 Holds.ROWS,
                 List.of(keys.of(true), keys.of(false)),
                 sides -> new HashJoin(
@@ -105,7 +105,7 @@ final class OperatorBuilder {
     private RowCursor aggregate(Relation.Aggregate aggregate) {
         Holds holds = aggregate.calls().stream().anyMatch(AggregateCall::distinct) ? Holds.ROWS : Holds.KEYS;
         return keyed(
-                new Keyed(
+                new KeyedOperator(
                         holds,
                         List.of(aggregate.keys()),
                         rows -> new HashAggregate(aggregate, rows.getFirst(), memory)),
@@ -126,7 +126,7 @@ final class OperatorBuilder {
         }
         List<Expression> row = Expressions.identity(operation.types());
         return keyed(
-                new Keyed(
+                new KeyedOperator(
                         Holds.KEYS,
                         List.of(row, row),
                         sides -> new HashSetOperation(operation, sides.getFirst(), sides.getLast(), memory)),
@@ -134,7 +134,7 @@ final class OperatorBuilder {
                 right);
     }
 
-    private RowCursor keyed(Keyed keyed, Relation... inputs) {
+    private RowCursor keyed(KeyedOperator keyed, Relation... inputs) {
         List<RowCursor> rows = Stream.of(inputs).map(this::build).toList();
         return spill.isEmpty() || keyed.keys().getFirst().isEmpty()
                 ? keyed.operator().apply(rows)

@@ -10,7 +10,7 @@ import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StorageException;
 import dev.shunt.storage.disk.RocksEnvironment;
-import dev.shunt.storage.memory.MemoryBudget;
+import dev.shunt.storage.memory.ShardMemory;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Transport;
@@ -59,7 +59,7 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
             // A loaded library needs its file no more.
             try (Scratch.Place library = scratch.newPlace()) {
                 var rocks = new RocksEnvironment(Files.createDirectory(library.path()), nativeBudgetBytes, threads);
-                resources = new Resources(rocks, new MemoryBudget(heapBudgetBytes), scratch, executor);
+                resources = new Resources(rocks, new ShardMemory(heapBudgetBytes), scratch, executor);
             }
             recover();
         } catch (IOException e) {
@@ -140,7 +140,7 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
 
     @Override
     public Pressure pressure() {
-        MemoryBudget memory = resources.memory();
+        ShardMemory memory = resources.memory();
         return new Pressure(
                 memory.unsaved().share(),
                 memory.pinned().share(),

@@ -1,6 +1,6 @@
 package dev.shunt.security;
 
-import dev.shunt.security.scram.Verifier;
+import dev.shunt.security.scram.ScramVerifier;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -12,10 +12,10 @@ public final class Logins {
     private static final Logger LOG = LoggerFactory.getLogger(Logins.class);
 
     private final UserSource source;
-    private final Optional<Verifier> firstPassword;
+    private final Optional<ScramVerifier> firstPassword;
 
     /** {@code firstPassword} is the founder's. A node without one lets the founder in unasked. */
-    public Logins(UserSource source, Optional<Verifier> firstPassword) {
+    public Logins(UserSource source, Optional<ScramVerifier> firstPassword) {
         this.source = source;
         this.firstPassword = firstPassword;
     }
@@ -33,10 +33,10 @@ public final class Logins {
     }
 
     /** A stranger is put to the same {@code test} against a decoy, so that nobody can find out which users there are. */
-    public Optional<Login> check(String name, Predicate<Verifier> test, String origin) {
+    public Optional<Login> check(String name, Predicate<ScramVerifier> test, String origin) {
         Optional<Users.Account> account = account(name);
-        Verifier verifier = account.flatMap(known -> known.verifier().or(() -> firstPassword))
-                .orElseGet(() -> Verifier.decoy(name, firstPassword));
+        ScramVerifier verifier = account.flatMap(known -> known.verifier().or(() -> firstPassword))
+                .orElseGet(() -> ScramVerifier.decoy(name, firstPassword));
         if (test.test(verifier) && account.isPresent()) {
             return Optional.of(new Login.Proved(name, account.get().since(), source));
         }

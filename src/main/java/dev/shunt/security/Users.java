@@ -1,6 +1,6 @@
 package dev.shunt.security;
 
-import dev.shunt.security.scram.Verifier;
+import dev.shunt.security.scram.ScramVerifier;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.ArrayList;
@@ -23,7 +23,7 @@ public record Users(long version, List<Account> accounts) {
      * @param since the version that created it, which tells it from a dropped user of the same name
      * @param verifier absent while the founder still has the first password, which is in each node's credentials
      */
-    public record Account(String name, long since, Role role, Optional<Verifier> verifier) {}
+    public record Account(String name, long since, Role role, Optional<ScramVerifier> verifier) {}
 
     public Optional<Account> find(String name) {
         return accounts.stream().filter(account -> account.name.equals(name)).findAny();

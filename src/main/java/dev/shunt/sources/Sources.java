@@ -7,7 +7,7 @@ import dev.shunt.admin.Protocol.SourceChanges;
 import dev.shunt.admin.SourceHost;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus;
-import dev.shunt.database.Bookmark;
+import dev.shunt.database.SourceOffset;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
 import dev.shunt.database.Snapshot;
@@ -34,10 +34,10 @@ public final class Sources implements SourceHost {
     private final Register register;
     private final Map<String, Runner> runners = new ConcurrentHashMap<>();
 
-    /** {@code bookmarks} gives those of this node's ledger. */
-    public Sources(Database database, Supplier<List<Bookmark>> bookmarks) {
+    /** {@code sourceOffsets} gives those of this node's ledger. */
+    public Sources(Database database, Supplier<List<SourceOffset>> sourceOffsets) {
         this.database = database;
-        register = new Register(database, bookmarks);
+        register = new Register(database, sourceOffsets);
     }
 
     @Override

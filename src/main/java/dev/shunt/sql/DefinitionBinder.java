@@ -9,19 +9,19 @@ import dev.shunt.expression.Calls;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
 import dev.shunt.sql.bind.Binding;
-import dev.shunt.sql.bind.Block;
+import dev.shunt.sql.bind.SelectScope;
 import dev.shunt.sql.bind.BoundQuery;
 import dev.shunt.sql.bind.Clause;
 import dev.shunt.sql.bind.Environment;
 import dev.shunt.sql.bind.QueryBinder;
-import dev.shunt.sql.bind.Source;
-import dev.shunt.sql.bind.Spelling;
+import dev.shunt.sql.bind.FromClause;
+import dev.shunt.sql.bind.Suggestions;
 import dev.shunt.sql.bind.TermBinder;
 import dev.shunt.sql.bind.Types;
 import dev.shunt.sql.syntax.Definition;
 import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.SourceError;
-import dev.shunt.sql.syntax.Term;
+import dev.shunt.sql.syntax.Expr;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
@@ -92,7 +92,7 @@ final class DefinitionBinder {
                         name.offset(),
                         SqlState.UNDEFINED_COLUMN,
                         "column \"" + name.text() + "\" named in key does not exist"
-                                + Spelling.hint(name.text(), columns));
+                                + Suggestions.hint(name.text(), columns));
             }
         }
         return table.primaryKey().stream()
@@ -100,8 +100,8 @@ final class DefinitionBinder {
                 .toList();
     }
 
-    private Object evaluate(Term term, Type type) {
-        Expression value = new TermBinder(new Block(environment, Source.NONE)).bind(term, Clause.DEFAULT);
+    private Object evaluate(Expr term, Type type) {
+        Expression value = new TermBinder(new SelectScope(environment, FromClause.NONE)).bind(term, Clause.DEFAULT);
         return SourceError.at(
                 term.offset(), () -> Evaluator.strict(Calls.assign(value, type)).evaluate(new Object[0]));
     }

@@ -1,7 +1,7 @@
 package dev.shunt.sql;
 
 import dev.shunt.sql.bind.FromBinder;
-import dev.shunt.sql.bind.Spelling;
+import dev.shunt.sql.bind.Suggestions;
 import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.value.SqlState;
@@ -69,7 +69,7 @@ final class DependencyOrder {
     private Declaration find(Name input, Declaration reader) {
         String name = input.text();
         if (!byName.containsKey(name)) {
-            throw reader.located(FromBinder.noSuchRelation(input, Spelling.hint(name, byName.keySet())));
+            throw reader.located(FromBinder.noSuchRelation(input, Suggestions.hint(name, byName.keySet())));
         }
         if (entered.contains(name) && !finished.contains(name)) {
             String cycle = path.stream()

@@ -7,7 +7,7 @@ import dev.shunt.expression.Expressions;
 import dev.shunt.sql.BoundStatement.OnConflict;
 import dev.shunt.sql.BoundStatement.Returning;
 import dev.shunt.sql.bind.Binding;
-import dev.shunt.sql.bind.Block;
+import dev.shunt.sql.bind.SelectScope;
 import dev.shunt.sql.bind.BoundQuery;
 import dev.shunt.sql.bind.Clause;
 import dev.shunt.sql.bind.Environment;
@@ -24,7 +24,7 @@ import dev.shunt.sql.syntax.Query;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.sql.syntax.Statement;
 import dev.shunt.sql.syntax.Statement.Assignment;
-import dev.shunt.sql.syntax.Term;
+import dev.shunt.sql.syntax.Expr;
 import dev.shunt.value.Lists;
 import dev.shunt.value.SqlState;
 import java.util.ArrayList;
@@ -62,7 +62,7 @@ final class WriteBinder {
     }
 
     BoundStatement update(Statement.Update update) {
-        Block block = targetWith(update.from());
+        SelectScope block = targetWith(update.from());
         var terms = new TermBinder(block);
         Expression where = terms.condition(update.where(), Clause.WHERE);
         List<Expression> newRow = changedRow(update.assignments(), terms, Clause.UPDATE);
@@ -77,7 +77,7 @@ final class WriteBinder {
     }
 
     BoundStatement delete(Statement.Delete delete) {
-        Block block = targetWith(delete.using());
+        SelectScope block = targetWith(delete.using());
         var pipeline = new Pipeline(block);
         pipeline.keep(new TermBinder(block).condition(delete.where(), Clause.WHERE));
         Relation rows = delete.using().isEmpty()
@@ -92,8 +92,8 @@ final class WriteBinder {
     }
 
     /** A scope in which the target's columns come first. */
-    private Block targetWith(List<From> others) {
-        return new Block(environment, new FromBinder(environment).bind(Lists.concatenate(List.of(written), others)));
+    private SelectScope targetWith(List<From> others) {
+        return new SelectScope(environment, new FromBinder(environment).bind(Lists.concatenate(List.of(written), others)));
     }
 
     private Relation newRows(Query source, List<Name> columns) {
@@ -157,7 +157,7 @@ final class WriteBinder {
     private List<Expression> changedRow(List<Assignment> assignments, TermBinder terms, Clause clause) {
         List<Integer> positions =
                 target.positions(assignments.stream().map(Assignment::column).toList());
-        List<Term> values = assignments.stream().map(Assignment::value).toList();
+        List<Expr> values = assignments.stream().map(Assignment::value).toList();
         return target.row(target.columns(), positions, values, term -> terms.bind(term, clause));
     }
 

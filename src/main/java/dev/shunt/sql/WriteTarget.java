@@ -8,10 +8,10 @@ import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.sql.bind.Binding;
 import dev.shunt.sql.bind.FromBinder;
-import dev.shunt.sql.bind.Spelling;
+import dev.shunt.sql.bind.Suggestions;
 import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.SourceError;
-import dev.shunt.sql.syntax.Term;
+import dev.shunt.sql.syntax.Expr;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
@@ -58,7 +58,7 @@ record WriteTarget(Binding binding, TableDefinition table) {
                         name.offset(),
                         SqlState.UNDEFINED_COLUMN,
                         "column \"%s\" of relation \"%s\" does not exist%s"
-                                .formatted(name.text(), table.name(), Spelling.hint(name.text(), known)));
+                                .formatted(name.text(), table.name(), Suggestions.hint(name.text(), known)));
             }
             if (positions.contains(position)) {
                 throw new SourceError(
@@ -73,14 +73,14 @@ record WriteTarget(Binding binding, TableDefinition table) {
 
     /** A whole row: the terms at their positions, and {@code others} elsewhere. */
     List<Expression> row(
-            List<Expression> others, List<Integer> positions, List<Term> terms, Function<Term, Expression> binder) {
+            List<Expression> others, List<Integer> positions, List<Expr> terms, Function<Expr, Expression> binder) {
         var row = new ArrayList<>(others);
         for (int index = 0; index < positions.size(); index++) {
             int position = positions.get(index);
-            Term term = terms.get(index);
+            Expr term = terms.get(index);
             row.set(
                     position,
-                    term instanceof Term.Default
+                    term instanceof Expr.Default
                             ? table.columns().get(position).defaultValue()
                             : assign(position, binder.apply(term), term.offset()));
         }

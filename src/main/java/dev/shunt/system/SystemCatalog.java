@@ -65,7 +65,7 @@ public final class SystemCatalog {
         return index < NAMES.size() ? Optional.of(NAMES.get((int) index)) : Optional.empty();
     }
 
-    /** Empty for the tables, whose rows are {@link Facts}. */
+    /** Empty for the tables, whose rows are {@link ClusterTables}. */
     static Optional<Relation> definitionOf(String name) {
         return GRAPH.views().stream()
                 .filter(view -> view.name().equals(name))

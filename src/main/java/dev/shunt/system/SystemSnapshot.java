@@ -27,14 +27,14 @@ public final class SystemSnapshot implements Snapshot {
     private final Snapshot data;
     private final QueryRunner runner;
     private final Catalog catalog;
-    private final Facts facts;
+    private final ClusterTables facts;
     private final Map<String, List<Object[]>> known = new HashMap<>();
 
     public SystemSnapshot(Snapshot data, Database database, QueryRunner runner) {
         this.data = data;
         this.runner = runner;
         catalog = SystemCatalog.beside(data.catalog());
-        facts = new Facts(new Listing(data.catalog()), database);
+        facts = new ClusterTables(new CatalogTables(data.catalog()), database);
     }
 
     @Override

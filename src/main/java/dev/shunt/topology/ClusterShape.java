@@ -20,9 +20,9 @@ import java.util.stream.IntStream;
 public record ClusterShape(String name, int shardCount, int founders, long version, List<Place> places) {
     public static final String DEFAULT_NAME = "shunt";
     public static final int REPLICAS = 3;
-    private static final int MOST_SEATS = 5;
+    private static final int MOST_VOTERS = 5;
 
-    public record Place(Peer peer, Standing standing) {}
+    public record Place(Peer peer, MembershipState membershipState) {}
 
     public ClusterShape(List<Peer> founders, int shardCount) {
         this(DEFAULT_NAME, founders, shardCount);
@@ -34,7 +34,7 @@ public record ClusterShape(String name, int shardCount, int founders, long versi
                 shardCount,
                 founders.size(),
                 0,
-                founders.stream().map(peer -> new Place(peer, Standing.MEMBER)).toList());
+                founders.stream().map(peer -> new Place(peer, MembershipState.MEMBER)).toList());
     }
 
     /** Removed ones too. */
@@ -44,20 +44,20 @@ public record ClusterShape(String name, int shardCount, int founders, long versi
 
     /** All but the removed. */
     public List<NodeId> nodes() {
-        return select(standing -> standing != Standing.REMOVED);
+        return select(membershipState -> membershipState != MembershipState.REMOVED);
     }
 
-    public List<NodeId> nodes(Standing wanted) {
-        return select(standing -> standing == wanted);
+    public List<NodeId> nodes(MembershipState wanted) {
+        return select(membershipState -> membershipState == wanted);
     }
 
     /** Those that replicas may be placed on. */
     public List<NodeId> staying() {
-        return select(standing -> standing == Standing.JOINING || standing == Standing.MEMBER);
+        return select(membershipState -> membershipState == MembershipState.JOINING || membershipState == MembershipState.MEMBER);
     }
 
-    public Standing standingOf(NodeId node) {
-        return places.get(node.number()).standing();
+    public MembershipState membershipStateOf(NodeId node) {
+        return places.get(node.number()).membershipState();
     }
 
     public List<ShardId> shards() {
@@ -75,13 +75,13 @@ public record ClusterShape(String name, int shardCount, int founders, long versi
     /** The peer must have the next number. */
     public ClusterShape withJoiner(Peer peer) {
         var next = new ArrayList<>(places);
-        next.add(new Place(peer, Standing.JOINING));
+        next.add(new Place(peer, MembershipState.JOINING));
         return new ClusterShape(name, shardCount, founders, version + 1, next);
     }
 
-    public ClusterShape with(NodeId node, Standing standing) {
+    public ClusterShape with(NodeId node, MembershipState membershipState) {
         var next = new ArrayList<>(places);
-        next.set(node.number(), new Place(places.get(node.number()).peer(), standing));
+        next.set(node.number(), new Place(places.get(node.number()).peer(), membershipState));
         return new ClusterShape(name, shardCount, founders, version + 1, next);
     }
 
@@ -89,14 +89,14 @@ public record ClusterShape(String name, int shardCount, int founders, long versi
         return Math.min(REPLICAS, staying().size());
     }
 
-    public int seatCount() {
-        int members = nodes(Standing.MEMBER).size();
-        return members >= MOST_SEATS ? MOST_SEATS : Math.min(REPLICAS, members);
+    public int voterCount() {
+        int members = nodes(MembershipState.MEMBER).size();
+        return members >= MOST_VOTERS ? MOST_VOTERS : Math.min(REPLICAS, members);
     }
 
     /** Whether copies on these nodes outlive the loss of any one node, and of any one host, if members are on several. */
     public boolean isDurable(Collection<NodeId> copies) {
-        List<NodeId> members = nodes(Standing.MEMBER);
+        List<NodeId> members = nodes(MembershipState.MEMBER);
         return copies.size() >= Math.min(2, members.size()) && hostCount(copies) >= Math.min(2, hostCount(members));
     }
 
@@ -112,27 +112,27 @@ public record ClusterShape(String name, int shardCount, int founders, long versi
     }
 
     /** The same in every version. */
-    public SortedSet<NodeId> firstSeats() {
+    public SortedSet<NodeId> firstVoters() {
         var founding = new ClusterShape(name, peers().subList(0, founders), shardCount);
-        return founding.fillSeats(List.of(), founding.nodes());
+        return founding.addVoters(List.of(), founding.nodes());
     }
 
     /** Adds candidates to the log's voting members until there are enough: spread over hosts, and otherwise in order. */
-    public SortedSet<NodeId> fillSeats(Collection<NodeId> kept, List<NodeId> candidates) {
-        var seats = new TreeSet<>(kept);
+    public SortedSet<NodeId> addVoters(Collection<NodeId> kept, List<NodeId> candidates) {
+        var voters = new TreeSet<>(kept);
         var rest = new ArrayList<>(candidates);
-        rest.removeAll(seats);
-        while (seats.size() < seatCount() && !rest.isEmpty()) {
-            NodeId next = Collections.min(rest, Comparator.comparingLong(node -> neighbours(node, seats)));
+        rest.removeAll(voters);
+        while (voters.size() < voterCount() && !rest.isEmpty()) {
+            NodeId next = Collections.min(rest, Comparator.comparingLong(node -> neighbours(node, voters)));
             rest.remove(next);
-            seats.add(next);
+            voters.add(next);
         }
-        return seats;
+        return voters;
     }
 
-    private List<NodeId> select(Predicate<Standing> test) {
+    private List<NodeId> select(Predicate<MembershipState> test) {
         return places.stream()
-                .filter(place -> test.test(place.standing()))
+                .filter(place -> test.test(place.membershipState()))
                 .map(place -> place.peer().id())
                 .toList();
     }

@@ -9,11 +9,11 @@ import java.util.Optional;
  */
 public enum Format {
     /** A node's folder: the log, its snapshots, the replicas and their checkpoint files. Nodes also send these. */
-    DISK(4),
+    DISK(5),
     /** Messages between nodes. */
-    WIRE(3),
+    WIRE(4),
     /** The JSON between the command line and a node. */
-    COMMANDS(1),
+    COMMANDS(2),
     /** A backup is the way from one disk format to the next, so whoever raises this must go on reading the last. */
     BACKUP(2);
 

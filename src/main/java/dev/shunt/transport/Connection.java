@@ -17,14 +17,14 @@ import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One socket: writes its {@link Outbox} and puts frames together again. It is used only on its network thread. */
+/** One socket: writes its {@link SendQueue} and puts frames together again. It is used only on its network thread. */
 final class Connection extends LengthFieldBasedFrameDecoder {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     /** After this many buffers, other connections of the thread get their turn. */
     private static final int BUFFERS_PER_TURN = 4;
 
     private final Listener listener;
-    private final Outbox outbox = new Outbox();
+    private final SendQueue outbox = new SendQueue();
     private final Map<Integer, Partial> partials = new HashMap<>();
     private Channel channel;
     private boolean flushScheduled;
@@ -68,7 +68,7 @@ final class Connection extends LengthFieldBasedFrameDecoder {
     }
 
     Connection(Listener listener) {
-        super(Outbox.HEADER_BYTES + Outbox.MAX_PIECE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
+        super(SendQueue.HEADER_BYTES + SendQueue.MAX_PIECE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
         this.listener = listener;
     }
 

@@ -131,7 +131,7 @@ final class Link implements Connection.Listener {
         bytesAwaitingConnection += message.body().length;
         if (state == State.CLOSED) {
             failAll(closedException());
-        } else if ((silent && ticksOfHope == 0) || bytesAwaitingConnection > Outbox.MAX_QUEUED_BYTES) {
+        } else if ((silent && ticksOfHope == 0) || bytesAwaitingConnection > SendQueue.MAX_QUEUED_BYTES) {
             failAll(silence());
         }
     }

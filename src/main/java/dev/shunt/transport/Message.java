@@ -1,4 +1,5 @@
 package dev.shunt.transport;
+import dev.shunt.codec.Codec;
 
 /**
  * What crosses a connection.

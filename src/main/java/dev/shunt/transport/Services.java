@@ -1,4 +1,5 @@
 package dev.shunt.transport;
+import dev.shunt.codec.Codec;
 
 import dev.shunt.topology.NodeId;
 import dev.shunt.value.SqlException;

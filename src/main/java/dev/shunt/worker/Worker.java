@@ -1,6 +1,6 @@
 package dev.shunt.worker;
 
-import dev.shunt.load.Depot;
+import dev.shunt.load.LoadFiles;
 import dev.shunt.loop.EventLoop;
 import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToWorker;
@@ -37,12 +37,12 @@ public final class Worker {
     private final Threads threads;
     private final Transport transport;
     private final ShardReplicas replicas;
-    private final Depot depot;
+    private final LoadFiles loadFiles;
     private final Readers readers;
     private final EpochStates epochs = new EpochStates();
     private final ReplicaUpkeep upkeep;
-    private volatile Optional<Shift> shift = Optional.empty();
-    private CompletableFuture<Void> earlierShiftsEnded = CompletableFuture.completedFuture(null);
+    private volatile Optional<GenerationRun> run = Optional.empty();
+    private CompletableFuture<Void> earlierRunsEnded = CompletableFuture.completedFuture(null);
     private long term;
     private long newestGeneration;
     private int staleOrders;
@@ -53,16 +53,16 @@ public final class Worker {
             Threads threads,
             Transport transport,
             ShardReplicas replicas,
-            Depot depot,
+            LoadFiles loadFiles,
             Readers readers) {
         this.incarnation = incarnation;
         this.threads = threads;
         this.transport = transport;
         this.replicas = replicas;
-        this.depot = depot;
+        this.loadFiles = loadFiles;
         this.readers = readers;
         upkeep =
-                new ReplicaUpkeep(threads.loop, replicas, shard -> shift.ifPresent(current -> current.replaced(shard)));
+                new ReplicaUpkeep(threads.loop, replicas, shard -> run.ifPresent(current -> current.replaced(shard)));
     }
 
     public void start() {
@@ -74,18 +74,18 @@ public final class Worker {
         transport.serve(
                 ToWorker.RUN,
                 (_, order) -> loop.submit(
-                        () -> shift(order.fence(), order.epoch().generation()).run(order)));
+                        () -> run(order.fence(), order.epoch().generation()).run(order)));
         transport.serve(
                 ToWorker.CUT,
                 (_, order) -> loop.submit(
-                        () -> shift(order.fence(), order.after().generation()).cut(order)));
+                        () -> run(order.fence(), order.after().generation()).cut(order)));
         transport.serve(
                 ToWorker.SAVED,
                 (_, order) -> loop.submit(() ->
-                        shift(order.fence(), order.checkpoint().generation()).saved(order.checkpoint())));
+                        run(order.fence(), order.checkpoint().generation()).saved(order.checkpoint())));
         transport.serve(ToWorker.DISCARD, (_, order) -> loop.submit(() -> discard(order)));
         transport.serve(ToWorker.EXCHANGE, (from, exchange) -> {
-            shift.filter(current -> current.generation() == exchange.generation())
+            run.filter(current -> current.generation() == exchange.generation())
                     .ifPresent(current -> current.receive(from, exchange.message()));
             return CompletableFuture.completedFuture(null);
         });
@@ -96,19 +96,19 @@ public final class Worker {
     private Report probed(NodeId coordinator, Probe probe) {
         checkTerm(probe.term());
         readers.learn(coordinator, probe);
-        if (shift.filter(current -> current.generation() < probe.generation()).isPresent()) {
-            endShift();
+        if (run.filter(current -> current.generation() < probe.generation()).isPresent()) {
+            endRun();
         }
         upkeep.follow(probe);
-        depot.sweep(probe.files());
+        loadFiles.sweep(probe.files());
         epochs.retain(probe.retention());
         ShardReplicas.Pressure pressure = replicas.pressure();
         if (pressure.pinned() > 1) {
             epochs.releaseOldestBefore(probe.published());
         }
         SortedSet<ShardId> held = upkeep.held(probe.assigned());
-        long broken = shift.filter(current -> current.isBroken(upkeep.recorded()))
-                .map(Shift::generation)
+        long broken = run.filter(current -> current.isBroken(upkeep.recorded()))
+                .map(GenerationRun::generation)
                 .orElse(0L);
         var report = new Report(
                 incarnation,
@@ -131,16 +131,16 @@ public final class Worker {
             throw refusal("generation " + order.generation() + " is not new");
         }
         newestGeneration = order.generation();
-        endShift();
+        endRun();
         upkeep.learn(order.checkpoint());
-        var next = new Shift(order, threads, transport, replicas, depot, epochs);
-        shift = Optional.of(next);
-        return next.begin(earlierShiftsEnded);
+        var next = new GenerationRun(order, threads, transport, replicas, loadFiles, epochs);
+        run = Optional.of(next);
+        return next.begin(earlierRunsEnded);
     }
 
-    private void endShift() {
-        shift.ifPresent(ending -> earlierShiftsEnded = ending.end());
-        shift = Optional.empty();
+    private void endRun() {
+        run.ifPresent(ending -> earlierRunsEnded = ending.end());
+        run = Optional.empty();
     }
 
     private CompletableFuture<Void> discard(ToWorker.Discard order) {
@@ -148,9 +148,9 @@ public final class Worker {
         return upkeep.discard(order.shard());
     }
 
-    private Shift shift(ToWorker.Fence fence, long generation) {
+    private GenerationRun run(ToWorker.Fence fence, long generation) {
         check(fence);
-        return shift.filter(current -> current.generation() == generation)
+        return run.filter(current -> current.generation() == generation)
                 .orElseThrow(() -> refusal("generation " + generation + " is over"));
     }
 

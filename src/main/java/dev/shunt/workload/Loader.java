@@ -35,16 +35,16 @@ public final class Loader {
     private Loader() {}
 
     public static void load(Connection connection, TableData table) throws SQLException, IOException {
-        drain(new ArrayDeque<>(pieces(table, Part.WHOLE, ROWS_PER_PIECE)), connection, Loader::copy);
+        drain(new ArrayDeque<>(pieces(table, KeySlice.WHOLE, ROWS_PER_PIECE)), connection, Loader::copy);
     }
 
     public static void load(Connections connections, List<TableData> tables, int parallelism, Copier copier) {
-        load(connections, tables, Part.WHOLE, ROWS_PER_PIECE, parallelism, copier);
+        load(connections, tables, KeySlice.WHOLE, ROWS_PER_PIECE, parallelism, copier);
     }
 
     /** Gives the totals of what was loaded. */
     public static Map<TableData, Totals> load(
-            Connections connections, List<TableData> tables, Part part, int pieceRows, int parallelism, Copier copier) {
+            Connections connections, List<TableData> tables, KeySlice part, int pieceRows, int parallelism, Copier copier) {
         List<Piece> pieces = tables.stream()
                 .flatMap(table -> pieces(table, part, pieceRows).stream())
                 .toList();
@@ -72,7 +72,7 @@ public final class Loader {
         }
     }
 
-    private static List<Piece> pieces(TableData table, Part part, int rows) {
+    private static List<Piece> pieces(TableData table, KeySlice part, int rows) {
         long last = part.lastKey(table);
         return LongStream.iterate(part.firstKey(table), key -> key <= last, key -> key + rows)
                 .mapToObj(key -> new Piece(table, key, Math.min(last, key + rows - 1), new Totals(table)))

@@ -1,6 +1,6 @@
 package dev.shunt.workload;
 
-import dev.shunt.workload.Transactions.Transaction;
+import dev.shunt.workload.TransactionSeries.Transaction;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -30,7 +30,7 @@ public final class Traffic {
     private final long seed;
     private final int changesPerTransaction;
     private final Duration interval;
-    private final List<Transactions> writers;
+    private final List<TransactionSeries> writers;
 
     public Traffic(Workload workload, long seed, int changesPerSecond) {
         if (changesPerSecond < 1) {
@@ -42,7 +42,7 @@ public final class Traffic {
         changesPerTransaction = Math.max(1, changesPerSecond / count / TRANSACTIONS_PER_WRITER_SECOND);
         interval = Duration.ofSeconds((long) changesPerTransaction * count).dividedBy(changesPerSecond);
         writers = IntStream.range(0, count)
-                .mapToObj(writer -> new Transactions(workload, seed, writer, count))
+                .mapToObj(writer -> new TransactionSeries(workload, seed, writer, count))
                 .toList();
     }
 
@@ -50,7 +50,7 @@ public final class Traffic {
     public void start(Routines routines, Consumer<Commit> listener) throws SQLException {
         try (Connection connection = routines.connect();
                 Statement statement = connection.createStatement()) {
-            for (Transactions writer : writers) {
+            for (TransactionSeries writer : writers) {
                 commit(connection, writer.next(changesPerTransaction));
             }
             statement.execute("FLUSH");
@@ -75,7 +75,7 @@ public final class Traffic {
     /** Sends another database the same transactions. Call it only after the writers have stopped. */
     public void replay(Connections other) {
         other.inParallel(writers.size(), (connection, writer) -> {
-            var again = new Transactions(workload, seed, writer, writers.size());
+            var again = new TransactionSeries(workload, seed, writer, writers.size());
             while (again.issued() < writers.get(writer).issued()) {
                 commit(connection, again.next(changesPerTransaction));
             }

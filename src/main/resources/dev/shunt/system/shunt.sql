@@ -17,7 +17,7 @@ CREATE TABLE "shunt.sizes" (name TEXT PRIMARY KEY, estimated_rows BIGINT, estima
 
 CREATE TABLE "shunt.nodes" (
   node INT PRIMARY KEY, host TEXT, address TEXT, standing TEXT, up BOOLEAN, coordinator BOOLEAN, seat BOOLEAN,
-  shards_led INT, replicas INT, replicas_behind INT);
+  shards_led INT, replicas INT, replicas_behind INT, membership_state TEXT, voter BOOLEAN);
 
 CREATE TABLE "shunt.migrations" (
   id BIGINT PRIMARY KEY, author TEXT, phase TEXT, started_at TIMESTAMP, seconds DOUBLE PRECISION,

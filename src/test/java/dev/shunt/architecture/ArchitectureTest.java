@@ -65,12 +65,12 @@ class ArchitectureTest {
 
     private static Map<String, Integer> documentedLines() throws IOException {
         List<String> rows = Files.readAllLines(Path.of("ARCHITECTURE.md")).stream()
-                .dropWhile(line -> !line.equals("## Packages"))
-                .filter(line -> line.startsWith("| `"))
+                .dropWhile(line -> !line.equals("## Modules"))
+                .filter(line -> line.contains("| `"))
                 .toList();
         var lines = new HashMap<String, Integer>();
         for (String row : rows) {
-            NAME.matcher(row.substring(0, row.indexOf('|', 1)))
+            NAME.matcher(row.split("\\|", -1)[2])
                     .results()
                     .forEach(name -> lines.put(name.group(1), rows.indexOf(row)));
         }

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.Expectation;
-import dev.shunt.admin.PlanOptions;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.admin.Protocol;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.cli.common.Exit;

@@ -29,7 +29,7 @@ class ReleaseIT {
         succeed(
                 "sh",
                 "-c",
-                "mvn -B -q assembly:single && tar -xzf target/shunt-*.tar.gz --strip-components=1 -C \"$0\"",
+                "mvn -B -q -N assembly:single && tar -xzf target/shunt-*.tar.gz --strip-components=1 -C \"$0\"",
                 Files.createDirectory(folder.resolve("release")).toString());
         Map<Path, Long> unpacked = releaseFiles();
         assertThat(unpacked.keySet())

@@ -1,13 +1,14 @@
 package dev.shunt.cluster;
+import dev.shunt.change.MigrationReport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shunt.admin.ChangeClass;
-import dev.shunt.admin.Estimate;
+import dev.shunt.change.ChangeClass;
+import dev.shunt.change.Estimate;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.Protocol;
-import dev.shunt.admin.Units;
+import dev.shunt.change.Units;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.LocalCluster.Result;
 import dev.shunt.testing.Postgres;
@@ -74,7 +75,7 @@ class AdmissionIT {
 
         assertThatThrownBy(AdmissionIT::groups).hasMessageContaining("does not exist");
 
-        Protocol.MigrationReport done = cluster.apply(graph, flag, remedy(refused, flag));
+        MigrationReport done = cluster.apply(graph, flag, remedy(refused, flag));
 
         assertThat(groups()).isEqualTo(modulus());
         assertThat(done.estimate().rowsRead()).isBetween(ROWS / 2L, ROWS * 2L);
@@ -93,7 +94,7 @@ class AdmissionIT {
         Result refused = refuse(graph, "--allow-rebuild", flag, tooLittle);
 
         assertThat(groups()).isEqualTo(before);
-        Protocol.MigrationReport done = cluster.apply(graph, "--allow-rebuild", flag, remedy(refused, flag));
+        MigrationReport done = cluster.apply(graph, "--allow-rebuild", flag, remedy(refused, flag));
         assertThat(done.tables()).anyMatch(table -> table.changeClass() == ChangeClass.REBUILD);
         assertThat(groups()).isEqualTo(modulus());
     }
@@ -143,7 +144,7 @@ class AdmissionIT {
     @Test
     void aChangeOfMetadataFitsAnyBudget() {
         String graph = TABLE + "CREATE MATERIALIZED VIEW odd AS SELECT id FROM events WHERE kind % 2 = 1;";
-        Protocol.MigrationReport done =
+        MigrationReport done =
                 cluster.apply(graph, "--window", "500ms", "--max-disk", "0kB", "--max-memory", "0kB");
         assertThat(done.tables()).allMatch(table -> table.changeClass() == ChangeClass.METADATA);
     }

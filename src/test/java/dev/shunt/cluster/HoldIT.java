@@ -1,9 +1,9 @@
 package dev.shunt.cluster;
+import dev.shunt.change.Phase;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shunt.admin.Protocol;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Postgres;
 import java.nio.file.Path;
@@ -35,7 +35,7 @@ class HoldIT {
             assertThat(cluster.shunt("promote"))
                     .matches(result -> result.exit() == 3 && result.err().contains("division by zero"));
             write(cluster, "INSERT INTO sales VALUES (4, 2, 2)");
-            assertThat(cluster.status().migration().orElseThrow().phase()).isEqualTo(Protocol.Phase.HELD);
+            assertThat(cluster.status().migration().orElseThrow().phase()).isEqualTo(Phase.HELD);
             assertThat(
                             query(
                                     cluster,

@@ -1,10 +1,10 @@
 package dev.shunt.cluster;
+import dev.shunt.change.MigrationReport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.ChangeClass;
-import dev.shunt.admin.Protocol;
-import dev.shunt.admin.TableChange;
+import dev.shunt.change.ChangeClass;
+import dev.shunt.change.TableChange;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Postgres;
 import java.io.IOException;
@@ -65,7 +65,7 @@ class LargeBackfillIT {
             cluster.apply(graph(OLD));
             Future<?> writes = threads.submit(() -> write(writer));
             try {
-                Future<Protocol.MigrationReport> backfill = threads.submit(() -> cluster.apply(graph(NEW)));
+                Future<MigrationReport> backfill = threads.submit(() -> cluster.apply(graph(NEW)));
                 for (int i = 0; i < READS_DURING && !backfill.isDone(); i++) {
                     reads.add(read(reader));
                 }

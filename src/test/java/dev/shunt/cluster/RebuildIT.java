@@ -3,12 +3,12 @@ package dev.shunt.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shunt.admin.Budget;
-import dev.shunt.admin.ChangeClass;
-import dev.shunt.admin.PlanOptions;
+import dev.shunt.change.Budget;
+import dev.shunt.change.ChangeClass;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.admin.Protocol;
-import dev.shunt.admin.Protocol.MigrationReport;
-import dev.shunt.admin.Protocol.Phase;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;

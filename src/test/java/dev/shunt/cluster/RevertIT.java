@@ -1,4 +1,5 @@
 package dev.shunt.cluster;
+import dev.shunt.change.MigrationReport;
 
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -49,10 +50,10 @@ class RevertIT {
         }
     }
 
-    private static Protocol.MigrationReport revert(LocalCluster cluster) {
+    private static MigrationReport revert(LocalCluster cluster) {
         LocalCluster.Result result = cluster.shunt("revert", "--yes", "--json");
         assertThat(result.exit()).as(result.err()).isZero();
-        return Json.read(result.out(), Protocol.MigrationReport.class);
+        return Json.read(result.out(), MigrationReport.class);
     }
 
     private static void write(LocalCluster cluster, String sql) throws SQLException {

@@ -3,9 +3,9 @@ package dev.shunt.cluster;
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.Inspection.Finding;
-import dev.shunt.admin.Inspection.Request;
-import dev.shunt.admin.Inspection.Verdict;
+import dev.shunt.inspect.Inspection.Finding;
+import dev.shunt.inspect.Inspection.Request;
+import dev.shunt.inspect.Inspection.Verdict;
 import dev.shunt.admin.Protocol;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;

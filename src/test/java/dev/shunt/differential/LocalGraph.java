@@ -2,9 +2,9 @@ package dev.shunt.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.Inspection;
-import dev.shunt.admin.Inspection.Finding;
-import dev.shunt.admin.PlanOptions;
+import dev.shunt.inspect.Inspection;
+import dev.shunt.inspect.Inspection.Finding;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.ViewDefinition;
@@ -31,7 +31,7 @@ import dev.shunt.query.spill.SpillSpace;
 import dev.shunt.sql.GraphReader;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.testing.MemoryState;
-import dev.shunt.transport.Codec;
+import dev.shunt.codec.Codec;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.ValueText;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package dev.shunt.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.ChangeClass;
+import dev.shunt.change.ChangeClass;
 import dev.shunt.dataflow.Store;
 import dev.shunt.differential.model.Dice;
 import dev.shunt.differential.model.Write;
@@ -20,14 +20,14 @@ class RandomEditsTest {
     private static final int CHAIN_LENGTH = Integer.getInteger("fuzz.chain", 8);
     private static final int EPOCHS_UNDER_WRITES = 6;
 
-    private final Tally tally = new Tally();
+    private final Statistics statistics = new Statistics();
 
     @Test
     void everyReadEqualsTheOldDefinitionOrTheNew() throws Exception {
         try {
             Seeds.run(20, this::runChain);
         } finally {
-            System.out.println(tally);
+            System.out.println(statistics);
         }
     }
 
@@ -51,7 +51,7 @@ class RandomEditsTest {
                     Plan plan = graph.begin(change.after(), fullRefresh);
                     history += plan.tables();
                     if (migrate(dice, graph, change, plan)) {
-                        tally.countSwap(dice, change, plan, fullRefresh);
+                        statistics.countSwap(dice, change, plan, fullRefresh);
                         back = change.reverted();
                     }
                 } catch (Mismatch mismatch) {
@@ -61,8 +61,8 @@ class RandomEditsTest {
                 }
             }
             // Equal counts would mean that a chain leaves nothing behind.
-            tally.count("stores after the chains", graph.stores());
-            tally.count("stores if built anew", graph.storesIfBuiltAnew());
+            statistics.count("stores after the chains", graph.stores());
+            statistics.count("stores if built anew", graph.storesIfBuiltAnew());
         }
     }
 
@@ -73,7 +73,7 @@ class RandomEditsTest {
             assertThat(fills).as("a plan that is all metadata has a fill").isFalse();
         }
         if (fills && !fill(dice, graph)) {
-            tally.count("migrations cancelled", 1);
+            statistics.count("migrations cancelled", 1);
             graph.cancel();
             exercise(dice, graph, "after the migration was cancelled");
             return false;
@@ -132,13 +132,13 @@ class RandomEditsTest {
     }
 
     private void failOver(LocalGraph graph) {
-        tally.count("failovers", 1);
+        statistics.count("failovers", 1);
         graph.failOver();
     }
 
     private static boolean hasFill(Plan plan) {
         return plan.transition().stores().stream()
                 .anyMatch(store -> store instanceof Store.Derived derived
-                        && derived.feeds().stream().anyMatch(feed -> feed.fill().isPresent()));
+                        && derived.inputs().stream().anyMatch(input -> input.fill().isPresent()));
     }
 }

@@ -2,7 +2,7 @@ package dev.shunt.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.PlanOptions;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.differential.model.Dice;
 import dev.shunt.differential.model.Write;
 import dev.shunt.planner.Plan;

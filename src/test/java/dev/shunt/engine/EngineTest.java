@@ -17,7 +17,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.StoreInput;
 import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.RowFailure;
@@ -173,7 +173,7 @@ class EngineTest {
         Expression fails = Expressions.not(Calls.of(Function.IS_NULL, failure));
         Flow failing = new Flow(stored(FACTS), fails, List.of(failure, column(0), column(2)), Expression.ONE);
         Store check = new Store.Check(
-                new StoreId(3), List.of(new Feed(failing, List.of(), OptionalInt.empty())), Optional.empty());
+                new StoreId(3), List.of(new StoreInput(failing, List.of(), OptionalInt.empty())), Optional.empty());
         Dataflow checked = dataflow(FACTS, check);
         RowFailure expected = new RowFailure(check.id(), SqlState.DIVISION_BY_ZERO, "division by zero", "(8, 0)");
         EngineRig rig = EngineRig.inMemory(2, 3, 1);

@@ -1,7 +1,7 @@
 package dev.shunt.engine;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.shunt.admin.PlanOptions;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;

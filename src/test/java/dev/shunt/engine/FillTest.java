@@ -22,7 +22,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.StoreInput;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
@@ -194,7 +194,7 @@ class FillTest {
     void aForkMayReplaceItsOriginInOneStepAndKeepsItsOverflow() {
         Store.Groups least = groups(4, stored(FACTS), constant(0), Accumulator.Kind.MINIMUM, column(2));
         Store fork =
-                new Store.Groups(new StoreId(5), 1, 1, least.accumulators(), least.feeds(), Optional.of(least.id()));
+                new Store.Groups(new StoreId(5), 1, 1, least.accumulators(), least.inputs(), Optional.of(least.id()));
         load(100);
         rig.fill(dataflow(FACTS, least), 100);
 
@@ -213,8 +213,8 @@ class FillTest {
     @Test
     void aGroupKeepsWhatOneFillGaveBeforeAnotherGivesItARow() {
         Flow counted = flow(stored(FACTS), List.of(column(1), Expression.ONE));
-        Feed values = new Feed(flow(stored(FACTS), columns(1, 2)), List.of(3003), OptionalInt.of(10));
-        Feed counts = new Feed(counted, List.of(2003), OptionalInt.of(11));
+        StoreInput values = new StoreInput(flow(stored(FACTS), columns(1, 2)), List.of(3003), OptionalInt.of(10));
+        StoreInput counts = new StoreInput(counted, List.of(2003), OptionalInt.of(11));
         Store valuesOnly = new Store.Groups(SUMS.id(), 1, 1, SUMS.accumulators(), List.of(values), Optional.empty());
         Store both = new Store.Groups(SUMS.id(), 1, 1, SUMS.accumulators(), List.of(values, counts), Optional.empty());
         load(20);
@@ -229,8 +229,8 @@ class FillTest {
     void aRowTakenBackBeforeItIsGivenNeverReachesAReader() {
         Flow all = flow(stored(FACTS), columns(1, 0, 2));
         Flow some = new Flow(all.source(), Calls.operator("<", column(0), constant(5)), all.columns(), constant(-1));
-        Feed takes = new Feed(some, List.of(), OptionalInt.of(10));
-        Feed gives = new Feed(all, List.of(), OptionalInt.of(11));
+        StoreInput takes = new StoreInput(some, List.of(), OptionalInt.of(10));
+        StoreInput gives = new StoreInput(all, List.of(), OptionalInt.of(11));
         Store owing = new Store.Index(new StoreId(4), 1, 1, List.of(takes), Optional.empty());
         Store both = new Store.Index(new StoreId(4), 1, 1, List.of(takes, gives), Optional.empty());
         Store reader = sums(5, stored(owing), column(0), column(2));

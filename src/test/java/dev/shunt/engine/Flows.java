@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.StoreInput;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Source;
@@ -71,10 +71,10 @@ final class Flows {
         return new Flow(source, Expression.TRUE, columns, Expression.ONE);
     }
 
-    /** The feed's fill has the store's number plus 1000. */
+    /** The input's fill has the store's number plus 1000. */
     static Store.Index index(int number, Flow flow) {
-        Feed feed = new Feed(flow, List.of(), OptionalInt.of(number + 1000));
-        return new Store.Index(new StoreId(number), 1, 1, List.of(feed), Optional.empty());
+        StoreInput input = new StoreInput(flow, List.of(), OptionalInt.of(number + 1000));
+        return new Store.Index(new StoreId(number), 1, 1, List.of(input), Optional.empty());
     }
 
     /** A table's rows as group, id and value. */
@@ -86,11 +86,11 @@ final class Flows {
     static Store.Groups groups(int number, Source source, Expression key, Accumulator.Kind kind, Expression value) {
         List<Accumulator> accumulators = List.of(
                 new Accumulator(number + 2000, Accumulator.Kind.BIGINT_TOTAL), new Accumulator(number + 3000, kind));
-        Feed feed = new Feed(
+        StoreInput input = new StoreInput(
                 flow(source, List.of(key, Expression.ONE, value)),
                 accumulators.stream().map(Accumulator::id).toList(),
                 OptionalInt.of(number + 1000));
-        return new Store.Groups(new StoreId(number), 1, 1, accumulators, List.of(feed), Optional.empty());
+        return new Store.Groups(new StoreId(number), 1, 1, accumulators, List.of(input), Optional.empty());
     }
 
     static Store.Groups sums(int number, Source source, Expression key, Expression value) {

@@ -4,7 +4,7 @@ import dev.shunt.algebra.JoinKind;
 import dev.shunt.algebra.SortKey;
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.StoreInput;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
@@ -87,8 +87,8 @@ final class Oracle {
 
     private List<List<Object>> fed(Store.Derived store) {
         Map<List<Object>, Long> sum = new LinkedHashMap<>();
-        store.feeds()
-                .forEach(feed -> weighted(feed.flow()).forEach((row, copies) -> sum.merge(row, copies, Long::sum)));
+        store.inputs()
+                .forEach(input -> weighted(input.flow()).forEach((row, copies) -> sum.merge(row, copies, Long::sum)));
         return expand(sum);
     }
 
@@ -146,11 +146,11 @@ final class Oracle {
     /** For each group and each accumulator's id, how many times each value is fed. */
     private Map<List<Object>, Map<Integer, Map<Object, Long>>> inputs(Store.Groups groups) {
         Map<List<Object>, Map<Integer, Map<Object, Long>>> inputs = new LinkedHashMap<>();
-        for (Feed feed : groups.feeds()) {
-            weighted(feed.flow()).forEach((row, copies) -> {
+        for (StoreInput input : groups.inputs()) {
+            weighted(input.flow()).forEach((row, copies) -> {
                 var group = inputs.computeIfAbsent(canonical(row.subList(0, groups.keyWidth())), _ -> new HashMap<>());
-                for (int index = 0; index < feed.accumulators().size(); index++) {
-                    group.computeIfAbsent(feed.accumulators().get(index), _ -> new HashMap<>())
+                for (int index = 0; index < input.accumulators().size(); index++) {
+                    group.computeIfAbsent(input.accumulators().get(index), _ -> new HashMap<>())
                             .merge(row.get(groups.keyWidth() + index), copies, Long::sum);
                 }
             });

@@ -5,7 +5,7 @@ import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.SortKey;
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.StoreInput;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
@@ -87,7 +87,7 @@ final class RandomDataflow {
                 switch (draw.random().nextInt(10)) {
                     case 0, 1, 2, 3 -> groups(id, columns.subList(0, keyWidth), partitionWidth);
                     case 4, 5, 6, 7 ->
-                        new Store.Index(id, keyWidth, partitionWidth, rowFeeds(columns), Optional.empty());
+                        new Store.Index(id, keyWidth, partitionWidth, rowInputs(columns), Optional.empty());
                     case 8 -> ranking(id, keyWidth, columns);
                     default -> check(id);
                 });
@@ -98,17 +98,17 @@ final class RandomDataflow {
         Accumulator count = new Accumulator(nextNumber++, Accumulator.Kind.BIGINT_TOTAL);
         inputTypes.put(count.id(), Type.BIGINT);
         List<Accumulator> accumulators = List.of(count, accumulator(), accumulator());
-        List<Feed> feeds = new ArrayList<>();
+        List<StoreInput> inputs = new ArrayList<>();
         do {
-            Source source = feedSource(stores);
+            Source source = inputSource(stores);
             List<Expression> columns = new ArrayList<>(draw.scalars(key, types(source)));
             columns.add(Expression.ONE);
             accumulators.stream().skip(1).forEach(each -> columns.add(input(each, source)));
-            feeds.add(feed(
+            inputs.add(input(
                     flow(source, columns),
                     accumulators.stream().map(Accumulator::id).toList()));
         } while (draw.oneIn(4));
-        return new Store.Groups(id, key.size(), partitionWidth, accumulators, feeds, Optional.empty());
+        return new Store.Groups(id, key.size(), partitionWidth, accumulators, inputs, Optional.empty());
     }
 
     private Accumulator accumulator() {
@@ -137,38 +137,38 @@ final class RandomDataflow {
                 ? OptionalLong.empty()
                 : OptionalLong.of(draw.random().nextInt(4));
         return new Store.Ranking(
-                id, keyWidth, draw.pick(List.of(RankKind.values())), order, limit, rowFeeds(columns), Optional.empty());
+                id, keyWidth, draw.pick(List.of(RankKind.values())), order, limit, rowInputs(columns), Optional.empty());
     }
 
     private Store check(StoreId id) {
-        Source source = feedSource(stores);
+        Source source = inputSource(stores);
         Expression divisor = draw.scalar(Type.BIGINT, types(source));
         Expression failure = new Expression.Call(
                 Function.FAILURE_OF, List.of(Calls.of(Function.DIVIDE, Expression.ONE, divisor)), Type.TEXT);
         Expression failed = Expressions.not(Calls.of(Function.IS_NULL, failure));
         types.put(id, List.of(Type.TEXT, Type.BIGINT));
         Flow flow = new Flow(source, failed, List.of(failure, divisor), Expression.ONE);
-        return new Store.Check(id, List.of(feed(flow, List.of())), Optional.empty());
+        return new Store.Check(id, List.of(input(flow, List.of())), Optional.empty());
     }
 
-    private List<Feed> rowFeeds(List<Type> columns) {
-        List<Feed> feeds = new ArrayList<>();
+    private List<StoreInput> rowInputs(List<Type> columns) {
+        List<StoreInput> inputs = new ArrayList<>();
         do {
-            Source source = feedSource(stores);
-            feeds.add(feed(flow(source, draw.scalars(columns, types(source))), List.of()));
+            Source source = inputSource(stores);
+            inputs.add(input(flow(source, draw.scalars(columns, types(source))), List.of()));
         } while (draw.oneIn(4));
-        // Its own fill lets the feed that takes back run ahead of the one that gives.
+        // Its own fill lets the input that retracts run ahead of the one that gives.
         if (draw.oneIn(6)) {
-            feeds.addFirst(takeBack(feeds.getFirst()));
+            inputs.addFirst(takeBack(inputs.getFirst()));
         }
-        return feeds;
+        return inputs;
     }
 
-    private Feed takeBack(Feed given) {
+    private StoreInput takeBack(StoreInput given) {
         Flow flow = given.flow();
         Expression filter = Expressions.and(List.of(flow.filter(), draw.comparison(types(flow.source()))));
         Expression copies = Calls.of(Function.NEGATE, flow.copies());
-        return feed(new Flow(flow.source(), filter, flow.columns(), copies), given.accumulators());
+        return input(new Flow(flow.source(), filter, flow.columns(), copies), given.accumulators());
     }
 
     /** Gives some groups one more accumulator, in place. */
@@ -176,7 +176,7 @@ final class RandomDataflow {
         int position = draw.random().nextInt(stores.size());
         if (stores.get(position) instanceof Store.Groups groups) {
             Accumulator added = accumulator();
-            Source source = feedSource(stores.subList(0, position));
+            Source source = inputSource(stores.subList(0, position));
             Flow flow = flow(source, with(draw.scalars(types.get(groups.id()), types(source)), input(added, source)));
             stores.set(
                     position,
@@ -185,7 +185,7 @@ final class RandomDataflow {
                             groups.keyWidth(),
                             groups.partitionWidth(),
                             with(groups.accumulators(), added),
-                            with(groups.feeds(), feed(flow, List.of(added.id()))),
+                            with(groups.inputs(), input(flow, List.of(added.id()))),
                             groups.forkOf()));
         }
     }
@@ -195,18 +195,18 @@ final class RandomDataflow {
         if (draw.pick(stores) instanceof Store.Derived origin) {
             StoreId id = new StoreId(nextNumber++);
             types.put(id, types.get(origin.id()));
-            List<Feed> feeds = origin.feeds();
-            if (feeds.size() == 1) {
-                feeds = with(feeds, takeBack(feeds.getFirst()));
+            List<StoreInput> inputs = origin.inputs();
+            if (inputs.size() == 1) {
+                inputs = with(inputs, takeBack(inputs.getFirst()));
             }
-            stores.add(copy(origin, id, feeds, Optional.of(origin.id())));
+            stores.add(copy(origin, id, inputs, Optional.of(origin.id())));
         }
     }
 
     /** As after a swap: the fills are finished and forgotten, forks stand alone, and a store that nothing reads may go. */
     void settle() {
         stores.replaceAll(store -> store instanceof Store.Derived derived
-                ? copy(derived, derived.id(), withoutFills(derived.feeds()), Optional.empty())
+                ? copy(derived, derived.id(), withoutFills(derived.inputs()), Optional.empty())
                 : store);
         if (draw.pick(stores) instanceof Store.Derived dropped && !isRead(dropped.id())) {
             stores.remove(dropped);
@@ -214,16 +214,16 @@ final class RandomDataflow {
         settled = List.copyOf(stores);
     }
 
-    private static List<Feed> withoutFills(List<Feed> feeds) {
-        return feeds.stream()
-                .map(feed -> new Feed(feed.flow(), feed.accumulators(), OptionalInt.empty()))
+    private static List<StoreInput> withoutFills(List<StoreInput> inputs) {
+        return inputs.stream()
+                .map(input -> new StoreInput(input.flow(), input.accumulators(), OptionalInt.empty()))
                 .toList();
     }
 
     private boolean isRead(StoreId id) {
         return stores.stream()
-                .flatMap(store -> store instanceof Store.Derived derived ? derived.feeds().stream() : Stream.empty())
-                .anyMatch(feed -> switch (feed.flow().source()) {
+                .flatMap(store -> store instanceof Store.Derived derived ? derived.inputs().stream() : Stream.empty())
+                .anyMatch(input -> switch (input.flow().source()) {
                     case Source.Unit _ -> false;
                     case Source.FedValues values -> values.store().equals(id);
                     case Source.Stored(StoreId read) -> read.equals(id);
@@ -233,26 +233,26 @@ final class RandomDataflow {
                 });
     }
 
-    private static Store copy(Store.Derived store, StoreId id, List<Feed> feeds, Optional<StoreId> forkOf) {
+    private static Store copy(Store.Derived store, StoreId id, List<StoreInput> inputs, Optional<StoreId> forkOf) {
         return switch (store) {
             case Store.Groups old ->
-                new Store.Groups(id, old.keyWidth(), old.partitionWidth(), old.accumulators(), feeds, forkOf);
-            case Store.Index old -> new Store.Index(id, old.keyWidth(), old.partitionWidth(), feeds, forkOf);
+                new Store.Groups(id, old.keyWidth(), old.partitionWidth(), old.accumulators(), inputs, forkOf);
+            case Store.Index old -> new Store.Index(id, old.keyWidth(), old.partitionWidth(), inputs, forkOf);
             case Store.Ranking old ->
-                new Store.Ranking(id, old.keyWidth(), old.kind(), old.order(), old.limit(), feeds, forkOf);
-            case Store.Check _ -> new Store.Check(id, feeds, forkOf);
+                new Store.Ranking(id, old.keyWidth(), old.kind(), old.order(), old.limit(), inputs, forkOf);
+            case Store.Check _ -> new Store.Check(id, inputs, forkOf);
         };
     }
 
-    private Feed feed(Flow flow, List<Integer> accumulators) {
-        return new Feed(flow, accumulators, OptionalInt.of(nextNumber++));
+    private StoreInput input(Flow flow, List<Integer> accumulators) {
+        return new StoreInput(flow, accumulators, OptionalInt.of(nextNumber++));
     }
 
     private Flow flow(Source source, List<Expression> columns) {
         return new Flow(source, draw.filter(types(source)), columns, draw.copies(types(source)));
     }
 
-    private Source feedSource(List<Store> available) {
+    private Source inputSource(List<Store> available) {
         List<Source> values = new ArrayList<>();
         for (Store store : available) {
             if (store instanceof Store.Groups groups && settled.contains(store)) {

@@ -1,7 +1,7 @@
 package dev.shunt.engine;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.shunt.admin.PlanOptions;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;

@@ -23,7 +23,7 @@ import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.SortKey;
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.StoreInput;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -66,7 +66,7 @@ class WorkFollowsChangesTest {
     }
 
     @Test
-    void anUpdateStopsAtAFeedThatDoesNotReadItsColumn() {
+    void anUpdateStopsAtAInputThatDoesNotReadItsColumn() {
         load(FACTS, sums(3, stored(FACTS), column(1), column(0)));
 
         assertThat(entriesTouchedBy(row(FACTS, 5, 7, -1)))
@@ -139,7 +139,7 @@ class WorkFollowsChangesTest {
                 kind,
                 List.of(new SortKey(column(1), true, false)),
                 OptionalLong.of(3),
-                List.of(new Feed(flow(stored(FACTS), columns(1, 2)), List.of(), OptionalInt.empty())),
+                List.of(new StoreInput(flow(stored(FACTS), columns(1, 2)), List.of(), OptionalInt.empty())),
                 Optional.empty());
         load(FACTS, top);
 

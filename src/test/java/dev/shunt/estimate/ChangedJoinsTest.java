@@ -2,7 +2,7 @@ package dev.shunt.estimate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.Estimate;
+import dev.shunt.change.Estimate;
 import dev.shunt.dataflow.Store;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.planner.Plan;
@@ -53,7 +53,7 @@ class ChangedJoinsTest {
         rig.close();
     }
 
-    /** A ranking has no spool in which a row that is taken back too early could meet its return. */
+    /** A ranking has no spool in which a row that is retracted too early could meet its return. */
     @Test
     void noRowIsTakenBackForWantOfAMatchThatIsStillToCome() {
         String ranking = GRAPH.formatted("")

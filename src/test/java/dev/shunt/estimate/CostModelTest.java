@@ -3,8 +3,8 @@ package dev.shunt.estimate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.shunt.admin.Budget;
-import dev.shunt.admin.Estimate;
+import dev.shunt.change.Budget;
+import dev.shunt.change.Estimate;
 import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;

@@ -2,7 +2,7 @@ package dev.shunt.estimate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.Estimate;
+import dev.shunt.change.Estimate;
 import dev.shunt.planner.Plan;
 import java.util.List;
 import java.util.Map;

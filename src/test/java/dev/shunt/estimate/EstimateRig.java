@@ -1,8 +1,8 @@
 package dev.shunt.estimate;
 
-import dev.shunt.admin.Budget;
-import dev.shunt.admin.Estimate;
-import dev.shunt.admin.PlanOptions;
+import dev.shunt.change.Budget;
+import dev.shunt.change.Estimate;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.RowChange;

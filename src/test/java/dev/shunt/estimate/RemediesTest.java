@@ -2,8 +2,8 @@ package dev.shunt.estimate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.Budget;
-import dev.shunt.admin.Units;
+import dev.shunt.change.Budget;
+import dev.shunt.change.Units;
 import dev.shunt.estimate.Observations.Traffic;
 import dev.shunt.planner.Plan;
 import java.util.List;

@@ -1,11 +1,13 @@
 package dev.shunt.estimate;
+import dev.shunt.change.TableWork;
+import dev.shunt.change.Phase;
+import dev.shunt.change.MigrationReport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import dev.shunt.admin.Estimate;
+import dev.shunt.change.Estimate;
 import dev.shunt.admin.Json;
-import dev.shunt.admin.Protocol;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,47 +19,47 @@ class SpeedTest {
 
     @Test
     void aSlowClusterIsLearntAndTheDoubtShrinks() {
-        Speed speed = Speed.learntFrom(Collections.nCopies(5, migration(Protocol.Phase.DONE, 40, ROWS)));
+        Speed speed = Speed.learntFrom(Collections.nCopies(5, migration(Phase.DONE, 40, ROWS)));
         assertThat(speed.stepsPerSecond()).isCloseTo(STEPS / 40, withinPercentage(10));
         assertThat(speed.doubt()).isLessThan(Speed.FIRST_GUESS.doubt());
     }
 
     @Test
     void onlyTheFirstWorkIsCold() {
-        Speed warm = Speed.learntFrom(List.of(migration(Protocol.Phase.DONE, 10, ROWS)));
+        Speed warm = Speed.learntFrom(List.of(migration(Phase.DONE, 10, ROWS)));
         assertThat(Speed.learntFrom(List.of()).warmUpSeconds(10)).isPositive();
         assertThat(warm.warmUpSeconds(10)).isZero();
     }
 
     @Test
     void aMiscountDoesNotPassForSlowness() {
-        Speed speed = Speed.learntFrom(Collections.nCopies(5, migration(Protocol.Phase.DONE, 40, 4 * ROWS)));
+        Speed speed = Speed.learntFrom(Collections.nCopies(5, migration(Phase.DONE, 40, 4 * ROWS)));
         assertThat(speed.stepsPerSecond()).isCloseTo(Speed.FIRST_GUESS.stepsPerSecond(), withinPercentage(10));
     }
 
     @Test
     void diskThatWasUndercountedWidensLaterBounds() {
-        assertThat(Speed.learntFrom(List.of(migration(Protocol.Phase.DONE, 10, ROWS)))
+        assertThat(Speed.learntFrom(List.of(migration(Phase.DONE, 10, ROWS)))
                         .diskDoubt())
                 .isEqualTo(Speed.FIRST_GUESS.diskDoubt());
-        assertThat(Speed.learntFrom(List.of(migration(Protocol.Phase.DONE, 10, 4 * ROWS)))
+        assertThat(Speed.learntFrom(List.of(migration(Phase.DONE, 10, 4 * ROWS)))
                         .diskDoubt())
                 .isEqualTo(8);
     }
 
     @Test
     void aCancelledMigrationTeachesNothing() {
-        assertThat(Speed.learntFrom(List.of(migration(Protocol.Phase.ROLLED_BACK, 1, ROWS))))
+        assertThat(Speed.learntFrom(List.of(migration(Phase.ROLLED_BACK, 1, ROWS))))
                 .isEqualTo(Speed.learntFrom(List.of()));
     }
 
     @Test
     void aMigrationBeyondItsBoundSaysThatItIsLate() {
-        assertThat(Json.write(migration(Protocol.Phase.FILLING, 59, ROWS))).contains("\"late\":false");
-        assertThat(Json.write(migration(Protocol.Phase.FILLING, 61, ROWS))).contains("\"late\":true");
+        assertThat(Json.write(migration(Phase.FILLING, 59, ROWS))).contains("\"late\":false");
+        assertThat(Json.write(migration(Phase.FILLING, 61, ROWS))).contains("\"late\":true");
     }
 
-    private static Protocol.MigrationReport migration(Protocol.Phase phase, int seconds, long rowsDone) {
+    private static MigrationReport migration(Phase phase, int seconds, long rowsDone) {
         var estimate = new Estimate(
                 10,
                 60,
@@ -68,13 +70,13 @@ class SpeedTest {
                 Estimate.Upkeep.NONE,
                 new Estimate.Basis(STEPS, 1, 0, COUNTED_BYTES),
                 List.of());
-        return new Protocol.MigrationReport(
+        return new MigrationReport(
                 1,
                 "ann",
                 phase,
                 "",
                 List.of(),
-                List.of(new Protocol.TableWork("v", rowsDone, rowsDone)),
+                List.of(new TableWork("v", rowsDone, rowsDone)),
                 List.of(),
                 estimate,
                 0,

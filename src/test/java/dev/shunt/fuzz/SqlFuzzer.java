@@ -2,7 +2,7 @@ package dev.shunt.fuzz;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.shunt.admin.PlanOptions;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.pgwire.ServerRig;
 import dev.shunt.planner.GraphVersion;

@@ -10,14 +10,14 @@ import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.load.Courier;
-import dev.shunt.load.Depot;
+import dev.shunt.load.LoadUploader;
+import dev.shunt.load.LoadFiles;
 import dev.shunt.load.Upload;
 import dev.shunt.loop.EventLoop;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.EpochId;
-import dev.shunt.protocol.Layout;
+import dev.shunt.protocol.VersionLayout;
 import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.FindFrontier;
@@ -27,7 +27,7 @@ import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
-import dev.shunt.transport.Codec;
+import dev.shunt.codec.Codec;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.Transport;
 import dev.shunt.value.ByteReader;
@@ -60,19 +60,19 @@ public final class EventDrivenGateway implements Worker.Readers {
     private final Transport transport;
     private final CoordinatorLink coordinator;
     private final Pins pins = new Pins();
-    private final Map<ToCoordinator.FetchLayout, Layout> layouts = new HashMap<>();
+    private final Map<ToCoordinator.FetchLayout, VersionLayout> layouts = new HashMap<>();
     private final SortedSet<Long> open = new TreeSet<>();
     private final SortedSet<Long> openLoads = new TreeSet<>();
-    private final Courier courier;
-    private Layout lastLayout = Layout.NONE;
+    private final LoadUploader uploader;
+    private VersionLayout lastLayout = VersionLayout.NONE;
     private long lastSequence;
 
-    public EventDrivenGateway(long incarnation, EventLoop loop, Transport transport, Depot depot) {
+    public EventDrivenGateway(long incarnation, EventLoop loop, Transport transport, LoadFiles loadFiles) {
         this.incarnation = incarnation;
         this.loop = loop;
         this.transport = transport;
         coordinator = new CoordinatorLink(transport);
-        courier = new Courier(loop, depot, request -> coordinator.call(ToCoordinator.ROUTES, request));
+        uploader = new LoadUploader(loop, loadFiles, request -> coordinator.call(ToCoordinator.ROUTES, request));
     }
 
     @Override
@@ -93,7 +93,7 @@ public final class EventDrivenGateway implements Worker.Readers {
 
     /** The load is open until {@code work} ends. */
     public <R> CompletableFuture<R> withLoad(long sliceBytes, Function<Upload, CompletableFuture<R>> work) {
-        return Upload.open(courier, sliceBytes).thenCompose(upload -> {
+        return Upload.open(uploader, sliceBytes).thenCompose(upload -> {
             openLoads.add(upload.number());
             return work.apply(upload).whenComplete((_, _) -> openLoads.remove(upload.number()));
         });
@@ -183,14 +183,14 @@ public final class EventDrivenGateway implements Worker.Readers {
                 });
     }
 
-    private CompletableFuture<Layout> layout(ToCoordinator.FetchLayout version) {
+    private CompletableFuture<VersionLayout> layout(ToCoordinator.FetchLayout version) {
         if (layouts.containsKey(version)) {
             return CompletableFuture.completedFuture(layouts.get(version));
         }
-        Layout known = lastLayout;
+        VersionLayout known = lastLayout;
         return ask(ToCoordinator.LAYOUT, new ToCoordinator.UpdateLayout(known.stamp(), version))
                 .thenApply(bytes -> layouts.computeIfAbsent(
-                        version, _ -> lastLayout = known.with(Codec.decodeCompressed(bytes, Layout.Edits.class))));
+                        version, _ -> lastLayout = known.with(Codec.decodeCompressed(bytes, VersionLayout.Edits.class))));
     }
 
     private <Q, R> CompletableFuture<R> ask(Endpoint<Q, R> endpoint, Q request) {

@@ -2,8 +2,8 @@ package dev.shunt.impact;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.Lineage;
-import dev.shunt.admin.PlanOptions;
+import dev.shunt.change.Lineage;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Planner;

@@ -2,17 +2,17 @@ package dev.shunt.inspect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.Inspection.Example;
-import dev.shunt.admin.Inspection.Finding;
-import dev.shunt.admin.Inspection.Request;
-import dev.shunt.admin.Inspection.Tally;
-import dev.shunt.admin.Inspection.Verdict;
-import dev.shunt.admin.PlanOptions;
+import dev.shunt.inspect.Inspection.Example;
+import dev.shunt.inspect.Inspection.Finding;
+import dev.shunt.inspect.Inspection.Request;
+import dev.shunt.inspect.Inspection.RowCounts;
+import dev.shunt.inspect.Inspection.Verdict;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.StoreInput;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
@@ -81,7 +81,7 @@ class VerifierTest {
         define("SELECT shop, sum(amount) FROM sales GROUP BY shop");
         writeUnseen(List.of(sale(7, 10, 7)));
 
-        Tally rows = verify(1).rows();
+        RowCounts rows = verify(1).rows();
 
         assertThat(rows.compared()).isEqualTo(SALES / 2);
         assertThat(rows.examples())
@@ -154,15 +154,15 @@ class VerifierTest {
         return Stores.like(
                 derived,
                 store.id(),
-                derived.feeds().stream()
-                        .map(feed -> new Feed(
+                derived.inputs().stream()
+                        .map(input -> new StoreInput(
                                 new Flow(
-                                        feed.flow().source(),
+                                        input.flow().source(),
                                         Expression.FALSE,
-                                        feed.flow().columns(),
-                                        feed.flow().copies()),
-                                feed.accumulators(),
-                                feed.fill()))
+                                        input.flow().columns(),
+                                        input.flow().copies()),
+                                input.accumulators(),
+                                input.fill()))
                         .toList(),
                 derived.forkOf());
     }

@@ -2,12 +2,12 @@ package dev.shunt.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.Estimate;
+import dev.shunt.change.Estimate;
 import dev.shunt.admin.Milestone;
-import dev.shunt.admin.PlanOptions;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.coordinator.CoordinatorService;
-import dev.shunt.database.Bookmark;
+import dev.shunt.database.SourceOffset;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.dataflow.RowChange;
@@ -23,7 +23,7 @@ import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.NodeId;
-import dev.shunt.transport.Codec;
+import dev.shunt.codec.Codec;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -100,31 +100,31 @@ class LedgerTest {
     }
 
     @Test
-    void ofTwoWritesFromTheSameBookmarkOnlyTheFirstCommitsAlsoAfterASnapshot() throws IOException {
-        write(part(1, 0, "a", moves(new Bookmark("feed", 1, "after a"))));
+    void ofTwoWritesFromTheSameSourceOffsetOnlyTheFirstCommitsAlsoAfterASnapshot() throws IOException {
+        write(part(1, 0, "a", moves(new SourceOffset("feed", 1, "after a"))));
         restart();
         for (long version : List.of(1L, 3L)) {
-            assertThat(write(part(1 + version, 0, "z", moves(new Bookmark("feed", version, "after z")))))
+            assertThat(write(part(1 + version, 0, "z", moves(new SourceOffset("feed", version, "after z")))))
                     .isEqualTo(new WriteResult.Decided(new Outcome.Conflict()));
         }
         assertThat(ledger.committed()).isEqualTo(new CommitPoint(1));
-        assertThat(ledger.bookmarks()).containsExactly(new Bookmark("feed", 1, "after a"));
+        assertThat(ledger.sourceOffsets()).containsExactly(new SourceOffset("feed", 1, "after a"));
 
-        write(part(5, 0, "b", moves(new Bookmark("feed", 2, "after b"))));
+        write(part(5, 0, "b", moves(new SourceOffset("feed", 2, "after b"))));
         assertThat(ledger.committed()).isEqualTo(new CommitPoint(2));
-        assertThat(ledger.bookmarks()).containsExactly(new Bookmark("feed", 2, "after b"));
+        assertThat(ledger.sourceOffsets()).containsExactly(new SourceOffset("feed", 2, "after b"));
     }
 
     @Test
-    void aBookmarkStaysIfItsRowsAreRefused() {
+    void aSourceOffsetStaysIfItsRowsAreRefused() {
         var stale = new WritePart.Conditions(
                 new long[] {42},
                 new long[0],
                 new long[0],
-                Optional.of(new Bookmark("feed", 1, "after a")),
+                Optional.of(new SourceOffset("feed", 1, "after a")),
                 Optional.empty());
         write(part(1, 0, "a", Optional.of(stale)));
-        assertThat(ledger.bookmarks()).isEmpty();
+        assertThat(ledger.sourceOffsets()).isEmpty();
     }
 
     @Test
@@ -375,9 +375,9 @@ class LedgerTest {
                         0));
     }
 
-    private static Optional<WritePart.Conditions> moves(Bookmark bookmark) {
+    private static Optional<WritePart.Conditions> moves(SourceOffset sourceOffset) {
         return Optional.of(new WritePart.Conditions(
-                new long[0], new long[0], new long[0], Optional.of(bookmark), Optional.empty()));
+                new long[0], new long[0], new long[0], Optional.of(sourceOffset), Optional.empty()));
     }
 
     private static Optional<WritePart.Conditions> read(String key, long point) {

@@ -8,15 +8,15 @@ import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.LoadFile;
-import dev.shunt.protocol.Manifest;
+import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
 import dev.shunt.topology.ShardId;
-import dev.shunt.topology.Standing;
-import dev.shunt.transport.Codec;
+import dev.shunt.topology.MembershipState;
+import dev.shunt.codec.Codec;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -33,7 +33,7 @@ class LoadsTest {
                             .mapToObj(node -> new Peer(new NodeId(node), "host-" + node, "address", 1 + node))
                             .toList(),
                     1)
-            .with(LEAVING, Standing.DRAINING);
+            .with(LEAVING, MembershipState.DRAINING);
 
     private final Ledger ledger = LedgerTest.newLedger();
     private long sequence;
@@ -56,7 +56,7 @@ class LoadsTest {
         apply(new Step.Reshape(DRAINING));
         assertThat(commitLoad(ONE_HOLDER_LEAVING)).isInstanceOf(Outcome.Committed.class);
 
-        assertThat(apply(new Step.Reshape(DRAINING.with(LEAVING, Standing.REMOVED)))
+        assertThat(apply(new Step.Reshape(DRAINING.with(LEAVING, MembershipState.REMOVED)))
                         .applied())
                 .isFalse();
     }
@@ -65,7 +65,7 @@ class LoadsTest {
     void aLoadThatNeedsARemovedNodesCopyDoesNotCommit() {
         apply(new Step.OpenLoad(1));
         apply(new Step.Reshape(DRAINING));
-        apply(new Step.Reshape(DRAINING.with(LEAVING, Standing.REMOVED)));
+        apply(new Step.Reshape(DRAINING.with(LEAVING, MembershipState.REMOVED)));
 
         assertThat(commitLoad(ONE_HOLDER_LEAVING)).isEqualTo(new Outcome.LoadLost());
     }
@@ -101,7 +101,7 @@ class LoadsTest {
                 .mapToObj(number -> List.of(
                         new LoadFile(new LoadFile.Name(1, number), 100, 1_000, 0, List.of(new ShardId(0)), holders)))
                 .toList();
-        var manifest = Optional.of(new Manifest(1, List.of(TABLE), slices));
+        var manifest = Optional.of(new LoadManifest(1, List.of(TABLE), slices));
         return commit(
                 ChangeBlock.EMPTY,
                 new WritePart.Conditions(new long[0], new long[0], new long[0], Optional.empty(), manifest));

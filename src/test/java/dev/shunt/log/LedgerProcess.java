@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * A seat in a process of its own, which writes for as long as it leads and prints what is acknowledged. An entry's number
+ * A voter in a process of its own, which writes for as long as it leads and prints what is acknowledged. An entry's number
  * is its term and then a count, so every ledger must be in ascending order. It ends when its input does.
  */
 final class LedgerProcess {
@@ -35,14 +35,14 @@ final class LedgerProcess {
                 .mapToObj(i -> new Peer(new NodeId(i - 3), "host", Switchboard.ADDRESS, Integer.parseInt(arguments[i])))
                 .toList();
         var self = new NodeId(Integer.parseInt(arguments[0]));
-        var seats = new TreeSet<>(peers.stream().map(Peer::id).toList());
+        var voters = new TreeSet<>(peers.stream().map(Peer::id).toList());
         var transport = new NettyTransport(self, peers, Switchboard.BIND_ADDRESS, new UUID(1, 1));
         var ledger = new Ledger();
         var log = new RatisLog(
                 Path.of(arguments[1]),
                 transport,
                 peers,
-                seats,
+                voters,
                 Boolean.parseBoolean(arguments[2]),
                 ledger,
                 BUDGET_BYTES);
@@ -71,7 +71,7 @@ final class LedgerProcess {
                                 .formatted(
                                         Ledger.placeIn(reply),
                                         number,
-                                        log.seatsCaughtUp().size())));
+                                        log.votersCaughtUp().size())));
             }
         }
     }

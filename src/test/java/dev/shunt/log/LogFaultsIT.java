@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Strikes real processes under load with each fault in turn, and checks every ledger after each. For a longer run, set
- * the properties {@code rounds}, {@code seed}, {@code seats} and {@code pauseMillis}.
+ * the properties {@code rounds}, {@code seed}, {@code voters} and {@code pauseMillis}.
  */
 @Tag("long") // RatisLogTest and PromisesIT strike the log too.
 class LogFaultsIT {

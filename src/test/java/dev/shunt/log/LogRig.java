@@ -31,20 +31,20 @@ final class LogRig implements AutoCloseable {
     final Queue<Throwable> halts = new ConcurrentLinkedQueue<>();
     private final Path folder;
     private final List<Peer> peers;
-    private final SortedSet<NodeId> firstSeats;
+    private final SortedSet<NodeId> firstVoters;
     private final Map<Integer, Running> running = new TreeMap<>();
     private final Map<Integer, Long> acknowledged = new TreeMap<>();
     private long nextNumber;
-    volatile boolean losesMovesOfSeats;
+    volatile boolean losesMovesOfVoters;
 
     private record Running(NettyTransport transport, RatisLog log, Ledger ledger) {}
 
-    /** Starts a new cluster, whose seats are the first nodes. */
-    LogRig(Path folder, int nodes, int seats) {
+    /** Starts a new cluster, whose voters are the first nodes. */
+    LogRig(Path folder, int nodes, int voters) {
         this.folder = folder;
         peers = Switchboard.freePeers(nodes);
         network = new Switchboard(peers);
-        firstSeats = nodes(IntStream.range(0, seats).toArray());
+        firstVoters = nodes(IntStream.range(0, voters).toArray());
         IntStream.range(0, nodes).forEach(node -> start(node, true));
     }
 
@@ -82,9 +82,9 @@ final class LogRig implements AutoCloseable {
         var ledger = new Ledger();
         var log = new RatisLog(
                 diskOf(node),
-                new HeldSeating(transport, () -> losesMovesOfSeats),
+                new HeldVoterSet(transport, () -> losesMovesOfVoters),
                 named,
-                firstSeats,
+                firstVoters,
                 firstStart,
                 ledger,
                 BUDGET_BYTES);
@@ -132,14 +132,14 @@ final class LogRig implements AutoCloseable {
         IntStream.range(0, 8).forEach(_ -> write(30, 10_000));
     }
 
-    /** Waits until these are the seats, each may vote, and each holds every acknowledged entry in its place. */
-    void assertHealthy(int... seats) {
-        eventually(() -> assertThat(log(leader()).seatsCaughtUp()).isEqualTo(nodes(seats)));
-        for (int seat : seats) {
+    /** Waits until these are the voters, each may vote, and each holds every acknowledged entry in its place. */
+    void assertHealthy(int... voters) {
+        eventually(() -> assertThat(log(leader()).votersCaughtUp()).isEqualTo(nodes(voters)));
+        for (int voter : voters) {
             eventually(() -> {
-                List<Long> numbers = ledger(seat).numbers();
+                List<Long> numbers = ledger(voter).numbers();
                 acknowledged.forEach((place, number) -> assertThat(place < numbers.size() ? numbers.get(place) : null)
-                        .as("place %d on node %d", place, seat)
+                        .as("place %d on node %d", place, voter)
                         .isEqualTo(number));
             });
         }

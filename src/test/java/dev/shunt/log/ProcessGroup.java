@@ -18,7 +18,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
-/** Seats that are each a {@link LedgerProcess}, and the record of what they acknowledged. */
+/** Voters that are each a {@link LedgerProcess}, and the record of what they acknowledged. */
 final class ProcessGroup implements AutoCloseable {
     final Switchboard network;
     private final Path folder;
@@ -30,11 +30,11 @@ final class ProcessGroup implements AutoCloseable {
     private final AtomicLong acknowledgedWhileHealthy = new AtomicLong();
     private volatile int leader;
 
-    ProcessGroup(Path folder, int seats) throws IOException {
+    ProcessGroup(Path folder, int voters) throws IOException {
         this.folder = folder;
-        peers = Switchboard.freePeers(seats);
+        peers = Switchboard.freePeers(voters);
         network = new Switchboard(peers);
-        processes = new Process[seats];
+        processes = new Process[voters];
         for (int node : nodes()) {
             start(node, true);
         }
@@ -77,7 +77,7 @@ final class ProcessGroup implements AutoCloseable {
         eventually(() -> assertThat(acknowledged.size()).isGreaterThan(before + 100));
     }
 
-    /** Waits until every seat has caught up, and then checks every ledger against all that was acknowledged. */
+    /** Waits until every voter has caught up, and then checks every ledger against all that was acknowledged. */
     void assertNothingLost() {
         awaitWrites();
         long before = acknowledgedWhileHealthy.get();

@@ -22,7 +22,7 @@ class RatisLogTest {
     Path folder;
 
     @Test
-    void aSoleSeatKeepsItsEntriesAndTrimsItsLog() throws IOException {
+    void aSoleVoterKeepsItsEntriesAndTrimsItsLog() throws IOException {
         try (var rig = new LogRig(folder, 1, 1)) {
             rig.writeLittle();
             rig.stop(0);
@@ -60,7 +60,7 @@ class RatisLogTest {
             int first = rig.leader();
             rig.stop(first);
             rig.writePastSnapshots();
-            assertThat(rig.log(rig.leader()).seatsCaughtUp()).doesNotContain(new NodeId(first));
+            assertThat(rig.log(rig.leader()).votersCaughtUp()).doesNotContain(new NodeId(first));
 
             rig.start(first);
             rig.writeLittle();
@@ -90,7 +90,7 @@ class RatisLogTest {
     }
 
     @Test
-    void seatsMoveAndAFormerSeatDoesNotDisturb() throws Exception {
+    void votersMoveAndAFormerVoterDoesNotDisturb() throws Exception {
         try (var rig = new LogRig(folder, 5, 3)) {
             rig.writePastSnapshots();
             rig.assertHealthy(0, 1, 2);
@@ -100,35 +100,35 @@ class RatisLogTest {
             int dead = (leader + 2) % 3;
             rig.stop(dead);
 
-            rig.log(leader).reseat(nodes(leader, stays, 3)).join();
+            rig.log(leader).changeVoters(nodes(leader, stays, 3)).join();
             rig.start(dead);
-            eventually(() -> assertThat(rig.log(dead).seats()).isEqualTo(nodes(leader, stays, 3)));
+            eventually(() -> assertThat(rig.log(dead).voters()).isEqualTo(nodes(leader, stays, 3)));
             rig.writeLittle();
             assertThat(rig.ledger(dead).everLed()).isFalse();
             assertThat(runsRatis(stays)).isTrue();
             eventually(() -> assertThat(runsRatis(dead)).isFalse());
 
-            rig.log(leader).reseat(nodes(stays, dead, 3)).join();
+            rig.log(leader).changeVoters(nodes(stays, dead, 3)).join();
             eventually(() -> assertThat(rig.ledger(leader).leads()).isFalse());
             rig.writeLittle();
             rig.assertHealthy(stays, dead, 3);
-            eventually(() -> assertThat(rig.log(4).seats()).isEqualTo(nodes(stays, dead, 3)));
+            eventually(() -> assertThat(rig.log(4).voters()).isEqualTo(nodes(stays, dead, 3)));
 
-            rig.log(rig.leader()).reseat(nodes(0, 1, 2, 3, 4)).join();
+            rig.log(rig.leader()).changeVoters(nodes(0, 1, 2, 3, 4)).join();
             rig.assertHealthy(0, 1, 2, 3, 4);
         }
     }
 
     /** Such a follower gets the entry that begins the move, but seldom the one that ends it. */
     @Test
-    void followersThatLoseTheirSeatsWhileTheyRunDoNotHalt() throws Exception {
+    void followersThatLoseTheirVotersWhileTheyRunDoNotHalt() throws Exception {
         try (var rig = new LogRig(folder, 5, 5)) {
             rig.writeLittle();
             rig.assertHealthy(0, 1, 2, 3, 4);
             int leader = rig.leader();
 
             rig.log(leader)
-                    .reseat(nodes(leader, (leader + 1) % 5, (leader + 2) % 5))
+                    .changeVoters(nodes(leader, (leader + 1) % 5, (leader + 2) % 5))
                     .join();
             // Cut off, they cannot learn how it ended before their Ratis servers time out.
             rig.network.isolate(new NodeId((leader + 3) % 5));
@@ -141,19 +141,19 @@ class RatisLogTest {
         }
     }
 
-    /** The founder then needs the votes of nodes whose logs do not say that they have seats. */
+    /** The founder then needs the votes of nodes whose logs do not say that they are voters. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aMoveFromOneSeatToThreeOutlivesACrashJustAfterItWasLogged(boolean allCrash) throws Exception {
+    void aMoveFromOneVoterToThreeOutlivesACrashJustAfterItWasLogged(boolean allCrash) throws Exception {
         try (var rig = new LogRig(folder, 3, 1)) {
             rig.writeLittle();
-            rig.losesMovesOfSeats = true;
-            var _ = rig.log(0).reseat(nodes(0, 1, 2));
-            eventually(() -> assertThat(rig.log(0).seats()).hasSize(3));
+            rig.losesMovesOfVoters = true;
+            var _ = rig.log(0).changeVoters(nodes(0, 1, 2));
+            eventually(() -> assertThat(rig.log(0).voters()).hasSize(3));
             Thread.sleep(300);
             int[] crashed = allCrash ? new int[] {0, 1, 2} : new int[] {0};
             rig.stop(crashed);
-            rig.losesMovesOfSeats = false;
+            rig.losesMovesOfVoters = false;
 
             rig.start(crashed);
             rig.writeLittle();
@@ -179,16 +179,16 @@ class RatisLogTest {
     }
 
     @Test
-    void theOnlySeatThatCanWinStandsAgainAfterItCouldNotWriteItsBallot() throws Exception {
+    void theOnlyVoterThatCanWinStandsAgainAfterItCouldNotWriteItsVote() throws Exception {
         try (var rig = new LogRig(folder, 3, 3)) {
             rig.writeLittle();
             rig.assertHealthy(0, 1, 2);
             int leader = rig.leader();
             rig.network.isolate(new NodeId((leader + 2) % 3));
             rig.writeLittle();
-            Path ballot = Disks.files(rig.diskOf((leader + 1) % 3), "raft-meta").getFirst();
+            Path persistedVote = Disks.files(rig.diskOf((leader + 1) % 3), "raft-meta").getFirst();
             Path obstacle = Files.createDirectories(
-                    ballot.resolveSibling("raft-meta.tmp").resolve("in the way"));
+                    persistedVote.resolveSibling("raft-meta.tmp").resolve("in the way"));
             rig.stop(leader);
             rig.network.heal();
             Thread.sleep(4_000);

@@ -20,7 +20,7 @@ class SuspectDiskTest {
     Path oldCopy;
 
     @Test
-    void anOldDiskAndAStaleSeatDoNotServeWithoutTheWriteThatBothLack() throws Exception {
+    void anOldDiskAndAStaleVoterDoNotServeWithoutTheWriteThatBothLack() throws Exception {
         try (var rig = new LogRig(folder, 3, 3)) {
             rig.writeLittle();
             rig.assertHealthy(0, 1, 2);
@@ -42,7 +42,7 @@ class SuspectDiskTest {
     }
 
     @Test
-    void anOldDiskThatHasHeardOfTheWriteDoesNotVoteForASeatThatLacksIt() throws Exception {
+    void anOldDiskThatHasHeardOfTheWriteDoesNotVoteForAVoterThatLacksIt() throws Exception {
         try (var rig = new LogRig(folder, 3, 3)) {
             rig.writeLittle();
             rig.assertHealthy(0, 1, 2);
@@ -55,7 +55,7 @@ class SuspectDiskTest {
             rig.stop(a, b);
             Disks.copy(oldCopy, rig.diskOf(b));
 
-            // A cannot hear C, so it only reports. B hears both and takes its seat, and C, never restarted, stands.
+            // A cannot hear C, so it only reports. B hears both and takes its vote, and C, never restarted, stands.
             rig.network.heal(new NodeId(b), new NodeId(c));
             rig.network.heal(new NodeId(c), new NodeId(b));
             rig.start(a, b);
@@ -128,7 +128,7 @@ class SuspectDiskTest {
     }
 
     @Test
-    void aSoleSeatSurvivesATornEntryAndADamagedSnapshotButServesNothingAfterALoss() throws Exception {
+    void aSoleVoterSurvivesATornEntryAndADamagedSnapshotButServesNothingAfterALoss() throws Exception {
         try (var rig = new LogRig(folder, 1, 1)) {
             rig.writePastSnapshots();
             rig.writeLittle();
@@ -147,11 +147,11 @@ class SuspectDiskTest {
     }
 
     @Test
-    void aDiskFromWhenThereWasOneSeatDoesNotLeadAlone() throws Exception {
+    void aDiskFromWhenThereWasOneVoterDoesNotLeadAlone() throws Exception {
         try (var rig = new LogRig(folder, 3, 1)) {
             rig.writeLittle();
             Disks.copy(rig.diskOf(0), oldCopy);
-            rig.log(0).reseat(nodes(0, 1, 2)).join();
+            rig.log(0).changeVoters(nodes(0, 1, 2)).join();
             rig.writeLittle();
             rig.assertHealthy(0, 1, 2);
 
@@ -169,7 +169,7 @@ class SuspectDiskTest {
     }
 
     @Test
-    void aDiskFromWhenThereWasOneSeatWaitsForTheOtherNodes() throws Exception {
+    void aDiskFromWhenThereWasOneVoterWaitsForTheOtherNodes() throws Exception {
         try (var rig = new LogRig(folder, 3, 1)) {
             growThenRestoreTheFounder(rig);
             rig.stop(1, 2);
@@ -201,16 +201,16 @@ class SuspectDiskTest {
     }
 
     @Test
-    void seatsWhoseBallotsMetAFullDiskAreNotTakenForDamaged() throws IOException {
+    void votersWhoseVotesMetAFullDiskAreNotTakenForDamaged() throws IOException {
         try (var rig = new LogRig(folder, 3, 3)) {
             rig.writeLittle();
             rig.assertHealthy(0, 1, 2);
             rig.stop(0, 1, 2);
             for (int node = 1; node <= 2; node++) {
                 // This is what Ratis leaves.
-                Path ballot = Disks.files(rig.diskOf(node), "raft-meta").getFirst();
-                Files.delete(ballot);
-                Files.createFile(ballot);
+                Path persistedVote = Disks.files(rig.diskOf(node), "raft-meta").getFirst();
+                Files.delete(persistedVote);
+                Files.createFile(persistedVote);
             }
 
             rig.start(0, 1, 2);
@@ -222,7 +222,7 @@ class SuspectDiskTest {
     private void growThenRestoreTheFounder(LogRig rig) throws IOException {
         rig.writeLittle();
         Disks.copy(rig.diskOf(0), oldCopy);
-        rig.log(0).reseat(nodes(0, 1, 2)).join();
+        rig.log(0).changeVoters(nodes(0, 1, 2)).join();
         rig.writeLittle();
         rig.assertHealthy(0, 1, 2);
         rig.stop(0);

@@ -9,7 +9,7 @@ import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
 import dev.shunt.node.NodeFolder;
 import dev.shunt.testing.LocalCluster;
-import dev.shunt.topology.Standing;
+import dev.shunt.topology.MembershipState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -80,14 +80,14 @@ class MembershipIT {
             // The coordinator waits a minute for it to come back.
             Thread.sleep(Duration.ofSeconds(55));
             eventually(() -> assertThat(status(cluster).nodes()).allSatisfy(node -> {
-                assertThat(node.seat()).isEqualTo(node.node() != gone);
+                assertThat(node.voter()).isEqualTo(node.node() != gone);
                 assertThat(node.replicas()).isEqualTo(node.node() == gone ? 0 : SHARDS);
                 assertThat(node.replicasBehind()).isZero();
             }));
             assertThat(status(cluster).healthy()).isFalse();
             drain(cluster, gone);
 
-            // Two of the three first seats are then dead, and this works only if the copies and the seat are real.
+            // Two of the three first voters are then dead, and this works only if the copies and the voter are real.
             int second = gone == 0 ? 1 : 0;
             int survivor = 3;
             awaitHealthy(cluster, 3, 3);
@@ -124,7 +124,7 @@ class MembershipIT {
                 eventually(() -> assertThat(status(cluster).nodes().getLast())
                         .matches(joiner -> joiner.up() && joiner.replicas() == SHARDS && joiner.replicasBehind() == 0));
                 traffic.awaitProgress();
-                assertThat(status(cluster).nodes().getLast().standing()).isEqualTo(Standing.JOINING);
+                assertThat(status(cluster).nodes().getLast().membershipState()).isEqualTo(MembershipState.JOINING);
                 restartFounderAsTold(cluster, told);
 
                 eventually(() -> assertThat(status(cluster)).matches(Status::healthy));
@@ -165,21 +165,21 @@ class MembershipIT {
         LocalCluster.Result result = cluster.shunt("drain", Integer.toString(node));
         assertThat(result.exit()).as(result.err()).isZero();
         assertThat(status(cluster).nodes().get(node))
-                .extracting(NodeStatus::standing, NodeStatus::seat, NodeStatus::shardsLed, NodeStatus::replicas)
-                .containsExactly(Standing.REMOVED, false, 0, 0);
+                .extracting(NodeStatus::membershipState, NodeStatus::voter, NodeStatus::shardsLed, NodeStatus::replicas)
+                .containsExactly(MembershipState.REMOVED, false, 0, 0);
         // It said that this is safe now.
         if (isRunning(cluster, node)) {
             ProcessHandle.of(cluster.pid(node)).ifPresent(ProcessHandle::destroyForcibly);
         }
     }
 
-    private static Status awaitHealthy(LocalCluster cluster, int members, int seats) {
+    private static Status awaitHealthy(LocalCluster cluster, int members, int voters) {
         eventually(() -> assertThat(status(cluster)).matches(Status::healthy));
         Status status = status(cluster);
         assertThat(status.nodes())
-                .filteredOn(node -> node.standing() == Standing.MEMBER)
+                .filteredOn(node -> node.membershipState() == MembershipState.MEMBER)
                 .hasSize(members);
-        assertThat(status.nodes()).filteredOn(NodeStatus::seat).hasSize(seats);
+        assertThat(status.nodes()).filteredOn(NodeStatus::voter).hasSize(voters);
         assertThat(status.nodes().stream().mapToInt(NodeStatus::replicas).sum()).isEqualTo(3 * SHARDS);
         return status;
     }

@@ -1,8 +1,9 @@
 package dev.shunt.membership;
+import dev.shunt.change.Phase;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.PlanOptions;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.admin.Protocol;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.client.AdminClient;
@@ -146,7 +147,7 @@ final class Traffic implements AutoCloseable {
                 assertThat(reply.problem()).isEmpty();
                 assertThat(client.follow(reply.migration().orElseThrow(), _ -> {})
                                 .phase())
-                        .isEqualTo(Protocol.Phase.DONE);
+                        .isEqualTo(Phase.DONE);
             }
             liveDivisor.set(divisor);
         }

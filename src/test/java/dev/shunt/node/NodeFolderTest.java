@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunt.testing.Shapes;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
-import dev.shunt.topology.Standing;
+import dev.shunt.topology.MembershipState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,7 +16,7 @@ class NodeFolderTest {
     @Test
     void givesBackTheShapeThatWasSavedOrNoneIfAnyByteIsDamaged(@TempDir Path path) throws IOException {
         var folder = new NodeFolder(path);
-        ClusterShape shape = Shapes.withJoiner(Shapes.onHosts("abc"), 'd').with(new NodeId(1), Standing.REMOVED);
+        ClusterShape shape = Shapes.withJoiner(Shapes.onHosts("abc"), 'd').with(new NodeId(1), MembershipState.REMOVED);
         assertThat(folder.shape()).isEmpty();
         folder.save(shape);
         assertThat(folder.shape()).contains(shape);

@@ -12,7 +12,7 @@ import dev.shunt.pgwire.message.MessageMemory;
 import dev.shunt.security.Role;
 import dev.shunt.security.UserChange;
 import dev.shunt.security.Users;
-import dev.shunt.security.scram.Verifier;
+import dev.shunt.security.scram.ScramVerifier;
 import dev.shunt.security.tls.Credentials;
 import dev.shunt.security.tls.CredentialsFolder;
 import java.io.ByteArrayInputStream;
@@ -30,7 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Who gets in, and what a client cannot make the server hold. */
 class GuardedServerTest {
     private static final Users WITH_ANA = Users.AT_FIRST.after(new UserChange(
-            UserChange.Kind.CREATE, "ana", Optional.of(Role.READ), Optional.of(Verifier.of("pässword"))));
+            UserChange.Kind.CREATE, "ana", Optional.of(Role.READ), Optional.of(ScramVerifier.of("pässword"))));
     private static final String AS_ANA = "user=ana&password=p%C3%A4ssword";
 
     @Test

@@ -7,7 +7,7 @@ import dev.shunt.pgwire.format.WireType;
 import dev.shunt.security.Logins;
 import dev.shunt.security.UserChange;
 import dev.shunt.security.Users;
-import dev.shunt.security.scram.Verifier;
+import dev.shunt.security.scram.ScramVerifier;
 import dev.shunt.session.FakeDatabase;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -27,7 +27,7 @@ import java.util.Optional;
 public final class WireFuzzer {
     private static final int VERSION = 3 << 16;
     private static final Users USERS = Users.AT_FIRST.after(
-            new UserChange(UserChange.Kind.CREATE, "ana", Optional.empty(), Optional.of(Verifier.of("secret"))));
+            new UserChange(UserChange.Kind.CREATE, "ana", Optional.empty(), Optional.of(ScramVerifier.of("secret"))));
     private static final byte[] GREETING = RawClient.framed(VERSION, "user", "shunt", "statement_timeout", "1s", "");
     private static final short NONE = 0;
     private static final short ONE = 1;
@@ -39,7 +39,7 @@ public final class WireFuzzer {
         var database = new FakeDatabase(ServerRig.TABLES);
         var logins = new Logins(_ -> USERS, Optional.empty());
         try {
-            new Reception(database, logins, Optional.empty(), new Roster(1)).serve(socket);
+            new Reception(database, logins, Optional.empty(), new OpenConnections(1)).serve(socket);
         } catch (IOException | UncheckedIOException _) {
             // The input has ended.
         }

@@ -3,9 +3,9 @@ package dev.shunt.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shunt.admin.ChangeClass;
-import dev.shunt.admin.PlanOptions;
-import dev.shunt.admin.TableChange;
+import dev.shunt.change.ChangeClass;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.change.TableChange;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.planner.PlannerRig.Write;
 import dev.shunt.testing.Postgres;

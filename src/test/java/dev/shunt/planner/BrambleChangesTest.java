@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.shunt.admin.ChangeClass;
-import dev.shunt.admin.TableChange;
-import dev.shunt.admin.TableChange.Action;
+import dev.shunt.change.ChangeClass;
+import dev.shunt.change.TableChange;
+import dev.shunt.change.TableChange.Action;
 import dev.shunt.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;

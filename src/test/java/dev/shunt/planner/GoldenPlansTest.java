@@ -3,7 +3,7 @@ package dev.shunt.planner;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.TableChange;
+import dev.shunt.change.TableChange;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.planner.wiring.Part;
 import java.io.IOException;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.shunt.admin.ChangeClass;
-import dev.shunt.admin.PlanOptions;
-import dev.shunt.admin.TableChange;
-import dev.shunt.admin.TableChange.Action;
+import dev.shunt.change.ChangeClass;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.change.TableChange;
+import dev.shunt.change.TableChange.Action;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -175,19 +175,19 @@ class LarkspurChangesTest {
         assertThat(rebuild.tables())
                 .anyMatch(table -> table.changeClass() == ChangeClass.REBUILD)
                 .noneMatch(table -> table.changeClass() == ChangeClass.GREEN);
-        assertThat(feeds(rebuild)).isLessThan(feeds(green));
+        assertThat(inputs(rebuild)).isLessThan(inputs(green));
         Map<StoreId, Store> meanwhile = rebuild.transition().storesById();
         assertThat(Upkeep.readBy(live.next().catalog().relations().get("tax_ledger_monthly"))
                         .map(meanwhile::get)
                         .filter(Store.Groups.class::isInstance))
                 .as("the old ledger")
                 .isNotEmpty()
-                .allMatch(store -> Upkeep.feedsOf(store).isEmpty());
+                .allMatch(store -> Upkeep.inputsOf(store).isEmpty());
     }
 
-    private static int feeds(Plan plan) {
+    private static int inputs(Plan plan) {
         return plan.transition().stores().stream()
-                .mapToInt(store -> Upkeep.feedsOf(store).size())
+                .mapToInt(store -> Upkeep.inputsOf(store).size())
                 .sum();
     }
 
@@ -207,9 +207,9 @@ class LarkspurChangesTest {
             assertThat(outcome.rowsScannedByFill()).hasSize(1);
             assertThat(plan.transition().stores().stream()
                             .flatMap(store ->
-                                    store instanceof Store.Derived derived ? derived.feeds().stream() : Stream.empty())
-                            .filter(feed -> feed.fill().isPresent())
-                            .flatMap(feed -> Lifting.storesOf(feed.flow()).stream()))
+                                    store instanceof Store.Derived derived ? derived.inputs().stream() : Stream.empty())
+                            .filter(input -> input.fill().isPresent())
+                            .flatMap(input -> Lifting.storesOf(input.flow()).stream()))
                     .isNotEmpty()
                     .doesNotContain(scans.id());
         }

@@ -3,8 +3,8 @@ package dev.shunt.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shunt.admin.ChangeClass;
-import dev.shunt.admin.TableChange;
+import dev.shunt.change.ChangeClass;
+import dev.shunt.change.TableChange;
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.planner.PlannerRig.Write;

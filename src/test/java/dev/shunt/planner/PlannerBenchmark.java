@@ -1,7 +1,7 @@
 package dev.shunt.planner;
 
 import dev.shunt.algebra.SourceFile;
-import dev.shunt.transport.Codec;
+import dev.shunt.codec.Codec;
 import dev.shunt.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;

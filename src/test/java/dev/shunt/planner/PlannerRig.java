@@ -2,7 +2,7 @@ package dev.shunt.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.PlanOptions;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
@@ -19,7 +19,7 @@ import dev.shunt.sql.StatementBinder;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.testing.MemorySnapshot;
 import dev.shunt.testing.Postgres;
-import dev.shunt.transport.Codec;
+import dev.shunt.codec.Codec;
 import dev.shunt.value.ValueText;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
-import dev.shunt.admin.ChangeClass;
-import dev.shunt.admin.PlanOptions;
-import dev.shunt.admin.TableChange;
+import dev.shunt.change.ChangeClass;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.change.TableChange;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
-import dev.shunt.transport.Codec;
+import dev.shunt.codec.Codec;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -86,7 +86,7 @@ class PlannerTest {
 
         Store.Derived fork = (Store.Derived) plan.transition().stores().getLast();
         assertThat(fork.forkOf()).isPresent();
-        assertThat(fork.feeds()).anyMatch(feed -> feed.fill().isPresent());
+        assertThat(fork.inputs()).anyMatch(input -> input.fill().isPresent());
     }
 
     @Test
@@ -97,8 +97,8 @@ class PlannerTest {
 
         assertThat(plan.next().dataflow().stores().stream()
                         .filter(Store.Derived.class::isInstance)
-                        .flatMap(store -> ((Store.Derived) store).feeds().stream())
-                        .map(feed -> feed.flow().source())
+                        .flatMap(store -> ((Store.Derived) store).inputs().stream())
+                        .map(input -> input.flow().source())
                         .filter(Source.Joined.class::isInstance))
                 .hasSize(2)
                 .allMatch(join -> ((Source.Joined) join).keyWidth() == 1);
@@ -144,8 +144,8 @@ class PlannerTest {
 
         assertThat(plan.transition().stores().stream()
                         .filter(Store.Derived.class::isInstance)
-                        .flatMap(store -> ((Store.Derived) store).feeds().stream())
-                        .filter(feed -> feed.fill().isPresent()))
+                        .flatMap(store -> ((Store.Derived) store).inputs().stream())
+                        .filter(input -> input.fill().isPresent()))
                 .hasSize(1);
     }
 

@@ -2,10 +2,10 @@ package dev.shunt.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.Budget;
-import dev.shunt.admin.ChangeClass;
-import dev.shunt.admin.PlanOptions;
-import dev.shunt.admin.TableChange;
+import dev.shunt.change.Budget;
+import dev.shunt.change.ChangeClass;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.change.TableChange;
 import dev.shunt.algebra.SourceFile;
 import java.util.List;
 import java.util.Optional;

@@ -2,8 +2,8 @@ package dev.shunt.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.ChangeClass;
-import dev.shunt.admin.TableChange;
+import dev.shunt.change.ChangeClass;
+import dev.shunt.change.TableChange;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.testing.Postgres;
 import java.io.IOException;

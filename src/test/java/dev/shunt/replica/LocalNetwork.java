@@ -1,7 +1,7 @@
 package dev.shunt.replica;
 
 import dev.shunt.topology.NodeId;
-import dev.shunt.transport.Codec;
+import dev.shunt.codec.Codec;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.Transport;
 import java.io.IOException;

@@ -1,4 +1,5 @@
 package dev.shunt.security;
+import dev.shunt.change.MigrationReport;
 
 import static dev.shunt.pgwire.ServerRig.outcome;
 import static dev.shunt.pgwire.ServerRig.rows;
@@ -8,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.Json;
 import dev.shunt.admin.Protocol;
-import dev.shunt.security.scram.Verifier;
+import dev.shunt.security.scram.ScramVerifier;
 import dev.shunt.security.tls.CredentialsFolder;
 import dev.shunt.testing.LocalCluster.Result;
 import dev.shunt.testing.Postgres;
@@ -97,7 +98,7 @@ class SecurityIT {
         Path passwords = Files.writeString(folder.resolve("pgpass"), "*:*:shunt:read_user:" + SECRET + "\n");
         Result history = shunt("read_user", Map.of("PGPASSFILE", passwords.toString()), "history", "--json");
         assertThat(Json.read(history.out(), Protocol.History.class).migrations())
-                .extracting(Protocol.MigrationReport::author)
+                .extracting(MigrationReport::author)
                 .containsExactly("migrate_user");
     }
 
@@ -140,7 +141,7 @@ class SecurityIT {
         try (Connection ben = cluster.connect(0, "ben", "first")) {
             assertThat(outcome(ben, "ALTER USER ben ROLE admin")).isEqualTo("42501");
             assertThat(outcome(ben, "ALTER USER shunt PASSWORD 'mine'")).isEqualTo("42501");
-            var forged = new Protocol.OwnPassword("shunt", Verifier.of("mine"));
+            var forged = new Protocol.OwnPassword("shunt", ScramVerifier.of("mine"));
             Postgres.execute(ben, "CALL shunt.change_own_password('" + Json.write(forged) + "')");
             assertThat(outcome(() -> cluster.connect(0, "shunt", "mine"))).isEqualTo("28P01");
             Postgres.execute(ben, "ALTER USER ben PASSWORD '" + SECRET + "'");

@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.security.UserChange.Kind;
-import dev.shunt.security.scram.Verifier;
+import dev.shunt.security.scram.ScramVerifier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class UsersTest {
-    private static final Verifier FIRST = Verifier.of("first");
+    private static final ScramVerifier FIRST = ScramVerifier.of("first");
     private static final UserChange CREATE_ANA = create("ana");
     private static final Users WITH_ANA = Users.AT_FIRST.after(CREATE_ANA);
 
@@ -42,7 +42,7 @@ class UsersTest {
         assertThat(logIn(before, "ana", "first")).isEmpty();
         assertThat(logIn(before, "nobody", "first")).isEmpty();
 
-        Users changed = WITH_ANA.after(UserChange.ofPassword("shunt", Verifier.of("second")));
+        Users changed = WITH_ANA.after(UserChange.ofPassword("shunt", ScramVerifier.of("second")));
         var after = new Logins(_ -> changed, Optional.of(FIRST));
         assertThat(logIn(after, "shunt", "first")).isEmpty();
         assertThat(logIn(after, "shunt", "second")).isPresent();
@@ -68,13 +68,13 @@ class UsersTest {
 
     @Test
     void aVerifierCanBeGivenInPlaceOfAPasswordAndIsNeverPrinted() {
-        assertThat(Verifier.of(FIRST.text()).matches("first")).isTrue();
+        assertThat(ScramVerifier.of(FIRST.text()).matches("first")).isTrue();
         assertThat(CREATE_ANA.toString())
                 .doesNotContain(CREATE_ANA.verifier().orElseThrow().storedKey());
     }
 
     private static UserChange create(String name) {
-        return new UserChange(Kind.CREATE, name, Optional.empty(), Optional.of(Verifier.of("secret")));
+        return new UserChange(Kind.CREATE, name, Optional.empty(), Optional.of(ScramVerifier.of("secret")));
     }
 
     private static Optional<Login> logIn(Logins logins, String name, String password) {

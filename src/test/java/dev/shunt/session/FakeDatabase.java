@@ -3,7 +3,7 @@ package dev.shunt.session;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
-import dev.shunt.database.Bookmark;
+import dev.shunt.database.SourceOffset;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
 import dev.shunt.database.Freeze;
@@ -51,7 +51,7 @@ public final class FakeDatabase implements Database {
 
     private record Row(RowChange change, long writtenAt) {}
 
-    private final Map<String, Bookmark> bookmarks = new HashMap<>();
+    private final Map<String, SourceOffset> sourceOffsets = new HashMap<>();
     private final AtomicInteger openSnapshots = new AtomicInteger();
     private final AtomicInteger openLoads = new AtomicInteger();
     private final AtomicInteger snapshotsTaken = new AtomicInteger();
@@ -106,12 +106,12 @@ public final class FakeDatabase implements Database {
         return lastWrite;
     }
 
-    public synchronized List<Bookmark> bookmarks() {
-        return List.copyOf(bookmarks.values());
+    public synchronized List<SourceOffset> sourceOffsets() {
+        return List.copyOf(sourceOffsets.values());
     }
 
-    private long versionOf(String bookmark) {
-        return bookmarks.containsKey(bookmark) ? bookmarks.get(bookmark).version() : 0;
+    private long versionOf(String sourceOffset) {
+        return sourceOffsets.containsKey(sourceOffset) ? sourceOffsets.get(sourceOffset).version() : 0;
     }
 
     public int openSnapshots() {
@@ -154,7 +154,7 @@ public final class FakeDatabase implements Database {
         if (!catalog.tables().values().containsAll(write.tables())) {
             return new Outcome.StaleCatalog();
         }
-        if (write.bookmark()
+        if (write.sourceOffset()
                 .filter(next -> next.version() != versionOf(next.name()) + 1)
                 .isPresent()) {
             return new Outcome.Conflict();
@@ -171,7 +171,7 @@ public final class FakeDatabase implements Database {
         for (RowChange change : write.changes()) {
             committed.put(new Key(change.table(), ByteBuffer.wrap(change.key())), new Row(change, position));
         }
-        write.bookmark().ifPresent(next -> bookmarks.put(next.name(), next));
+        write.sourceOffset().ifPresent(next -> sourceOffsets.put(next.name(), next));
         return new Outcome.Committed(new CommitPoint(position));
     }
 

@@ -2,8 +2,8 @@ package dev.shunt.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.ChangeClass;
-import dev.shunt.admin.TableChange;
+import dev.shunt.change.ChangeClass;
+import dev.shunt.change.TableChange;
 import dev.shunt.dataflow.Store;
 import dev.shunt.planner.Plan;
 import dev.shunt.simulation.model.Definition;

@@ -2,8 +2,8 @@ package dev.shunt.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.Protocol.MigrationReport;
-import dev.shunt.admin.Protocol.Phase;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
 import dev.shunt.loop.Futures;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.protocol.LoadFile;
-import dev.shunt.protocol.Manifest;
+import dev.shunt.protocol.LoadManifest;
 import dev.shunt.topology.NodeId;
 import dev.shunt.value.SqlException;
 import java.util.List;
@@ -37,7 +37,7 @@ class LoadCopiesTest {
 
     @Test
     void aLoadThatOnlyOneNodeCanFlushFails() {
-        CompletableFuture<Manifest> load = cluster.member(new NodeId(0))
+        CompletableFuture<LoadManifest> load = cluster.member(new NodeId(0))
                 .client()
                 .gateway()
                 .withLoad(1_000, upload -> {
@@ -51,7 +51,7 @@ class LoadCopiesTest {
         assertThat(failureOf(load)).hasMessageContaining("disk is full");
     }
 
-    private CompletableFuture<Manifest> loadAndLose(int copies) {
+    private CompletableFuture<LoadManifest> loadAndLose(int copies) {
         return cluster.member(new NodeId(0)).client().gateway().withLoad(1_000, upload -> {
             upload.add(RowChange.delete(TABLE, new byte[] {1}));
             return upload.sendSlice().thenCompose(_ -> {
@@ -63,7 +63,7 @@ class LoadCopiesTest {
         });
     }
 
-    private Throwable failureOf(CompletableFuture<Manifest> load) {
+    private Throwable failureOf(CompletableFuture<LoadManifest> load) {
         return rehearsal.await(load.handle((_, failure) -> failure));
     }
 }

@@ -1,6 +1,6 @@
 package dev.shunt.simulation;
 
-import dev.shunt.admin.Protocol.Phase;
+import dev.shunt.change.Phase;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Step;
 import dev.shunt.protocol.ToWorker;

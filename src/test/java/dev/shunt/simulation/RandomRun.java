@@ -2,8 +2,8 @@ package dev.shunt.simulation;
 
 import static java.time.Duration.ofSeconds;
 
-import dev.shunt.admin.PlanOptions;
-import dev.shunt.admin.Protocol.MigrationReport;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.change.MigrationReport;
 import dev.shunt.loop.Futures;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /** One seed's run: writes, reads and migrations through a storm, and then a calm. */
 final class RandomRun {
-    /** Longer than the coordinator waits before it makes a node's replicas and seat again elsewhere. */
+    /** Longer than the coordinator waits before it makes a node's replicas and voter again elsewhere. */
     private static final Duration LONG_ABSENCE = ofSeconds(70);
 
     private final World world;

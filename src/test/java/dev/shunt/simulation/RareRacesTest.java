@@ -4,7 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.Protocol.Phase;
+import dev.shunt.change.Phase;
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.ledger.Placement;
 import dev.shunt.loop.Futures;

@@ -3,7 +3,7 @@ package dev.shunt.simulation;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.Protocol.MigrationReport;
+import dev.shunt.change.MigrationReport;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Migration;

@@ -6,7 +6,7 @@ import static java.time.Duration.ofSeconds;
 import dev.shunt.coordinator.CoordinatorService;
 import dev.shunt.gateway.EventDrivenGateway;
 import dev.shunt.ledger.ClusterState;
-import dev.shunt.load.Depot;
+import dev.shunt.load.LoadFiles;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.audit.Audits;
 import dev.shunt.simulation.client.Client;
@@ -15,7 +15,7 @@ import dev.shunt.simulation.client.Rows;
 import dev.shunt.simulation.client.Traffic;
 import dev.shunt.simulation.disk.SimulatedDisk;
 import dev.shunt.simulation.disk.SimulatedReplicas;
-import dev.shunt.simulation.disk.SimulatedShelf;
+import dev.shunt.simulation.disk.SimulatedLoadDisk;
 import dev.shunt.simulation.log.LogGroup;
 import dev.shunt.simulation.network.Network;
 import dev.shunt.simulation.world.NodeProcess;
@@ -25,7 +25,7 @@ import dev.shunt.simulation.world.Weather;
 import dev.shunt.simulation.world.World;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
-import dev.shunt.topology.Standing;
+import dev.shunt.topology.MembershipState;
 import dev.shunt.transport.Transport;
 import dev.shunt.worker.Worker;
 import java.util.List;
@@ -72,7 +72,7 @@ final class SimulatedCluster implements Observer {
         this.world = world;
         this.setup = setup;
         network = new Network(world, () -> weather);
-        log = new LogGroup(world, network, () -> weather, setup.shape().firstSeats());
+        log = new LogGroup(world, network, () -> weather, setup.shape().firstVoters());
         audits = Audits.watching(world, setup.shape());
         rows = new Rows(world, setup.orders());
         traffic = new Traffic(world, rows, setup.longestThought());
@@ -96,7 +96,7 @@ final class SimulatedCluster implements Observer {
                 world.after(world.upTo(ofSeconds(2)), () -> revive(node));
             }
         }
-        for (NodeId node : shape().nodes(Standing.REMOVED)) {
+        for (NodeId node : shape().nodes(MembershipState.REMOVED)) {
             world.count("node: removed", node);
             world.after(world.upTo(ofSeconds(1)), () -> crash(node));
         }
@@ -167,11 +167,11 @@ final class SimulatedCluster implements Observer {
         Executor background = process.newPool(ofMillis(10));
         var replicas = new SimulatedReplicas(
                 world, () -> weather, process.newThread(), transport, disk(node), setup.hardware());
-        var depot =
-                new Depot(transport, new SimulatedShelf(world, () -> weather, disk(node), log::witness), background);
-        var gateway = new EventDrivenGateway(process.incarnation(), process.newThread(), transport, depot);
+        var loadFiles =
+                new LoadFiles(transport, new SimulatedLoadDisk(world, () -> weather, disk(node), log::witness), background);
+        var gateway = new EventDrivenGateway(process.incarnation(), process.newThread(), transport, loadFiles);
         var threads = new Worker.Threads(process.newThread(), process.newPool(setup.slowestTask()), background);
-        new Worker(process.incarnation(), threads, transport, replicas, depot, gateway).start();
+        new Worker(process.incarnation(), threads, transport, replicas, loadFiles, gateway).start();
 
         SimulatedThread coordinatorThread = process.newThread();
         var coordinator = new CoordinatorService(coordinatorThread);

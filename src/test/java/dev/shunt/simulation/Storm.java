@@ -9,7 +9,7 @@ import dev.shunt.simulation.disk.SimulatedDisk;
 import dev.shunt.simulation.world.Weather;
 import dev.shunt.simulation.world.World;
 import dev.shunt.topology.NodeId;
-import dev.shunt.topology.Standing;
+import dev.shunt.topology.MembershipState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -194,7 +194,7 @@ final class Storm {
     private boolean takeLoss() {
         KeptFiles files = cluster.log.witness().keptFiles();
         ClusterState state = cluster.state();
-        if (cluster.shape().nodes(Standing.MEMBER).size() == 1
+        if (cluster.shape().nodes(MembershipState.MEMBER).size() == 1
                 || state.checkpoint().id().generation() <= generationOfLastLoss
                 || files.firstNeeded().keySet().stream().anyMatch(load -> load <= newestLoadAtLastLoss)) {
             return false;

@@ -3,7 +3,7 @@ package dev.shunt.sql;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.PlanOptions;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;

@@ -1,4 +1,5 @@
 package dev.shunt.testing;
+import dev.shunt.change.MigrationReport;
 
 import dev.shunt.admin.Json;
 import dev.shunt.admin.Protocol;
@@ -116,10 +117,10 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Makes these definitions the whole graph, and fails the test if that does not work. */
-    public Protocol.MigrationReport apply(String definitions, String... flags) {
+    public MigrationReport apply(String definitions, String... flags) {
         var command = new ArrayList<>(List.of("apply", graph(definitions).toString(), "--yes", "--json"));
         command.addAll(List.of(flags));
-        return Json.read(require(shunt(command.toArray(String[]::new))), Protocol.MigrationReport.class);
+        return Json.read(require(shunt(command.toArray(String[]::new))), MigrationReport.class);
     }
 
     public Protocol.Status status() {

@@ -108,14 +108,14 @@ class MutualTlsTest {
     }
 
     private boolean isGreeted(SocketFactory sockets) throws IOException {
-        var outbox = new Outbox();
+        var outbox = new SendQueue();
         outbox.add(Message.control(Message.Kind.HELLO, new Hello(CLUSTER, A, B).toBytes()), new CompletableFuture<>());
         ByteBuf hello = Unpooled.buffer(outbox.nextBatchBytes());
         outbox.moveTo(hello);
         try (Socket socket = sockets.createSocket("127.0.0.1", peers.get(1).transportPort())) {
             try {
                 socket.getOutputStream().write(ByteBufUtil.getBytes(hello));
-                return socket.getInputStream().readNBytes(Outbox.HEADER_BYTES).length == Outbox.HEADER_BYTES;
+                return socket.getInputStream().readNBytes(SendQueue.HEADER_BYTES).length == SendQueue.HEADER_BYTES;
             } catch (IOException _) {
                 return false;
             }

@@ -1,4 +1,5 @@
 package dev.shunt.transport;
+import dev.shunt.codec.Codec;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -7,9 +8,9 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.fuzz.Allocation;
 import dev.shunt.fuzz.Specimens;
 import dev.shunt.ledger.Entry;
-import dev.shunt.log.raft.Wire;
+import dev.shunt.log.raft.LogMessages;
 import dev.shunt.protocol.ChangeBlock;
-import dev.shunt.protocol.Layout;
+import dev.shunt.protocol.VersionLayout;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
@@ -48,15 +49,15 @@ public final class NodeFuzzer {
     private static final Map<String, Consumer<byte[]>> PACKED = Map.of(
             "frames", NodeFuzzer::receive,
             "changes", bytes -> new ChangeBlock(bytes, 1).forEach(change -> RowCodec.decode(change.row())),
-            "exchange", dev.shunt.engine.exchange.Message::decode);
+            "exchange", dev.shunt.engine.exchange.ExchangeMessage::decode);
 
     private static final Map<String, Class<?>> BODIES = Stream.concat(
-                    Stream.of(ToWorker.class, ToCoordinator.class, Wire.class)
+                    Stream.of(ToWorker.class, ToCoordinator.class, LogMessages.class)
                             .flatMap(holder -> Arrays.stream(holder.getFields()))
                             .filter(field -> field.getType() == Endpoint.class)
                             .map(NodeFuzzer::endpointIn)
                             .flatMap(endpoint -> Stream.<Class<?>>of(endpoint.request(), endpoint.reply())),
-                    Stream.of(Entry.class, Layout.Edits.class, Failure.class))
+                    Stream.of(Entry.class, VersionLayout.Edits.class, Failure.class))
             .filter(type -> type != Void.class && type != byte[].class)
             .collect(Collectors.toMap(Class::getSimpleName, type -> type, (first, _) -> first, TreeMap::new));
 
@@ -104,7 +105,7 @@ public final class NodeFuzzer {
     }
 
     private static byte[] conversation() {
-        var outbox = new Outbox();
+        var outbox = new SendQueue();
         Stream.of(
                         Message.control(Message.Kind.HELLO, new Hello(CLUSTER, new NodeId(1), SELF).toBytes()),
                         Message.PING,

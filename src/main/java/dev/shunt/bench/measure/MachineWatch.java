@@ -37,7 +37,7 @@ public final class MachineWatch implements AutoCloseable {
     }
 
     /** The peaks so far, with the cores that were used in the window between two readings. */
-    public Optional<Report.Usage> usage(CpuSeconds before, CpuSeconds after, Window window) throws IOException {
+    public Optional<Report.Usage> usage(CpuSeconds before, CpuSeconds after, TimeSpan window) throws IOException {
         if (processes.isEmpty()) {
             return Optional.empty();
         }

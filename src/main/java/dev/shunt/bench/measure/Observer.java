@@ -52,7 +52,7 @@ public final class Observer {
     public void awaitAllWrites() throws InterruptedException {
         long start = System.nanoTime();
         while (writes.unseen() > 0) {
-            if (Window.since(start).seconds() > LONGEST_LAG.toSeconds()) {
+            if (TimeSpan.since(start).seconds() > LONGEST_LAG.toSeconds()) {
                 findings.wrong(writes.unseen() + " acknowledged transactions never became readable");
                 return;
             }
@@ -60,7 +60,7 @@ public final class Observer {
         }
     }
 
-    public Report.Phase phase(Window window) {
+    public Report.Phase phase(TimeSpan window) {
         return new Report.Phase(
                 window.seconds(),
                 writes.changesPerSecond(window),
@@ -82,14 +82,14 @@ public final class Observer {
     }
 
     /** The driver keeps the statement prepared on the server, and has fetched every row when it returns. */
-    private static Window read(Connection connection, String sql, List<String> parameters) throws SQLException {
+    private static TimeSpan read(Connection connection, String sql, List<String> parameters) throws SQLException {
         try (PreparedStatement statement = connection.prepareStatement(sql)) {
             for (int i = 0; i < parameters.size(); i++) {
                 statement.setObject(i + 1, parameters.get(i), Types.OTHER);
             }
             long start = System.nanoTime();
             statement.execute();
-            return Window.since(start);
+            return TimeSpan.since(start);
         }
     }
 }

@@ -6,14 +6,14 @@ import java.util.List;
 
 /** Waits, each kept whole so that percentiles are exact. */
 final class Samples {
-    private final List<Window> waits = new ArrayList<>();
+    private final List<TimeSpan> waits = new ArrayList<>();
 
-    synchronized void add(Window wait) {
+    synchronized void add(TimeSpan wait) {
         waits.add(wait);
     }
 
     /** A wait counts wherever it began, however late it ended. */
-    synchronized Latency within(Window window) {
+    synchronized Latency within(TimeSpan window) {
         double[] millis = waits.stream()
                 .filter(wait -> window.contains(wait.startNanos()))
                 .mapToDouble(wait -> 1000 * wait.seconds())

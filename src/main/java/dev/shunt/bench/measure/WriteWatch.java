@@ -28,7 +28,7 @@ final class WriteWatch {
     synchronized void acknowledged(Commit commit) {
         commits.add(commit);
         unseen.add(commit);
-        acknowledgements.add(new Window(commit.sentNanos(), commit.acknowledgedNanos()));
+        acknowledgements.add(new TimeSpan(commit.sentNanos(), commit.acknowledgedNanos()));
     }
 
     /** For a connection that never writes, since one that does is always shown its own commits. */
@@ -47,7 +47,7 @@ final class WriteWatch {
         return unseen.size();
     }
 
-    synchronized double changesPerSecond(Window window) {
+    synchronized double changesPerSecond(TimeSpan window) {
         return commits.stream()
                         .filter(commit -> window.contains(commit.acknowledgedNanos()))
                         .mapToDouble(Commit::changes)
@@ -63,7 +63,7 @@ final class WriteWatch {
         for (var waiting = unseen.iterator(); waiting.hasNext(); ) {
             Commit commit = waiting.next();
             if (commit.number() <= progress.getOrDefault(commit.writer(), -1L)) {
-                lags.add(Window.since(commit.acknowledgedNanos()));
+                lags.add(TimeSpan.since(commit.acknowledgedNanos()));
                 waiting.remove();
             }
         }

@@ -13,7 +13,7 @@ import java.util.Properties;
 import java.util.ServiceLoader;
 
 /** DuckDB in this process's memory, from a driver that the user names. Nothing in it is durable. */
-public final class DuckDbPeer implements Peer {
+public final class DuckDbPeer implements PeerDatabase {
     private static final String URL = "jdbc:duckdb:memory:bench";
     private static final int THREADS = 8;
 

@@ -8,7 +8,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 
 /** A new schema of unlogged tables. */
-public final class PostgresPeer implements Peer {
+public final class PostgresPeer implements PeerDatabase {
     private final String url;
     private final String schema = "shunt_bench_" + Long.toHexString(System.nanoTime());
 

@@ -4,7 +4,7 @@ import dev.shunt.algebra.Graph;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.ViewDefinition;
-import dev.shunt.bench.measure.Window;
+import dev.shunt.bench.measure.TimeSpan;
 import dev.shunt.bench.report.Report.Times;
 import dev.shunt.sql.GraphReader;
 import dev.shunt.workload.Loader;
@@ -24,11 +24,11 @@ public final class Recomputer {
     private static final Pattern UP_TO_NAME = Pattern.compile("(?is)^.*?\\bCREATE\\s+MATERIALIZED\\s+VIEW\\s+");
     private static final int LOADERS = 8;
 
-    private final Peer peer;
+    private final PeerDatabase peer;
     private final Workload workload;
     private final GraphReader reader = new GraphReader();
 
-    public Recomputer(Peer peer, Workload workload) {
+    public Recomputer(PeerDatabase peer, Workload workload) {
         this.peer = peer;
         this.workload = workload;
     }
@@ -80,7 +80,7 @@ public final class Recomputer {
         for (int i = 0; i < seconds.length; i++) {
             long start = System.nanoTime();
             recompute(statement, views);
-            seconds[i] = Window.since(start).seconds();
+            seconds[i] = TimeSpan.since(start).seconds();
         }
         Arrays.sort(seconds);
         return seconds[seconds.length / 2];

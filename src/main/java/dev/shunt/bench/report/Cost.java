@@ -1,7 +1,7 @@
 package dev.shunt.bench.report;
 
-import dev.shunt.admin.Estimate;
-import dev.shunt.admin.Protocol.MigrationReport;
+import dev.shunt.change.Estimate;
+import dev.shunt.change.MigrationReport;
 import java.util.Optional;
 
 /**

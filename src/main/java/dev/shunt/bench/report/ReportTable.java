@@ -1,6 +1,6 @@
 package dev.shunt.bench.report;
 
-import dev.shunt.admin.Units;
+import dev.shunt.change.Units;
 import dev.shunt.bench.report.Report.Latency;
 import dev.shunt.bench.report.Report.Phase;
 import dev.shunt.bench.report.Report.Times;

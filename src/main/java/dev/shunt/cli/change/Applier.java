@@ -1,6 +1,6 @@
 package dev.shunt.cli.change;
 
-import dev.shunt.admin.Budget;
+import dev.shunt.change.Budget;
 import dev.shunt.admin.Expectation;
 import dev.shunt.admin.Protocol;
 import dev.shunt.algebra.SourceFile;

@@ -1,6 +1,6 @@
 package dev.shunt.cli.change;
 
-import dev.shunt.admin.Budget;
+import dev.shunt.change.Budget;
 import java.util.Optional;
 import picocli.CommandLine.Option;
 

@@ -1,7 +1,8 @@
 package dev.shunt.cli.change;
+import dev.shunt.change.Phase;
 
 import dev.shunt.admin.Protocol;
-import dev.shunt.admin.Protocol.MigrationReport;
+import dev.shunt.change.MigrationReport;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.cli.common.Exit;
 import dev.shunt.cli.show.Reports;
@@ -26,7 +27,7 @@ public final class CancelCommand implements Callable<Integer> {
                 return Exit.DONE;
             }
             MigrationReport outcome = client.cancel(running.get().id());
-            if (outcome.phase() != Protocol.Phase.ROLLED_BACK) {
+            if (outcome.phase() != Phase.ROLLED_BACK) {
                 return cluster.fail(new Protocol.Problem(
                         Protocol.Problem.Kind.REFUSED,
                         "Migration " + outcome.id() + " has already been swapped in. To go back, run shunt revert."));

@@ -1,12 +1,12 @@
 package dev.shunt.cli.change;
 
-import dev.shunt.admin.PlanOptions;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.admin.Protocol.Explanation;
 import dev.shunt.admin.Protocol.PlanReply;
 import dev.shunt.admin.Protocol.PlanRequest;
 import dev.shunt.admin.Protocol.Problem;
 import dev.shunt.algebra.SourceFile;
-import dev.shunt.impact.Comparison;
+import dev.shunt.impact.GraphComparison;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
@@ -45,7 +45,7 @@ final class OfflinePlanner {
                             plan.untouchedOf(live),
                             0,
                             Optional.empty()),
-                    Optional.of(Comparison.of(live, plan)),
+                    Optional.of(GraphComparison.of(live, plan)),
                     Optional.empty());
         } catch (SqlException | Refusal failure) {
             return Explanation.withoutPlan(PlanReply.of(problemOf(failure), live.number()));

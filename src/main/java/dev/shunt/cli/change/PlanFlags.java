@@ -1,9 +1,9 @@
 package dev.shunt.cli.change;
 
-import dev.shunt.admin.Budget;
-import dev.shunt.admin.PlanOptions;
+import dev.shunt.change.Budget;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.admin.Protocol;
-import dev.shunt.admin.Units;
+import dev.shunt.change.Units;
 import dev.shunt.algebra.SourceFile;
 import java.util.List;
 import java.util.Optional;

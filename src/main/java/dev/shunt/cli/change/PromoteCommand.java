@@ -1,7 +1,8 @@
 package dev.shunt.cli.change;
+import dev.shunt.change.Phase;
 
 import dev.shunt.admin.Protocol;
-import dev.shunt.admin.Protocol.MigrationReport;
+import dev.shunt.change.MigrationReport;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.cli.common.Exit;
 import dev.shunt.cli.show.Reports;
@@ -40,7 +41,7 @@ public final class PromoteCommand implements Callable<Integer> {
             }
             MigrationReport outcome = reply.migration().orElseThrow();
             cluster.result(outcome, () -> Reports.migration(outcome));
-            return outcome.phase() == Protocol.Phase.DONE ? Exit.DONE : Exit.ROLLED_BACK;
+            return outcome.phase() == Phase.DONE ? Exit.DONE : Exit.ROLLED_BACK;
         }
     }
 }

@@ -10,7 +10,7 @@ import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
-import dev.shunt.admin.Budget;
+import dev.shunt.change.Budget;
 import dev.shunt.admin.Protocol;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.client.AdminClient;

@@ -1,8 +1,8 @@
 package dev.shunt.cli.look;
 
-import dev.shunt.admin.Inspection;
-import dev.shunt.admin.Inspection.Finding;
-import dev.shunt.admin.Inspection.Verdict;
+import dev.shunt.inspect.Inspection;
+import dev.shunt.inspect.Inspection.Finding;
+import dev.shunt.inspect.Inspection.Verdict;
 import dev.shunt.admin.Protocol;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.cli.common.Exit;

@@ -1,13 +1,13 @@
 package dev.shunt.cli.look;
 
-import dev.shunt.admin.Inspection;
-import dev.shunt.admin.Inspection.Finding;
-import dev.shunt.admin.Inspection.Request;
-import dev.shunt.admin.Inspection.Tally;
-import dev.shunt.admin.Inspection.Verdict;
+import dev.shunt.inspect.Inspection;
+import dev.shunt.inspect.Inspection.Finding;
+import dev.shunt.inspect.Inspection.Request;
+import dev.shunt.inspect.Inspection.RowCounts;
+import dev.shunt.inspect.Inspection.Verdict;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.Inspections;
-import dev.shunt.sql.bind.Spelling;
+import dev.shunt.sql.bind.Suggestions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -47,7 +47,7 @@ final class InspectionOptions {
         for (String name : names) {
             if (!views.contains(name)) {
                 throw new IllegalArgumentException(
-                        "view \"%s\" does not exist%s".formatted(name, Spelling.hint(name, views)));
+                        "view \"%s\" does not exist%s".formatted(name, Suggestions.hint(name, views)));
             }
         }
     }
@@ -73,7 +73,7 @@ final class InspectionOptions {
 
     /** {@code counts} takes the rows that only the first side has, those that only the second has, and those of the first. */
     static String describe(Finding finding, String counts) {
-        Tally rows = finding.rows();
+        RowCounts rows = finding.rows();
         var summary = new StringJoiner("; ", finding.name() + ": ", ".");
         if (rows.share() > 0) {
             summary.add(String.format(Locale.ROOT, counts, rows.onlyInFirst(), rows.onlyInSecond(), rows.compared())
@@ -89,7 +89,7 @@ final class InspectionOptions {
         return findings.stream().filter(finding -> finding.verdict() == verdict).count();
     }
 
-    private static String table(Tally rows) {
+    private static String table(RowCounts rows) {
         var lines = new ArrayList<List<String>>();
         lines.add(Stream.concat(Stream.of(""), rows.columns().stream()).toList());
         for (Inspection.Example example : rows.examples()) {

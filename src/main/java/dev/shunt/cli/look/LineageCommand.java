@@ -1,10 +1,10 @@
 package dev.shunt.cli.look;
 
-import dev.shunt.admin.Lineage;
+import dev.shunt.change.Lineage;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.cli.show.LineageText;
 import dev.shunt.client.AdminClient;
-import dev.shunt.sql.bind.Spelling;
+import dev.shunt.sql.bind.Suggestions;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -25,7 +25,7 @@ public final class LineageCommand implements Runnable {
                     .filter(each -> each.name().equals(name))
                     .findFirst()
                     .orElseThrow(() -> new IllegalArgumentException("relation \"" + name + "\" does not exist"
-                            + Spelling.hint(
+                            + Suggestions.hint(
                                     name,
                                     graph.relations().stream()
                                             .map(Lineage.Relation::name)

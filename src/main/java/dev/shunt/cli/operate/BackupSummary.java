@@ -1,7 +1,7 @@
 package dev.shunt.cli.operate;
 
 import dev.shunt.admin.Backup;
-import dev.shunt.admin.Units;
+import dev.shunt.change.Units;
 import dev.shunt.backup.Manifest;
 import java.util.Collection;
 import java.util.Locale;

@@ -1,8 +1,8 @@
 package dev.shunt.cli.show;
 
-import dev.shunt.admin.Estimate;
-import dev.shunt.admin.Protocol.MigrationReport;
-import dev.shunt.admin.Protocol.Phase;
+import dev.shunt.change.Estimate;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
 import java.util.Comparator;
 import java.util.List;
 

@@ -1,6 +1,6 @@
 package dev.shunt.cli.show;
 
-import dev.shunt.admin.Lineage;
+import dev.shunt.change.Lineage;
 import java.util.List;
 import java.util.StringJoiner;
 

@@ -1,6 +1,6 @@
 package dev.shunt.cli.show;
 
-import dev.shunt.admin.ChangeClass;
+import dev.shunt.change.ChangeClass;
 import picocli.CommandLine.Help.Ansi;
 
 /** Colours, or none. Colour only repeats what the text says. */

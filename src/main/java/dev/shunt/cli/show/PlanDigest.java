@@ -1,13 +1,13 @@
 package dev.shunt.cli.show;
 
-import dev.shunt.admin.ChangeClass;
-import dev.shunt.admin.Estimate;
-import dev.shunt.admin.Impact;
+import dev.shunt.change.ChangeClass;
+import dev.shunt.change.Estimate;
+import dev.shunt.change.Impact;
 import dev.shunt.admin.Protocol.Explanation;
 import dev.shunt.admin.Protocol.PlanReply;
-import dev.shunt.admin.TableChange;
-import dev.shunt.admin.TableChange.Action;
-import dev.shunt.admin.Units;
+import dev.shunt.change.TableChange;
+import dev.shunt.change.TableChange.Action;
+import dev.shunt.change.Units;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;

@@ -1,7 +1,7 @@
 package dev.shunt.cli.show;
 
 import dev.shunt.admin.Protocol.Explanation;
-import dev.shunt.admin.TableChange.Action;
+import dev.shunt.change.TableChange.Action;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

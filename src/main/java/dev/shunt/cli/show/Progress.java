@@ -1,6 +1,6 @@
 package dev.shunt.cli.show;
 
-import dev.shunt.admin.Protocol.MigrationReport;
+import dev.shunt.change.MigrationReport;
 import dev.shunt.cli.show.Headway.Share;
 import java.io.PrintStream;
 import java.util.ArrayList;

@@ -1,14 +1,15 @@
 package dev.shunt.cli.show;
+import dev.shunt.change.TableWork;
 
-import dev.shunt.admin.Estimate;
+import dev.shunt.change.Estimate;
 import dev.shunt.admin.Protocol;
-import dev.shunt.admin.Protocol.MigrationReport;
+import dev.shunt.change.MigrationReport;
 import dev.shunt.admin.Protocol.Status;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus;
-import dev.shunt.admin.TableChange;
-import dev.shunt.admin.Units;
-import dev.shunt.topology.Standing;
+import dev.shunt.change.TableChange;
+import dev.shunt.change.Units;
+import dev.shunt.topology.MembershipState;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -71,14 +72,14 @@ public final class Reports {
                         status.publishedPoint()));
         status.migration().map(Reports::migration).ifPresent(text::add);
         status.catchingUp().map(Reports::catchingUp).ifPresent(text::add);
-        text.add("").add("node  state  standing  seat  leads  replicas  behind  address                host");
+        text.add("").add("node  state  membership  voter  leads  replicas  behind  address                host");
         status.nodes()
-                .forEach(node -> text.add("%4d  %-5s  %-8s  %-4s  %5d  %8d  %6d  %-21s  %s"
+                .forEach(node -> text.add("%4d  %-5s  %-10s  %-5s  %5d  %8d  %6d  %-21s  %s"
                         .formatted(
                                 node.node(),
-                                node.standing() == Standing.REMOVED ? "" : node.up() ? "up" : "down",
-                                Words.lower(node.standing()),
-                                node.seat() ? "yes" : "",
+                                node.membershipState() == MembershipState.REMOVED ? "" : node.up() ? "up" : "down",
+                                Words.lower(node.membershipState()),
+                                node.voter() ? "yes" : "",
                                 node.shardsLed(),
                                 node.replicas(),
                                 node.replicasBehind(),
@@ -130,9 +131,9 @@ public final class Reports {
         Estimate estimate = report.estimate();
         return Words.format(
                 "\n  %,d rows read, %,d written, %s of disk. Estimated: %.1f s, %,d read, %,d written, up to %s.",
-                report.work().stream().mapToLong(Protocol.TableWork::rowsRead).sum(),
+                report.work().stream().mapToLong(TableWork::rowsRead).sum(),
                 report.work().stream()
-                        .mapToLong(Protocol.TableWork::rowsWritten)
+                        .mapToLong(TableWork::rowsWritten)
                         .sum(),
                 Units.size(report.diskBytes()),
                 estimate.seconds(),

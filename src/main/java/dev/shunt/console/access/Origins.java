@@ -1,6 +1,6 @@
 package dev.shunt.console.access;
 
-import dev.shunt.console.http.Refusal;
+import dev.shunt.console.http.HttpRefusal;
 import dev.shunt.console.http.Request;
 import dev.shunt.console.http.Status;
 import java.util.regex.Pattern;
@@ -27,7 +27,7 @@ public final class Origins {
      */
     public void requireKnownHost(Request request) {
         if (!secured && !LOOPBACK.matcher(request.header("host").orElse("")).matches()) {
-            throw new Refusal(Status.FORBIDDEN, "This node answers only to localhost and 127.0.0.1.");
+            throw new HttpRefusal(Status.FORBIDDEN, "This node answers only to localhost and 127.0.0.1.");
         }
     }
 
@@ -39,14 +39,14 @@ public final class Origins {
                         .filter(site -> !site.equals("same-origin") && !site.equals("none"))
                         .isPresent();
         if (foreign) {
-            throw new Refusal(Status.FORBIDDEN, "Requests from other sites are refused.");
+            throw new HttpRefusal(Status.FORBIDDEN, "Requests from other sites are refused.");
         }
     }
 
     /** A second lock: before it sends this type to another site, a browser asks for a leave that is never given. */
     public void requireJson(Request request) {
         if (!request.header("content-type").orElse("").split(";", 2)[0].strip().equalsIgnoreCase("application/json")) {
-            throw new Refusal(Status.FORBIDDEN, "The API takes only Content-Type: application/json.");
+            throw new HttpRefusal(Status.FORBIDDEN, "The API takes only Content-Type: application/json.");
         }
     }
 }

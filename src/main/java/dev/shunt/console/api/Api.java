@@ -2,8 +2,8 @@ package dev.shunt.console.api;
 
 import dev.shunt.admin.Json;
 import dev.shunt.admin.Protocol;
-import dev.shunt.console.access.Sessions;
-import dev.shunt.console.http.Refusal;
+import dev.shunt.console.access.ConsoleSessions;
+import dev.shunt.console.http.HttpRefusal;
 import dev.shunt.console.http.Request;
 import dev.shunt.console.http.Status;
 import dev.shunt.database.Database;
@@ -26,11 +26,11 @@ public final class Api {
 
     private final NodeId self;
     private final Database database;
-    private final Sessions sessions;
+    private final ConsoleSessions sessions;
     private final Drawings drawings = new Drawings();
     private final Reverts reverts = new Reverts(AUTHOR);
 
-    public Api(NodeId self, Database database, Sessions sessions) {
+    public Api(NodeId self, Database database, ConsoleSessions sessions) {
         this.self = self;
         this.database = database;
         this.sessions = sessions;
@@ -40,7 +40,7 @@ public final class Api {
         if (name.equals("login")) {
             Password given = read(request, Password.class);
             if (given.user == null || given.password == null) {
-                throw new Refusal(Status.BAD_REQUEST, "Send a user and a password.");
+                throw new HttpRefusal(Status.BAD_REQUEST, "Send a user and a password.");
             }
             return Json.write(new Token(sessions.open(given.user, given.password, request.client())));
         }
@@ -65,14 +65,14 @@ public final class Api {
                 sessions.close(request);
                 yield Json.write(Map.of());
             }
-            default -> throw new Refusal(Status.NOT_FOUND, "There is no such call.");
+            default -> throw new HttpRefusal(Status.NOT_FOUND, "There is no such call.");
         };
     }
 
     private static <T> T read(Request request, Class<T> type) {
         T value = Json.read(request.body(), type);
         if (value == null) {
-            throw new Refusal(Status.BAD_REQUEST, "Send a JSON object.");
+            throw new HttpRefusal(Status.BAD_REQUEST, "Send a JSON object.");
         }
         return value;
     }

@@ -1,16 +1,16 @@
 package dev.shunt.console.api;
 
-import dev.shunt.admin.Budget;
+import dev.shunt.change.Budget;
 import dev.shunt.admin.Expectation;
 import dev.shunt.admin.Json;
-import dev.shunt.admin.PlanOptions;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.admin.Protocol;
 import dev.shunt.admin.Protocol.ApplyReply;
 import dev.shunt.admin.Protocol.ApplyRequest;
 import dev.shunt.admin.Protocol.Explanation;
 import dev.shunt.admin.Protocol.PlanRequest;
 import dev.shunt.algebra.SourceFile;
-import dev.shunt.console.http.Refusal;
+import dev.shunt.console.http.HttpRefusal;
 import dev.shunt.console.http.Status;
 import dev.shunt.database.Database;
 import java.time.Duration;
@@ -43,7 +43,7 @@ final class Reverts {
     Offer plan(Database cluster) {
         List<SourceFile> prior = Json.read(cluster.administer(Protocol.PRIOR, "{}"), Protocol.Sources.class)
                 .files()
-                .orElseThrow(() -> new Refusal(Status.CONFLICT, "There is no earlier version."));
+                .orElseThrow(() -> new HttpRefusal(Status.CONFLICT, "There is no earlier version."));
         var request = new PlanRequest(prior, OPTIONS);
         Explanation shown = Json.read(cluster.administer(Protocol.EXPLAIN, Json.write(request)), Explanation.class);
         return new Offer(shown.plan(), shown.expectation().map(expected -> offer(request, expected)));
@@ -53,7 +53,7 @@ final class Reverts {
     ApplyReply start(String token, Database cluster) {
         ApplyReply reply = Json.read(cluster.administer(Protocol.APPLY, Json.write(find(token))), ApplyReply.class);
         if (reply.mustFollow().isPresent()) {
-            throw new Refusal(Status.CONFLICT, "Another migration has run since this plan. Nothing was changed.");
+            throw new HttpRefusal(Status.CONFLICT, "Another migration has run since this plan. Nothing was changed.");
         }
         return reply;
     }
@@ -72,6 +72,6 @@ final class Reverts {
 
     private synchronized ApplyRequest find(String token) {
         return Optional.ofNullable(offered.get(token))
-                .orElseThrow(() -> new Refusal(Status.CONFLICT, "That plan is no longer known. Nothing was changed."));
+                .orElseThrow(() -> new HttpRefusal(Status.CONFLICT, "That plan is no longer known. Nothing was changed."));
     }
 }

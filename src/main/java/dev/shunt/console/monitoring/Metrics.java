@@ -1,7 +1,8 @@
 package dev.shunt.console.monitoring;
+import dev.shunt.change.Phase;
 
 import dev.shunt.admin.Protocol;
-import dev.shunt.admin.Protocol.MigrationReport;
+import dev.shunt.change.MigrationReport;
 import dev.shunt.admin.Protocol.NodeStatus;
 import dev.shunt.admin.SourceStatus;
 import dev.shunt.admin.Vitals;
@@ -9,7 +10,7 @@ import dev.shunt.console.http.Response;
 import dev.shunt.console.http.Status;
 import dev.shunt.database.Database;
 import dev.shunt.dataflow.Catalog;
-import dev.shunt.topology.Standing;
+import dev.shunt.topology.MembershipState;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
@@ -101,7 +102,7 @@ public final class Metrics {
 
     private void nodes(Vitals vitals) {
         List<NodeStatus> present = vitals.status().nodes().stream()
-                .filter(node -> node.standing() != Standing.REMOVED)
+                .filter(node -> node.membershipState() != MembershipState.REMOVED)
                 .toList();
         Sheet.Series<NodeStatus> nodes = sheet.each(present, node -> Labels.of("node", String.valueOf(node.node())));
         nodes.gauge("node_up", "Whether the node answers the coordinator.", node -> one(node.up()));
@@ -116,7 +117,7 @@ public final class Metrics {
         Optional<MigrationReport> running = vitals.status().migration();
         sheet.counter("migrations", "Migrations begun.", vitals.lastMigration());
         sheet.each(
-                        Stream.of(Protocol.Phase.values())
+                        Stream.of(Phase.values())
                                 .filter(phase -> !phase.hasEnded())
                                 .toList(),
                         phase -> Labels.of("phase", lower(phase)))

@@ -5,7 +5,7 @@ import dev.shunt.console.http.Response;
 import dev.shunt.console.http.Status;
 import dev.shunt.database.Database;
 import dev.shunt.topology.NodeId;
-import dev.shunt.topology.Standing;
+import dev.shunt.topology.MembershipState;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -39,7 +39,7 @@ public final class Readiness {
         }
         boolean leaving = vitals.status().nodes().stream()
                 .noneMatch(node -> node.node() == self.number()
-                        && (node.standing() == Standing.MEMBER || node.standing() == Standing.JOINING));
+                        && (node.membershipState() == MembershipState.MEMBER || node.membershipState() == MembershipState.JOINING));
         return leaving ? notReady("this node is being drained") : Response.text(Status.OK, "ready");
     }
 

@@ -1,7 +1,7 @@
 package dev.shunt.coordinator.command;
 
 import dev.shunt.admin.Protocol;
-import dev.shunt.coordinator.term.Term;
+import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.ledger.Step;
 import dev.shunt.security.UserChange;
 import dev.shunt.security.Users;
@@ -15,9 +15,9 @@ import org.slf4j.LoggerFactory;
 final class Accounts {
     private static final Logger LOG = LoggerFactory.getLogger(Accounts.class);
 
-    private final Term term;
+    private final LeaderTerm term;
 
-    Accounts(Term term) {
+    Accounts(LeaderTerm term) {
         this.term = term;
     }
 

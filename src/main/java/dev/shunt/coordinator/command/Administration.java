@@ -7,7 +7,7 @@ import dev.shunt.admin.Protocol;
 import dev.shunt.admin.Vitals;
 import dev.shunt.coordinator.migration.Explanations;
 import dev.shunt.coordinator.migration.Migrations;
-import dev.shunt.coordinator.term.Term;
+import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.value.SqlException;
@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Answers the command line. Each command but {@code vitals} first has the log confirm this coordinator, so no answer is stale. */
 public final class Administration {
-    private final Term term;
+    private final LeaderTerm term;
     private final Migrations migrations;
     private final Explanations explanations;
     private final Membership membership;
@@ -25,7 +25,7 @@ public final class Administration {
     private final Accounts accounts;
 
     public Administration(
-            Term term, Migrations migrations, Explanations explanations, Membership membership, Monitor monitor) {
+            LeaderTerm term, Migrations migrations, Explanations explanations, Membership membership, Monitor monitor) {
         this.term = term;
         this.migrations = migrations;
         this.explanations = explanations;
@@ -35,7 +35,7 @@ public final class Administration {
     }
 
     public CompletableFuture<String> run(ToCoordinator.Command command) {
-        // A confirmation is a flush on every seat, which is too much to pay for being watched.
+        // A confirmation is a flush on every voter, which is too much to pay for being watched.
         CompletableFuture<Void> confirmed =
                 command.name().equals(Protocol.VITALS) ? CompletableFuture.completedFuture(null) : term.confirm();
         return confirmed
@@ -55,7 +55,7 @@ public final class Administration {
 
     private CompletableFuture<?> dispatch(String name, String json) {
         if (term.hasEnded()) {
-            throw Term.notCoordinator();
+            throw LeaderTerm.notCoordinator();
         }
         return switch (name) {
             case Protocol.PLAN -> migrations.plan(Json.read(json, Protocol.PlanRequest.class));

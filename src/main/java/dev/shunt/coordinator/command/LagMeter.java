@@ -1,6 +1,6 @@
 package dev.shunt.coordinator.command;
 
-import dev.shunt.coordinator.term.Term;
+import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.CommitPoint;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -14,10 +14,10 @@ final class LagMeter {
     /** The writes up to {@code end} that no earlier mark has came no earlier than {@code at}. */
     private record Mark(Duration at, CommitPoint end) {}
 
-    private final Term term;
+    private final LeaderTerm term;
     private final Deque<Mark> marks = new ArrayDeque<>();
 
-    LagMeter(Term term) {
+    LagMeter(LeaderTerm term) {
         this.term = term;
     }
 

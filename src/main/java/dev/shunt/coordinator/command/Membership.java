@@ -7,13 +7,13 @@ import dev.shunt.admin.Protocol.Problem;
 import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.placement.ReplicaKeeper;
 import dev.shunt.coordinator.term.Roster;
-import dev.shunt.coordinator.term.Term;
+import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.ledger.Placement;
 import dev.shunt.ledger.Step;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
-import dev.shunt.topology.Standing;
+import dev.shunt.topology.MembershipState;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.List;
@@ -25,19 +25,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Adds and drains nodes. It changes only their {@link Standing}: replicas, leaders and seats follow from that, and it
+ * Adds and drains nodes. It changes only their {@link MembershipState}: replicas, leaders and voters follow from that, and it
  * moves a node on when they have. So a new coordinator has nothing to resume.
  */
 public final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
-    private final Term term;
+    private final LeaderTerm term;
     private final Roster roster;
     private final ReplicaKeeper replicas;
     private final Generations generations;
     private boolean reshaping;
 
-    public Membership(Term term, Roster roster, ReplicaKeeper replicas, Generations generations) {
+    public Membership(LeaderTerm term, Roster roster, ReplicaKeeper replicas, Generations generations) {
         this.term = term;
         this.roster = roster;
         this.replicas = replicas;
@@ -75,11 +75,11 @@ public final class Membership {
             throw tryAgain("the coordinator has not yet heard from the nodes");
         }
         var node = new NodeId(number);
-        return switch (shape.standingOf(node)) {
+        return switch (shape.membershipStateOf(node)) {
             case JOINING, MEMBER ->
                 obstacleToDraining(shape, node, roster.reports().keySet())
                         .map(obstacle -> refuseToDrain(Problem.Kind.REFUSED, obstacle))
-                        .orElseGet(() -> reshape(shape.with(node, Standing.DRAINING), node)
+                        .orElseGet(() -> reshape(shape.with(node, MembershipState.DRAINING), node)
                                 .thenApply(_ -> waitingFor("its replicas to be placed elsewhere")));
             case DRAINING ->
                 CompletableFuture.completedFuture(waitingFor(stillNeeded(node).orElse("the log to record it")));
@@ -96,23 +96,23 @@ public final class Membership {
         if (reshaping || shape.version() == 0 || !roster.isSettled()) {
             return;
         }
-        shape.nodes(Standing.JOINING).stream()
+        shape.nodes(MembershipState.JOINING).stream()
                 .filter(this::hasJoined)
                 .findFirst()
                 .ifPresentOrElse(
-                        node -> moveOn(node, Standing.MEMBER),
-                        () -> shape.nodes(Standing.DRAINING).stream()
+                        node -> moveOn(node, MembershipState.MEMBER),
+                        () -> shape.nodes(MembershipState.DRAINING).stream()
                                 .filter(node -> stillNeeded(node).isEmpty())
                                 .findFirst()
-                                .ifPresent(node -> moveOn(node, Standing.REMOVED)));
+                                .ifPresent(node -> moveOn(node, MembershipState.REMOVED)));
     }
 
     /** A drain must leave the cluster as able to lose a node or a host as it is, without counting on absent nodes. */
     static Optional<String> obstacleToDraining(ClusterShape shape, NodeId node, Set<NodeId> up) {
-        if (shape.standingOf(node) == Standing.JOINING) {
+        if (shape.membershipStateOf(node) == MembershipState.JOINING) {
             return Optional.empty();
         }
-        List<NodeId> members = shape.nodes(Standing.MEMBER);
+        List<NodeId> members = shape.nodes(MembershipState.MEMBER);
         List<NodeId> rest = members.stream()
                 .filter(other -> !other.equals(node) && up.contains(other))
                 .toList();
@@ -131,17 +131,17 @@ public final class Membership {
     }
 
     /**
-     * A member counts toward the copies that a checkpoint needs, so those must be there first. It may also get a seat,
+     * A member counts toward the copies that a checkpoint needs, so those must be there first. It may also get a voter,
      * so the others must be able to find it after a restart.
      */
     private boolean hasJoined(NodeId node) {
         if (!replicas.hasPlacedOver(node)
                 || !roster.usable().contains(node)
                 || !roster.allKnowShape()
-                || !term.log().maySeat(node)) {
+                || !term.log().mayVote(node)) {
             return false;
         }
-        ClusterShape next = term.shape().with(node, Standing.MEMBER);
+        ClusterShape next = term.shape().with(node, MembershipState.MEMBER);
         return term.ledger().filesAreDurableIn(next)
                 && next.shards().stream().allMatch(shard -> {
                     List<NodeId> placed = term.state().placement().of(shard);
@@ -157,7 +157,7 @@ public final class Membership {
             return Optional.of("its replicas to be placed elsewhere");
         }
         int fewest = Math.min(
-                ClusterShape.REPLICAS, term.shape().nodes(Standing.MEMBER).size());
+                ClusterShape.REPLICAS, term.shape().nodes(MembershipState.MEMBER).size());
         long behind = term.shape().shards().stream()
                 .filter(shard -> roster.holders(shard, placement.of(shard)).size()
                         < Math.max(fewest, placement.of(shard).size()))
@@ -168,21 +168,21 @@ public final class Membership {
         if (term.state().generation().leaders().contains(node) || !generations.isServing()) {
             return Optional.of("other nodes to lead its shards");
         }
-        if (!term.ledger().filesAreDurableIn(term.shape().with(node, Standing.REMOVED))) {
+        if (!term.ledger().filesAreDurableIn(term.shape().with(node, MembershipState.REMOVED))) {
             return Optional.of("a checkpoint to take in the loads whose files it holds");
         }
-        SortedSet<NodeId> seats = term.log().seats();
-        SortedSet<NodeId> caughtUp = term.log().seatsCaughtUp();
-        if (seats.contains(node)
-                || seats.stream().anyMatch(seat -> roster.reports().containsKey(seat) && !caughtUp.contains(seat))) {
-            return Optional.of("the log's seats to move");
+        SortedSet<NodeId> voters = term.log().voters();
+        SortedSet<NodeId> caughtUp = term.log().votersCaughtUp();
+        if (voters.contains(node)
+                || voters.stream().anyMatch(voter -> roster.reports().containsKey(voter) && !caughtUp.contains(voter))) {
+            return Optional.of("the log's voters to move");
         }
         return Optional.empty();
     }
 
-    private void moveOn(NodeId node, Standing standing) {
+    private void moveOn(NodeId node, MembershipState membershipState) {
         reshaping = true;
-        term.afterwards(reshape(term.shape().with(node, standing), node), () -> reshaping = false);
+        term.afterwards(reshape(term.shape().with(node, membershipState), node), () -> reshaping = false);
     }
 
     /** Of two changes to one shape the second is void, and its gateway asks again. */
@@ -191,7 +191,7 @@ public final class Membership {
             if (failure != null || !verdict.applied()) {
                 throw tryAgain("the nodes or the coordinator changed meanwhile");
             }
-            LOG.info("{} is now {}", changed, next.standingOf(changed));
+            LOG.info("{} is now {}", changed, next.membershipStateOf(changed));
             return null;
         });
     }
@@ -204,7 +204,7 @@ public final class Membership {
                 shape.founders(),
                 shape.peers().stream().map(Peer::endpoint).toList(),
                 shape.peers().stream().map(Peer::host).toList(),
-                !term.log().maySeat(node));
+                !term.log().mayVote(node));
         return new AddReply(Optional.empty(), Optional.of(invitation));
     }
 

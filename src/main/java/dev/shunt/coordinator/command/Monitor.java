@@ -1,11 +1,12 @@
 package dev.shunt.coordinator.command;
+import dev.shunt.change.MigrationReport;
 
 import dev.shunt.admin.Protocol;
 import dev.shunt.admin.Vitals;
 import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.epoch.Pace;
 import dev.shunt.coordinator.term.Roster;
-import dev.shunt.coordinator.term.Term;
+import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.Ledger;
 import java.time.Duration;
@@ -17,7 +18,7 @@ public final class Monitor {
     private static final Duration INTERVAL = Duration.ofSeconds(1);
     private static final int SAMPLES_KEPT = 900;
 
-    private final Term term;
+    private final LeaderTerm term;
     private final Roster roster;
     private final Generations generations;
     private final Pace pace;
@@ -27,7 +28,7 @@ public final class Monitor {
     private Duration sampledAt;
     private double worstLagSeconds;
 
-    public Monitor(Term term, Roster roster, Generations generations, Pace pace) {
+    public Monitor(LeaderTerm term, Roster roster, Generations generations, Pace pace) {
         this.term = term;
         this.roster = roster;
         this.generations = generations;
@@ -65,7 +66,7 @@ public final class Monitor {
                 generations.isServing(),
                 state.journal().lastMigration(),
                 state.journal().reports(now).stream()
-                        .mapToLong(Protocol.MigrationReport::refusedSteps)
+                        .mapToLong(MigrationReport::refusedSteps)
                         .sum(),
                 state.published().failures().size(),
                 new Vitals.Flow(

@@ -5,24 +5,24 @@ import dev.shunt.admin.Protocol.NodeStatus;
 import dev.shunt.admin.Protocol.Status;
 import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.term.Roster;
-import dev.shunt.coordinator.term.Term;
+import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
 import dev.shunt.topology.ShardId;
-import dev.shunt.topology.Standing;
+import dev.shunt.topology.MembershipState;
 import java.util.Collections;
 import java.util.List;
 
 /** Describes the cluster for {@code shunt status}. */
 final class StatusReporter {
-    private final Term term;
+    private final LeaderTerm term;
     private final Roster roster;
     private final Generations generations;
     private final LagMeter lag;
 
-    StatusReporter(Term term, Roster roster, Generations generations, LagMeter lag) {
+    StatusReporter(LeaderTerm term, Roster roster, Generations generations, LagMeter lag) {
         this.lag = lag;
         this.term = term;
         this.roster = roster;
@@ -35,9 +35,9 @@ final class StatusReporter {
         List<NodeStatus> nodes =
                 term.shape().peers().stream().map(peer -> describe(peer, state)).toList();
         boolean healthy = roster.usable().containsAll(term.shape().nodes())
-                && term.shape().nodes().equals(term.shape().nodes(Standing.MEMBER))
+                && term.shape().nodes().equals(term.shape().nodes(MembershipState.MEMBER))
                 && nodes.stream().allMatch(node -> node.replicasBehind() == 0)
-                && term.log().seatsCaughtUp().size() == term.shape().seatCount()
+                && term.log().votersCaughtUp().size() == term.shape().voterCount()
                 && state.placement().replicas().stream()
                         .allMatch(placed -> placed.size() == term.shape().replicaCount())
                 && generations.isServing()
@@ -74,9 +74,9 @@ final class StatusReporter {
                 node.number(),
                 peer.host(),
                 peer.endpoint(),
-                term.shape().standingOf(node),
+                term.shape().membershipStateOf(node),
                 roster.reports().containsKey(node),
-                term.log().seats().contains(node),
+                term.log().voters().contains(node),
                 Collections.frequency(state.generation().leaders(), node),
                 assigned.size(),
                 (int) assigned.stream()

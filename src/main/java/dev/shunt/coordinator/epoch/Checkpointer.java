@@ -1,7 +1,7 @@
 package dev.shunt.coordinator.epoch;
 
 import dev.shunt.coordinator.term.Roster;
-import dev.shunt.coordinator.term.Term;
+import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.ledger.Checkpoint;
 import dev.shunt.ledger.FillProgress;
@@ -35,9 +35,9 @@ final class Checkpointer {
     private static final Duration SHORT_WAIT = Duration.ofMillis(200);
     private static final double PRESSURE_THAT_FORCES = 0.35;
 
-    private final Term term;
+    private final LeaderTerm term;
     private final Roster roster;
-    private final Crew crew;
+    private final GenerationWorkers workers;
     private boolean saving;
     /** The time that a replay would take, to the power of {@link #CONSOLIDATION}. */
     private double unsavedWork;
@@ -52,10 +52,10 @@ final class Checkpointer {
 
     private record Cut(CheckpointId parent, Optional<FillProgress> progress) {}
 
-    Checkpointer(Term term, Roster roster, Crew crew) {
+    Checkpointer(LeaderTerm term, Roster roster, GenerationWorkers workers) {
         this.term = term;
         this.roster = roster;
-        this.crew = crew;
+        this.workers = workers;
         cutAt = term.loop().now();
         recordedAt = cutAt.minus(FRESH_FOR);
     }
@@ -128,12 +128,12 @@ final class Checkpointer {
         unsavedEpochs = 0;
         progress = Optional.empty();
         SortedSet<NodeId> usable = roster.usable();
-        crew.order(
+        workers.order(
                 ToWorker.CUT,
                 (node, fence) -> new ToWorker.CutCheckpoint(fence, after, parent, id, followers(node, usable)),
                 _ -> {
                     resume.run();
-                    crew.order(
+                    workers.order(
                             ToWorker.SAVED,
                             (_, fence) -> new ToWorker.AwaitCheckpoint(fence, id),
                             replies -> record(new Checkpoint(id, point), filled, ToWorker.Saved.together(replies)));
@@ -145,14 +145,14 @@ final class Checkpointer {
         // The log is trimmed behind a checkpoint, so from then on these copies are all there is.
         if (holders.size() < term.shape().shardCount()
                 || !holders.values().stream().allMatch(term.shape()::isDurable)) {
-            crew.fail("too few copies of a checkpoint were flushed");
+            workers.fail("too few copies of a checkpoint were flushed");
             return;
         }
         var step = new Step.RecordCheckpoint(
                 checkpoint,
                 filled.map(fills -> fills.savedIn(saved.migrationBytesByNode())),
                 term.loop().wallMillis());
-        crew.record(step, () -> {
+        workers.record(step, () -> {
             LOG.debug("{} took {} ms", checkpoint, term.loop().since(cutAt).toMillis());
             roster.saved(checkpoint.id(), holders);
             saving = false;
@@ -170,7 +170,7 @@ final class Checkpointer {
     private Map<ShardId, SortedSet<NodeId>> followers(NodeId leader, SortedSet<NodeId> usable) {
         var followers = new TreeMap<ShardId, SortedSet<NodeId>>();
         for (ShardId shard : term.shape().shards()) {
-            if (crew.generation().leaders().get(shard.number()).equals(leader)) {
+            if (workers.generation().leaders().get(shard.number()).equals(leader)) {
                 followers.put(shard, copies(shard, usable));
                 followers.get(shard).remove(leader);
             }
@@ -186,7 +186,7 @@ final class Checkpointer {
                 && !term.state().checkpoint().id().equals(CheckpointId.ORIGIN)) {
             copies.addAll(roster.holders(shard, usable));
         }
-        copies.add(crew.generation().leaders().get(shard.number()));
+        copies.add(workers.generation().leaders().get(shard.number()));
         return copies;
     }
 }

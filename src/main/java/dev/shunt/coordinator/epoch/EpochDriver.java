@@ -1,7 +1,7 @@
 package dev.shunt.coordinator.epoch;
 
 import dev.shunt.coordinator.term.Roster;
-import dev.shunt.coordinator.term.Term;
+import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
 import dev.shunt.dataflow.Dataflow;
@@ -42,8 +42,8 @@ final class EpochDriver {
     private static final long MAX_EPOCH_BYTES = 32 << 20;
     private static final double PRESSURE_THAT_STOPS_FILLS = 0.7;
 
-    private final Term term;
-    private final Crew crew;
+    private final LeaderTerm term;
+    private final GenerationWorkers workers;
     private final Pace pace;
     private final Checkpointer checkpoints;
     private EpochId epoch;
@@ -77,18 +77,18 @@ final class EpochDriver {
         }
     }
 
-    EpochDriver(Term term, Roster roster, Crew crew, Pace pace, Checkpoint from) {
+    EpochDriver(LeaderTerm term, Roster roster, GenerationWorkers workers, Pace pace, Checkpoint from) {
         this.term = term;
-        this.crew = crew;
+        this.workers = workers;
         this.pace = pace;
-        checkpoints = new Checkpointer(term, roster, crew);
-        epoch = new EpochId(crew.generation().number(), 0);
+        checkpoints = new Checkpointer(term, roster, workers);
+        epoch = new EpochId(workers.generation().number(), 0);
         point = from.point();
         writesTakenAt = term.loop().now();
     }
 
-    Crew crew() {
-        return crew;
+    GenerationWorkers workers() {
+        return workers;
     }
 
     void ready() {
@@ -159,7 +159,7 @@ final class EpochDriver {
     private Optional<Ledger.Work> workOfUpTo(long rows) {
         Optional<Ledger.Work> work = term.ledger().workAfter(point, rows, MAX_EPOCH_BYTES);
         if (work.isEmpty()) {
-            crew.fail("the log has been trimmed past it");
+            workers.fail("the log has been trimmed past it");
         }
         return work;
     }
@@ -190,9 +190,9 @@ final class EpochDriver {
             measure(took, work.writes().rows(), forFills, reports);
             finish(work, reports);
         };
-        crew.prepare(
-                () -> EpochInput.of(dataflow, work.writes(), crew.generation().leaders()),
-                input -> crew.order(
+        workers.prepare(
+                () -> EpochInput.of(dataflow, work.writes(), workers.generation().leaders()),
+                input -> workers.order(
                         ToWorker.RUN,
                         (node, fence) -> new ToWorker.RunEpoch(
                                 fence,
@@ -244,7 +244,7 @@ final class EpochDriver {
                             .filling()
                             .filter(running -> filled && !running.isUndoing())
                             .map(running -> running.migration().id()));
-            crew.record(new Step.Publish(publication, term.loop().wallMillis()), () -> {});
+            workers.record(new Step.Publish(publication, term.loop().wallMillis()), () -> {});
         }
     }
 
@@ -296,7 +296,7 @@ final class EpochDriver {
         // What was judged once is not judged again after a failover, or that alone could end a hold.
         Optional<String> obstacle =
                 justFilled && !running.progress().finished() ? migration.obstacle(failures) : Optional.empty();
-        obstacle.ifPresent(reason -> crew.attempt(
+        obstacle.ifPresent(reason -> workers.attempt(
                 new Step.RollBack(migration.id(), reason, term.loop().wallMillis())));
         for (EpochReport report : reports) {
             Map<Integer, Long> scanned = report.outcome().rowsScannedByFill();

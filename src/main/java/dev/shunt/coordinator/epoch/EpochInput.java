@@ -6,7 +6,7 @@ import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.LoadFile;
 import dev.shunt.protocol.Portion;
 import dev.shunt.topology.NodeId;
-import dev.shunt.transport.Codec;
+import dev.shunt.codec.Codec;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.shunt.coordinator.epoch;
 
-import dev.shunt.admin.Protocol.MigrationReport;
+import dev.shunt.change.MigrationReport;
 import dev.shunt.coordinator.placement.PlacementPolicy;
 import dev.shunt.coordinator.term.Roster;
-import dev.shunt.coordinator.term.Term;
+import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.ledger.Checkpoint;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.FillProgress;
@@ -28,13 +28,13 @@ public final class Generations {
     /** Long enough for the next round of reports to show what went wrong. */
     private static final Duration RETRY_DELAY = Duration.ofMillis(250);
 
-    private final Term term;
+    private final LeaderTerm term;
     private final Roster roster;
     private final Pace pace;
     private Optional<EpochDriver> running = Optional.empty();
     private boolean starting;
 
-    public Generations(Term term, Roster roster, Pace pace) {
+    public Generations(LeaderTerm term, Roster roster, Pace pace) {
         this.term = term;
         this.roster = roster;
         this.pace = pace;
@@ -42,7 +42,7 @@ public final class Generations {
 
     /** Whether the published state is that of the running generation, so that reads will find it. */
     public boolean isServing() {
-        return running.filter(driver -> driver.crew().generation().number()
+        return running.filter(driver -> driver.workers().generation().number()
                         == term.state().published().epoch().generation())
                 .isPresent();
     }
@@ -50,7 +50,7 @@ public final class Generations {
     public boolean isBalanced() {
         return running.isPresent()
                 && bestLeaders()
-                        .equals(Optional.of(running.get().crew().generation().leaders()));
+                        .equals(Optional.of(running.get().workers().generation().leaders()));
     }
 
     /** The running migration, with what this generation has done for it since the last checkpoint. */
@@ -62,7 +62,7 @@ public final class Generations {
     }
 
     public void review(boolean urgent) {
-        running.flatMap(driver -> driver.crew().trouble()).ifPresent(this::abandon);
+        running.flatMap(driver -> driver.workers().trouble()).ifPresent(this::abandon);
         if (running.isPresent() && running.get().isAtCheckpoint() && allReplicasCaughtUp() && !isBalanced()) {
             abandon("its leaders are no longer the best placed");
         }
@@ -74,10 +74,10 @@ public final class Generations {
     }
 
     private void abandon(String reason) {
-        Crew crew = running.orElseThrow().crew();
-        LOG.atLevel(crew.trouble().isPresent() ? Level.WARN : Level.INFO)
-                .log("abandoning generation {}: {}", crew.generation().number(), reason);
-        crew.fail(reason);
+        GenerationWorkers workers = running.orElseThrow().workers();
+        LOG.atLevel(workers.trouble().isPresent() ? Level.WARN : Level.INFO)
+                .log("abandoning generation {}: {}", workers.generation().number(), reason);
+        workers.fail(reason);
         running = Optional.empty();
         starting = true;
         term.loop().schedule(RETRY_DELAY, () -> starting = false);
@@ -85,22 +85,22 @@ public final class Generations {
 
     private void start(List<NodeId> leaders) {
         ClusterState state = term.state();
-        var crew = new Crew(term, roster, new Generation(state.generation().number() + 1, leaders));
+        var workers = new GenerationWorkers(term, roster, new Generation(state.generation().number() + 1, leaders));
         Checkpoint from = state.checkpoint();
         LOG.info(
                 "starting generation {} on {} nodes, from checkpoint {} at point {}",
-                crew.generation().number(),
-                crew.generation().members().size(),
+                workers.generation().number(),
+                workers.generation().members().size(),
                 from.id().number(),
                 from.point().position());
-        var driver = new EpochDriver(term, roster, crew, pace, from);
+        var driver = new EpochDriver(term, roster, workers, pace, from);
         running = Optional.of(driver);
-        crew.record(
-                new Step.StartGeneration(crew.generation(), from.id()),
-                () -> crew.order(
+        workers.record(
+                new Step.StartGeneration(workers.generation(), from.id()),
+                () -> workers.order(
                         ToWorker.START,
                         (_, fence) -> new ToWorker.StartGeneration(
-                                fence, crew.generation().number(), leaders, from.id()),
+                                fence, workers.generation().number(), leaders, from.id()),
                         _ -> driver.ready()));
     }
 

@@ -1,6 +1,6 @@
 package dev.shunt.coordinator.migration;
 
-import dev.shunt.admin.Estimate;
+import dev.shunt.change.Estimate;
 import dev.shunt.admin.Protocol.PlanReply;
 import dev.shunt.admin.Protocol.Problem;
 import dev.shunt.estimate.Forecast;

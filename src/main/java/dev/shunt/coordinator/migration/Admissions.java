@@ -1,12 +1,12 @@
 package dev.shunt.coordinator.migration;
 
-import dev.shunt.admin.Budget;
-import dev.shunt.admin.Estimate;
-import dev.shunt.admin.PlanOptions;
+import dev.shunt.change.Budget;
+import dev.shunt.change.Estimate;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.admin.Protocol.PlanRequest;
 import dev.shunt.admin.Protocol.Problem;
 import dev.shunt.coordinator.epoch.TrafficMeter;
-import dev.shunt.coordinator.term.Term;
+import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.CostModel;
 import dev.shunt.estimate.Forecast;
@@ -48,7 +48,7 @@ public final class Admissions {
     private static final double SECONDS_WORTH_A_CLOSE_LOOK = 15;
     private static final Duration PREVIEW_HOLDS_FOR = Duration.ofSeconds(30);
 
-    private final Term term;
+    private final LeaderTerm term;
     private final Surveyor surveyor;
     private final Planner planner;
     private final Executor background;
@@ -72,7 +72,7 @@ public final class Admissions {
 
     private record Ruling(Forecast forecast, List<Judge.Objection> objections, List<String> remedies) {}
 
-    public Admissions(Term term, Surveyor surveyor, Planner planner, Executor background) {
+    public Admissions(LeaderTerm term, Surveyor surveyor, Planner planner, Executor background) {
         this.term = term;
         this.surveyor = surveyor;
         this.planner = planner;
@@ -203,7 +203,7 @@ public final class Admissions {
         return due.thenComposeAsync(
                         _ -> {
                             if (term.hasEnded()) {
-                                throw Term.notCoordinator();
+                                throw LeaderTerm.notCoordinator();
                             }
                             if (start.compareTo(deadline) > 0) {
                                 throw new SqlException(

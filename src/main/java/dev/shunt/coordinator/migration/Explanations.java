@@ -1,15 +1,16 @@
 package dev.shunt.coordinator.migration;
+import dev.shunt.estimate.Sizes;
 
 import dev.shunt.admin.Expectation;
-import dev.shunt.admin.Impact;
-import dev.shunt.admin.Lineage;
+import dev.shunt.change.Impact;
+import dev.shunt.change.Lineage;
 import dev.shunt.admin.Protocol;
 import dev.shunt.admin.Protocol.Explanation;
 import dev.shunt.admin.Protocol.PlanReply;
 import dev.shunt.admin.Protocol.PlanRequest;
-import dev.shunt.coordinator.term.Term;
+import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.estimate.Census;
-import dev.shunt.impact.Comparison;
+import dev.shunt.impact.GraphComparison;
 import dev.shunt.impact.Outline;
 import dev.shunt.ledger.Journal;
 import dev.shunt.planner.GraphVersion;
@@ -20,12 +21,12 @@ import java.util.concurrent.Executor;
 
 /** Answers what is asked only to be shown. None of it is worked out for {@code apply}, or on the loop. */
 public final class Explanations {
-    private final Term term;
+    private final LeaderTerm term;
     private final Admissions admissions;
     private final Surveyor surveyor;
     private final Executor background;
 
-    public Explanations(Term term, Admissions admissions, Surveyor surveyor, Executor background) {
+    public Explanations(LeaderTerm term, Admissions admissions, Surveyor surveyor, Executor background) {
         this.surveyor = surveyor;
         this.term = term;
         this.admissions = admissions;
@@ -46,7 +47,7 @@ public final class Explanations {
         });
     }
 
-    public CompletableFuture<Protocol.Sizes> sizes() {
+    public CompletableFuture<Sizes> sizes() {
         var census = new Census(term.state().journal().live());
         return surveyor.survey(census.stores(), census.depth(term.shape().shardCount()))
                 .thenApplyAsync(survey -> census.sizes(survey.observations()), background);
@@ -67,12 +68,12 @@ public final class Explanations {
                 () -> new Protocol.Prospect(
                         new Outline(live).lineage(),
                         plan.map(change -> new Outline(change.next()).lineage()),
-                        plan.map(change -> Comparison.of(live, change))),
+                        plan.map(change -> GraphComparison.of(live, change))),
                 background);
     }
 
     private CompletableFuture<Impact> impact(Journal journal, PlanRequest request, Plan plan) {
-        return CompletableFuture.supplyAsync(() -> Comparison.of(journal.live(), plan), background)
+        return CompletableFuture.supplyAsync(() -> GraphComparison.of(journal.live(), plan), background)
                 .thenCombine(admissions.secondsToRecompute(journal, request), Impact::withRecomputeSeconds);
     }
 

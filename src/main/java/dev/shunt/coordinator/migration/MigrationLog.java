@@ -1,7 +1,7 @@
 package dev.shunt.coordinator.migration;
 
-import dev.shunt.admin.Protocol.MigrationReport;
-import dev.shunt.admin.Protocol.Phase;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
 import dev.shunt.ledger.Journal;
 import java.util.Locale;
 import java.util.Optional;

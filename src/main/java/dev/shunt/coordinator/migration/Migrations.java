@@ -3,13 +3,13 @@ package dev.shunt.coordinator.migration;
 import dev.shunt.admin.Protocol;
 import dev.shunt.admin.Protocol.ApplyReply;
 import dev.shunt.admin.Protocol.ApplyRequest;
-import dev.shunt.admin.Protocol.MigrationReport;
-import dev.shunt.admin.Protocol.Phase;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
 import dev.shunt.admin.Protocol.PlanReply;
 import dev.shunt.admin.Protocol.PlanRequest;
 import dev.shunt.admin.Protocol.Problem;
 import dev.shunt.coordinator.epoch.Generations;
-import dev.shunt.coordinator.term.Term;
+import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.estimate.Forecast;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Journal;
@@ -33,14 +33,14 @@ public final class Migrations {
 
     private record Watcher(long migration, Duration since, CompletableFuture<MigrationReport> report) {}
 
-    private final Term term;
+    private final LeaderTerm term;
     private final Admissions admissions;
     private final Generations generations;
     private final List<Watcher> watchers = new ArrayList<>();
     private final MigrationLog log;
     private boolean swapping;
 
-    public Migrations(Term term, Admissions admissions, Generations generations) {
+    public Migrations(LeaderTerm term, Admissions admissions, Generations generations) {
         this.generations = generations;
         this.term = term;
         this.admissions = admissions;
@@ -83,7 +83,7 @@ public final class Migrations {
 
     public CompletableFuture<MigrationReport> watch(long migration) {
         if (term.hasEnded()) {
-            throw Term.notCoordinator();
+            throw LeaderTerm.notCoordinator();
         }
         report(migration);
         var watcher = new Watcher(migration, term.loop().now(), new CompletableFuture<>());
@@ -137,7 +137,7 @@ public final class Migrations {
     }
 
     public void refuseAll() {
-        watchers.forEach(watcher -> watcher.report.completeExceptionally(Term.notCoordinator()));
+        watchers.forEach(watcher -> watcher.report.completeExceptionally(LeaderTerm.notCoordinator()));
     }
 
     public List<MigrationReport> history() {
@@ -161,7 +161,7 @@ public final class Migrations {
                 .thenComposeAsync(
                         _ -> {
                             if (term.hasEnded()) {
-                                throw Term.notCoordinator();
+                                throw LeaderTerm.notCoordinator();
                             }
                             term.wake();
                             return apply(request);

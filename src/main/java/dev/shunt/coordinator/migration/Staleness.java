@@ -1,9 +1,9 @@
 package dev.shunt.coordinator.migration;
 
 import dev.shunt.admin.Expectation;
-import dev.shunt.admin.Protocol.MigrationReport;
-import dev.shunt.admin.Protocol.Phase;
-import dev.shunt.admin.TableChange;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
+import dev.shunt.change.TableChange;
 import dev.shunt.ledger.Journal;
 import java.util.List;
 import java.util.Locale;

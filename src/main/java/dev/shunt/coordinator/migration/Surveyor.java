@@ -2,7 +2,7 @@ package dev.shunt.coordinator.migration;
 
 import dev.shunt.coordinator.epoch.TrafficMeter;
 import dev.shunt.coordinator.term.Roster;
-import dev.shunt.coordinator.term.Term;
+import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.Observations;
 import dev.shunt.estimate.sample.Depth;
@@ -24,14 +24,14 @@ import org.slf4j.LoggerFactory;
 public final class Surveyor {
     private static final Logger LOG = LoggerFactory.getLogger(Surveyor.class);
 
-    private final Term term;
+    private final LeaderTerm term;
     private final Roster roster;
     private final TrafficMeter meter;
 
     /** {@code complete} if every shard was sampled. Otherwise those that were stand for the others. */
     record Survey(Observations observations, boolean complete) {}
 
-    public Surveyor(Term term, Roster roster, TrafficMeter meter) {
+    public Surveyor(LeaderTerm term, Roster roster, TrafficMeter meter) {
         this.term = term;
         this.roster = roster;
         this.meter = meter;

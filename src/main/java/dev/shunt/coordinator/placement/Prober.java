@@ -1,7 +1,7 @@
 package dev.shunt.coordinator.placement;
 
 import dev.shunt.coordinator.term.Roster;
-import dev.shunt.coordinator.term.Term;
+import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.Step;
 import dev.shunt.protocol.EpochId;
@@ -11,7 +11,7 @@ import dev.shunt.protocol.ToWorker.Probe;
 import dev.shunt.protocol.ToWorker.Report;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
-import dev.shunt.topology.Standing;
+import dev.shunt.topology.MembershipState;
 import dev.shunt.transport.TransportException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -28,13 +28,13 @@ import java.util.TreeSet;
 public final class Prober {
     private static final Duration INTERVAL = Duration.ofMillis(200);
 
-    private final Term term;
+    private final LeaderTerm term;
     private final Roster roster;
     private final Set<NodeId> beingTold = new HashSet<>();
     private final Map<NodeId, Long> brokenWhenHeard = new HashMap<>();
     private int peersProbed;
 
-    public Prober(Term term, Roster roster) {
+    public Prober(LeaderTerm term, Roster roster) {
         this.term = term;
         this.roster = roster;
     }
@@ -53,7 +53,7 @@ public final class Prober {
     }
 
     private void probe(NodeId node) {
-        if (term.hasEnded() || term.shape().standingOf(node) == Standing.REMOVED) {
+        if (term.hasEnded() || term.shape().membershipStateOf(node) == MembershipState.REMOVED) {
             roster.forget(node);
             return;
         }

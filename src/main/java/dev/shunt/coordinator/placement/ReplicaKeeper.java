@@ -1,7 +1,7 @@
 package dev.shunt.coordinator.placement;
 
 import dev.shunt.coordinator.term.Roster;
-import dev.shunt.coordinator.term.Term;
+import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.ledger.Placement;
 import dev.shunt.ledger.Step;
 import dev.shunt.loop.Futures;
@@ -23,7 +23,7 @@ public final class ReplicaKeeper {
 
     private static final Duration INTERVAL = Duration.ofSeconds(1);
 
-    private final Term term;
+    private final LeaderTerm term;
     private final Roster roster;
     private Duration nextReview;
     private SortedSet<NodeId> placedOver = new TreeSet<>();
@@ -31,7 +31,7 @@ public final class ReplicaKeeper {
 
     private boolean discarding;
 
-    public ReplicaKeeper(Term term, Roster roster) {
+    public ReplicaKeeper(LeaderTerm term, Roster roster) {
         this.term = term;
         this.roster = roster;
         nextReview = term.loop().now();

@@ -1,2 +1,2 @@
-/** Probes the nodes, and keeps replicas and seats on those that answer. */
+/** Probes the nodes, and keeps replicas and voters on those that answer. */
 package dev.shunt.coordinator.placement;

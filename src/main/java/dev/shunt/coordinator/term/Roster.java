@@ -40,7 +40,7 @@ public final class Roster {
     /** Room for the log, a checkpoint and a compaction, all of which must go on for space ever to be freed. */
     private static final long LEAST_FREE_DISK_BYTES = 256 << 20;
 
-    private final Term term;
+    private final LeaderTerm term;
     private final Duration startedAt;
     private final SortedMap<NodeId, Report> up = new TreeMap<>();
     private final Map<NodeId, Duration> lastHeard = new HashMap<>();
@@ -55,7 +55,7 @@ public final class Roster {
 
     private record Holdings(CheckpointId checkpoint, Set<ShardId> shards) {}
 
-    public Roster(Term term) {
+    public Roster(LeaderTerm term) {
         this.term = term;
         startedAt = term.loop().now();
     }

@@ -1,14 +1,14 @@
 package dev.shunt.coordinator.traffic;
 
-import dev.shunt.coordinator.term.Term;
+import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.SideBySide;
-import dev.shunt.protocol.Layout;
+import dev.shunt.protocol.VersionLayout;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.FetchLayout;
-import dev.shunt.transport.Codec;
+import dev.shunt.codec.Codec;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.HashMap;
@@ -19,17 +19,17 @@ import java.util.concurrent.Executor;
 
 /** Brings gateways from the layout that they have to the one they want. Each such step is encoded once, for all. */
 public final class Layouts {
-    private final Term term;
+    private final LeaderTerm term;
     private final Executor background;
     private final Map<FetchLayout, Issued> issued = new HashMap<>();
     private long lastStamp;
 
     private record Issued(
-            Layout.Stamp stamp,
-            CompletableFuture<Layout> layout,
-            Map<Layout.Stamp, CompletableFuture<byte[]>> editsSince) {}
+            VersionLayout.Stamp stamp,
+            CompletableFuture<VersionLayout> layout,
+            Map<VersionLayout.Stamp, CompletableFuture<byte[]>> editsSince) {}
 
-    public Layouts(Term term, Executor background) {
+    public Layouts(LeaderTerm term, Executor background) {
         this.term = term;
         this.background = background;
     }
@@ -38,11 +38,11 @@ public final class Layouts {
         Optional<Issued> known = issued.values().stream()
                 .filter(earlier -> earlier.stamp.equals(request.known()))
                 .findAny();
-        CompletableFuture<Layout> base =
-                known.map(Issued::layout).orElse(CompletableFuture.completedFuture(Layout.NONE));
+        CompletableFuture<VersionLayout> base =
+                known.map(Issued::layout).orElse(CompletableFuture.completedFuture(VersionLayout.NONE));
         Issued wanted = find(request.wanted());
         return wanted.editsSince.computeIfAbsent(
-                known.map(Issued::stamp).orElse(Layout.NONE.stamp()),
+                known.map(Issued::stamp).orElse(VersionLayout.NONE.stamp()),
                 _ -> wanted.layout.thenCombineAsync(
                         base, (layout, earlier) -> Codec.encodeCompressed(layout.editsSince(earlier)), background));
     }
@@ -65,15 +65,15 @@ public final class Layouts {
         if (issued.containsKey(name)) {
             return issued.get(name);
         }
-        var stamp = new Layout.Stamp(term.number(), ++lastStamp);
-        CompletableFuture<Layout> layout;
+        var stamp = new VersionLayout.Stamp(term.number(), ++lastStamp);
+        CompletableFuture<VersionLayout> layout;
         if (held.isPresent()) {
             layout = CompletableFuture.supplyAsync(
                             () -> SideBySide.of(journal.live(), held.get().plan()), background)
-                    .thenApply(both -> new Layout(stamp, both.catalog(), both.dataflow()));
+                    .thenApply(both -> new VersionLayout(stamp, both.catalog(), both.dataflow()));
         } else {
             GraphVersion graph = graph(name.version());
-            layout = CompletableFuture.completedFuture(new Layout(stamp, graph.catalog(), graph.dataflow()));
+            layout = CompletableFuture.completedFuture(new VersionLayout(stamp, graph.catalog(), graph.dataflow()));
         }
         issued.keySet()
                 .removeIf(kept -> kept.version() < journal.live().number() - 1

@@ -1,7 +1,7 @@
 package dev.shunt.coordinator.traffic;
 
 import dev.shunt.coordinator.term.Roster;
-import dev.shunt.coordinator.term.Term;
+import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.ledger.Step;
 import dev.shunt.protocol.ToCoordinator.FindRoutes;
 import dev.shunt.protocol.ToCoordinator.Routes;
@@ -23,12 +23,12 @@ public final class LoadKeeper {
     /** Longer than a gateway is cut off or paused for in a fault that its clients would sit out. */
     private static final Duration ABANDON_AFTER = Duration.ofSeconds(20);
 
-    private final Term term;
+    private final LeaderTerm term;
     private final Roster roster;
     private final Map<Long, Duration> lastNamedAt = new HashMap<>();
     private long lastOffered;
 
-    public LoadKeeper(Term term, Roster roster) {
+    public LoadKeeper(LeaderTerm term, Roster roster) {
         this.term = term;
         this.roster = roster;
     }
@@ -49,7 +49,7 @@ public final class LoadKeeper {
             Routes routes = routes(lastOffered, usable);
             return term.append(new Step.OpenLoad(lastOffered)).handle((verdict, failure) -> {
                 if (failure != null || !verdict.applied()) {
-                    throw Term.notCoordinator();
+                    throw LeaderTerm.notCoordinator();
                 }
                 return routes;
             });

@@ -1,7 +1,7 @@
 package dev.shunt.coordinator.traffic;
 
 import dev.shunt.coordinator.epoch.Generations;
-import dev.shunt.coordinator.term.Term;
+import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.protocol.ToCoordinator.FindFrontier;
@@ -24,13 +24,13 @@ public final class ReadPoints {
 
     private record Confirmed(Question question, CommitPoint atLeast) {}
 
-    private final Term term;
+    private final LeaderTerm term;
     private final Generations generations;
     private final List<Question> unconfirmed = new ArrayList<>();
     private final List<Confirmed> confirmed = new ArrayList<>();
     private boolean confirming;
 
-    public ReadPoints(Term term, Generations generations) {
+    public ReadPoints(LeaderTerm term, Generations generations) {
         this.term = term;
         this.generations = generations;
     }
@@ -91,6 +91,6 @@ public final class ReadPoints {
     }
 
     private static void refuse(List<Question> questions) {
-        questions.forEach(question -> question.answer.completeExceptionally(Term.notCoordinator()));
+        questions.forEach(question -> question.answer.completeExceptionally(LeaderTerm.notCoordinator()));
     }
 }

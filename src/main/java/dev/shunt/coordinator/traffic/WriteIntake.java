@@ -3,9 +3,9 @@ package dev.shunt.coordinator.traffic;
 import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.epoch.Pace;
 import dev.shunt.coordinator.term.Roster;
-import dev.shunt.coordinator.term.Term;
+import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.ledger.Step;
-import dev.shunt.protocol.Manifest;
+import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
 import dev.shunt.protocol.WriteResult.Reason;
@@ -36,11 +36,11 @@ public final class WriteIntake {
         }
 
         long filedRows() {
-            return part.load().map(Manifest::rows).orElse(0L);
+            return part.load().map(LoadManifest::rows).orElse(0L);
         }
     }
 
-    private final Term term;
+    private final LeaderTerm term;
     private final Roster roster;
     private final Pace pace;
     private final Generations generations;
@@ -50,7 +50,7 @@ public final class WriteIntake {
     private long bytesInFlight;
     private long filedRowsInFlight;
 
-    public WriteIntake(Term term, Roster roster, Pace pace, Generations generations) {
+    public WriteIntake(LeaderTerm term, Roster roster, Pace pace, Generations generations) {
         this.generations = generations;
         this.term = term;
         this.roster = roster;

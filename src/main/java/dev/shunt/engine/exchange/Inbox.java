@@ -6,7 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 
-/** One shard's parcels for one level. They are unpacked a store at a time, so that few tallies are alive at once. */
+/** One shard's parcels for one level. They are unpacked a store at a time, so that few partial aggregates are alive at once. */
 public final class Inbox {
     private final Int2ObjectMap<List<Section>> sectionsByInlet = new Int2ObjectOpenHashMap<>();
 
@@ -16,10 +16,10 @@ public final class Inbox {
             while (reader.hasRemaining()) {
                 int inlet = reader.readInt();
                 int length = reader.readInt();
-                int tallies = reader.readInt();
+                int partials = reader.readInt();
                 sectionsByInlet
                         .computeIfAbsent(inlet, _ -> new ArrayList<>())
-                        .add(new Section(parcel.bytes(), reader.position(), length, tallies));
+                        .add(new Section(parcel.bytes(), reader.position(), length, partials));
                 reader.skip(length);
             }
         }

@@ -23,7 +23,7 @@ public final class Mailbox {
         this.peers = peers;
     }
 
-    public void receive(NodeId from, Message message) {
+    public void receive(NodeId from, ExchangeMessage message) {
         Gathering completed = null;
         synchronized (this) {
             if (peers.contains(from) && message.round().compareTo(current) >= 0) {
@@ -60,7 +60,7 @@ public final class Mailbox {
         private int completeSenders;
 
         /** Returns whether the message was new. */
-        boolean add(NodeId from, Message message) {
+        boolean add(NodeId from, ExchangeMessage message) {
             BitSet seen = partsSeen.computeIfAbsent(from, _ -> new BitSet());
             if (seen.get(message.part())) {
                 return false;

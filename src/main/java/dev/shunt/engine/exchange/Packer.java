@@ -4,13 +4,13 @@ import dev.shunt.dataflow.Partitioner;
 import dev.shunt.dataflow.Store;
 import dev.shunt.engine.program.StoreNode;
 import dev.shunt.engine.row.Keys;
-import dev.shunt.engine.store.Tally;
+import dev.shunt.engine.store.PartialAggregate;
 import dev.shunt.value.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Sorts one shard's tallies for one level into parcels, where they take a fraction of the room of objects. */
+/** Sorts one shard's partial aggregates for one level into parcels, where they take a fraction of the room of objects. */
 public final class Packer {
     /** Just under a power of two, so that a full parcel nearly fills its buffer. */
     private static final int PARCEL_BYTES = 120 << 10;
@@ -28,37 +28,37 @@ public final class Packer {
         this.destinations = new Destination[shardCount];
     }
 
-    public void add(StoreNode store, int inlet, List<Tally> tallies) {
-        for (Tally tally : tallies) {
-            if (!tally.isEmpty()) {
-                add(shardOf(store.store(), tally.key(), tally.key().length), inlet, tally);
+    public void add(StoreNode store, int inlet, List<PartialAggregate> partials) {
+        for (PartialAggregate partial : partials) {
+            if (!partial.isEmpty()) {
+                add(shardOf(store.store(), partial.key(), partial.key().length), inlet, partial);
             }
         }
     }
 
-    /** Packs the tallies for other shards than one, and returns those for that one as they are. */
-    public List<Tally> addForOthers(int own, StoreNode store, List<Tally> tallies) {
-        List<Tally> kept = new ArrayList<>(tallies.size());
-        for (Tally tally : tallies) {
-            if (!tally.isEmpty()) {
-                int shard = shardOf(store.store(), tally.key(), tally.key().length);
+    /** Packs the partial aggregates for other shards than one, and returns those for that one as they are. */
+    public List<PartialAggregate> addForOthers(int own, StoreNode store, List<PartialAggregate> partials) {
+        List<PartialAggregate> kept = new ArrayList<>(partials.size());
+        for (PartialAggregate partial : partials) {
+            if (!partial.isEmpty()) {
+                int shard = shardOf(store.store(), partial.key(), partial.key().length);
                 if (shard == own) {
-                    kept.add(tally);
+                    kept.add(partial);
                 } else {
-                    add(shard, store.index(), tally);
+                    add(shard, store.index(), partial);
                 }
             }
         }
         return kept;
     }
 
-    private void add(int shard, int inlet, Tally tally) {
-        add(shard, inlet, Section.spell(tally, scratch), tally.key().length);
+    private void add(int shard, int inlet, PartialAggregate partial) {
+        add(shard, inlet, Section.spell(partial, scratch), partial.key().length);
     }
 
-    /** {@code tally} holds an entry's key, and after it the amounts. */
-    public void add(int inlet, Store store, ByteWriter tally, int keyLength) {
-        add(shardOf(store, tally.array(), keyLength), inlet, tally, keyLength);
+    /** {@code partial} holds an entry's key, and after it the amounts. */
+    public void add(int inlet, Store store, ByteWriter partial, int keyLength) {
+        add(shardOf(store, partial.array(), keyLength), inlet, partial, keyLength);
     }
 
     private int shardOf(Store store, byte[] key, int keyLength) {
@@ -67,11 +67,11 @@ public final class Packer {
         return Partitioner.shardOf(key, length, destinations.length);
     }
 
-    private void add(int shard, int inlet, ByteWriter tally, int keyLength) {
+    private void add(int shard, int inlet, ByteWriter partial, int keyLength) {
         if (destinations[shard] == null) {
             destinations[shard] = new Destination(parcels.isEmpty() ? FIRST_BUFFER_BYTES : FULL_BUFFER_BYTES);
         }
-        destinations[shard].add(inlet, tally, keyLength);
+        destinations[shard].add(inlet, partial, keyLength);
         if (destinations[shard].writer.size() >= PARCEL_BYTES) {
             seal(shard);
         }
@@ -97,13 +97,13 @@ public final class Packer {
         private final ByteWriter writer;
         private int inlet = -1;
         private int sectionStart;
-        private int tallies;
+        private int partials;
 
         Destination(int capacity) {
             writer = new ByteWriter(capacity);
         }
 
-        void add(int next, ByteWriter tally, int keyLength) {
+        void add(int next, ByteWriter partial, int keyLength) {
             if (next != inlet) {
                 endSection();
                 inlet = next;
@@ -112,16 +112,16 @@ public final class Packer {
                 writer.writeInt(0);
                 sectionStart = writer.size();
             }
-            Section.write(writer, tally, keyLength);
-            tallies++;
+            Section.write(writer, partial, keyLength);
+            partials++;
         }
 
         void endSection() {
-            if (tallies > 0) {
+            if (partials > 0) {
                 ByteBuffer.wrap(writer.array())
                         .putInt(sectionStart - 2 * Integer.BYTES, writer.size() - sectionStart)
-                        .putInt(sectionStart - Integer.BYTES, tallies);
-                tallies = 0;
+                        .putInt(sectionStart - Integer.BYTES, partials);
+                partials = 0;
             }
         }
     }

@@ -1,7 +1,7 @@
 package dev.shunt.engine.exchange;
 
 /**
- * Tallies on their way to one shard, in a part of an array. They lie in {@link Section}s, each after its inlet, its
- * length and its number of tallies, as integers.
+ * Partial aggregates on their way to one shard, in a part of an array. They lie in {@link Section}s, each after its inlet, its
+ * length and its number of partial aggregates, as integers.
  */
 public record Parcel(int shard, byte[] bytes, int offset, int length) {}

@@ -1,24 +1,24 @@
 package dev.shunt.engine.exchange;
 
-import dev.shunt.engine.store.Tally;
+import dev.shunt.engine.store.PartialAggregate;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
 
-/** Packed tallies for one inlet. Each is its key and then its amounts, both after their length. */
-public record Section(byte[] bytes, int offset, int length, int tallies) {
-    /** {@code tally} holds an entry's key, and after it the amounts. */
-    static void write(ByteWriter out, ByteWriter tally, int keyLength) {
+/** Packed partial aggregates for one inlet. Each is its key and then its amounts, both after their length. */
+public record Section(byte[] bytes, int offset, int length, int partials) {
+    /** {@code partial} holds an entry's key, and after it the amounts. */
+    static void write(ByteWriter out, ByteWriter partial, int keyLength) {
         out.writeVarLong(keyLength);
-        out.writeBytes(tally.array(), 0, keyLength);
-        out.writeVarLong(tally.size() - (long) keyLength);
-        out.writeBytes(tally.array(), keyLength, tally.size() - keyLength);
+        out.writeBytes(partial.array(), 0, keyLength);
+        out.writeVarLong(partial.size() - (long) keyLength);
+        out.writeBytes(partial.array(), keyLength, partial.size() - keyLength);
     }
 
-    /** Makes a buffer hold a tally as {@link #write} takes it. */
-    static ByteWriter spell(Tally tally, ByteWriter buffer) {
+    /** Makes a buffer hold a partial aggregate as {@link #write} takes it. */
+    static ByteWriter spell(PartialAggregate partial, ByteWriter buffer) {
         buffer.reset();
-        buffer.writeBytes(tally.key());
-        tally.writeTo(buffer);
+        buffer.writeBytes(partial.key());
+        partial.writeTo(buffer);
         return buffer;
     }
 

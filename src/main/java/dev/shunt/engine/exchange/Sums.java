@@ -2,33 +2,33 @@ package dev.shunt.engine.exchange;
 
 import dev.shunt.engine.row.KeyMap;
 import dev.shunt.engine.store.Operator;
-import dev.shunt.engine.store.Tally;
+import dev.shunt.engine.store.PartialAggregate;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
-/** Unpacks tallies for one store, and adds up those of each entry. */
+/** Unpacks partial aggregates for one store, and adds up those of each entry. */
 public final class Sums {
-    private final Function<byte[], Tally> newTally;
-    private final KeyMap<Tally> sums;
+    private final Function<byte[], PartialAggregate> newPartial;
+    private final KeyMap<PartialAggregate> sums;
 
     public Sums(Operator operator, int expectedEntries) {
-        this.newTally = operator::newTally;
+        this.newPartial = operator::newPartial;
         this.sums = new KeyMap<>(expectedEntries);
     }
 
-    /** Takes over tallies that have distinct keys, before anything else is added. */
-    public void startWith(List<Tally> tallies) {
-        tallies.forEach(tally -> sums.putIfAbsent(tally.key(), tally));
+    /** Takes over partial aggregates that have distinct keys, before anything else is added. */
+    public void startWith(List<PartialAggregate> partials) {
+        partials.forEach(partial -> sums.putIfAbsent(partial.key(), partial));
     }
 
     public void add(Section section) {
         add(section.bytes(), section.reader());
     }
 
-    /** Adds tallies that are packed as in a {@link Section}, and returns how many rows they stand for at least. */
+    /** Adds partial aggregates that are packed as in a {@link Section}, and returns how many rows they stand for at least. */
     public long add(byte[] packed) {
         return add(packed, new ByteReader(packed));
     }
@@ -37,7 +37,7 @@ public final class Sums {
         long rows = 0;
         while (reader.hasRemaining()) {
             int keyLength = reader.readVarInt();
-            Tally sum = sums.computeIfAbsent(bytes, reader.position(), keyLength, newTally);
+            PartialAggregate sum = sums.computeIfAbsent(bytes, reader.position(), keyLength, newPartial);
             reader.skip(keyLength);
             reader.readVarLong();
             rows += sum.addFrom(reader);
@@ -49,8 +49,8 @@ public final class Sums {
     public byte[] pack() {
         var packed = new ByteWriter();
         var scratch = new ByteWriter();
-        for (Tally tally : tallies()) {
-            Section.write(packed, Section.spell(tally, scratch), tally.key().length);
+        for (PartialAggregate partial : partials()) {
+            Section.write(packed, Section.spell(partial, scratch), partial.key().length);
         }
         return packed.toByteArray();
     }
@@ -60,9 +60,9 @@ public final class Sums {
     }
 
     /** Leaves out those that cancel. */
-    public List<Tally> tallies() {
-        List<Tally> tallies = new ArrayList<>(sums.values());
-        tallies.removeIf(Tally::isEmpty);
-        return tallies;
+    public List<PartialAggregate> partials() {
+        List<PartialAggregate> partials = new ArrayList<>(sums.values());
+        partials.removeIf(PartialAggregate::isEmpty);
+        return partials;
     }
 }

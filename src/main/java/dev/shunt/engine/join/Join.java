@@ -6,7 +6,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.RowScan;
-import dev.shunt.engine.store.Layout;
+import dev.shunt.engine.store.StoreReader;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
 import dev.shunt.storage.StateReader;
@@ -18,7 +18,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** A compiled join, which all shards share. */
-public final class Join implements Layout {
+public final class Join implements StoreReader {
     final int keyWidth;
     final Side left;
     final Side right;

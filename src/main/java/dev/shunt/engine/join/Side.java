@@ -7,7 +7,7 @@ import dev.shunt.engine.row.ColumnMask;
 import dev.shunt.engine.row.Projection;
 import dev.shunt.engine.store.EntryLayout;
 import dev.shunt.engine.store.KeyHead;
-import dev.shunt.engine.store.Layout;
+import dev.shunt.engine.store.StoreReader;
 import dev.shunt.engine.store.MultisetLayout;
 import dev.shunt.expression.Expression;
 import dev.shunt.storage.StateReader;
@@ -19,7 +19,7 @@ import java.util.function.BiFunction;
 
 /** One side of a join: a store, filtered and projected. */
 final class Side {
-    final Layout layout;
+    final StoreReader layout;
 
     /** Whether a join key finds one entry at most, so that a get can stand in for a scan. */
     final boolean unique;
@@ -44,7 +44,7 @@ final class Side {
         if (store instanceof Store.Ranking) {
             throw new IllegalArgumentException("A rank depends on other rows: " + store.id());
         }
-        this.layout = Layout.of(store, projection.inputs());
+        this.layout = StoreReader.of(store, projection.inputs());
         this.unique = layout instanceof EntryLayout entries && entries.isKeyedBy(keyWidth);
         this.fetchable = unique || (layout instanceof MultisetLayout index && index.hasHeadsBy(keyWidth));
     }

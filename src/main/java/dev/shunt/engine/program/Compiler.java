@@ -2,18 +2,18 @@ package dev.shunt.engine.program;
 
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.StoreInput;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.join.Join;
-import dev.shunt.engine.program.SourceNode.FeedNode;
+import dev.shunt.engine.program.SourceNode.InputNode;
 import dev.shunt.engine.program.SourceNode.FillNode;
 import dev.shunt.engine.program.SourceNode.Input;
 import dev.shunt.engine.row.BatchProjection;
 import dev.shunt.engine.row.Projection;
 import dev.shunt.engine.store.FedValues;
-import dev.shunt.engine.store.Layout;
+import dev.shunt.engine.store.StoreReader;
 import dev.shunt.engine.store.Operator;
 import dev.shunt.engine.store.TableOperator;
 import dev.shunt.expression.Expression;
@@ -62,8 +62,8 @@ final class Compiler {
         StoreUse use = new StoreUse(store, stores.size());
         if (store instanceof Store.Derived derived) {
             use.level = 1;
-            for (Feed feed : derived.feeds()) {
-                use.level = Math.max(use.level, survey(feed, use).level + 1);
+            for (StoreInput storeInput : derived.inputs()) {
+                use.level = Math.max(use.level, survey(storeInput, use).level + 1);
             }
         }
         if (stores.putIfAbsent(store.id(), use) != null) {
@@ -71,29 +71,29 @@ final class Compiler {
         }
     }
 
-    private SourceUse survey(Feed feed, StoreUse target) {
-        Source source = feed.flow().source();
+    private SourceUse survey(StoreInput storeInput, StoreUse target) {
+        Source source = storeInput.flow().source();
         SourceUse use = sources.computeIfAbsent(source, this::survey);
-        use.feeds.add(new FeedUse(feed, target.index, inletOf(feed, target)));
+        use.inputs.add(new InputUse(storeInput, target.index, inletOf(storeInput, target)));
         if (source instanceof Source.Stored(StoreId store)) {
-            feed.flow().expressions().forEach(expression -> use(store).needed.or(Expressions.columns(expression)));
+            storeInput.flow().expressions().forEach(expression -> use(store).needed.or(Expressions.columns(expression)));
         }
-        if (feed.fill().isPresent() && sourceOfFill.computeIfAbsent(feed.fill().getAsInt(), _ -> use) != use) {
-            throw new IllegalArgumentException("Fill " + feed.fill().getAsInt() + " has two sources");
+        if (storeInput.fill().isPresent() && sourceOfFill.computeIfAbsent(storeInput.fill().getAsInt(), _ -> use) != use) {
+            throw new IllegalArgumentException("Fill " + storeInput.fill().getAsInt() + " has two sources");
         }
         return use;
     }
 
-    private int inletOf(Feed feed, StoreUse target) {
-        if (feed.fill().isEmpty() || !(target.store instanceof Store.Groups groups)) {
+    private int inletOf(StoreInput storeInput, StoreUse target) {
+        if (storeInput.fill().isEmpty() || !(target.store instanceof Store.Groups groups)) {
             return target.index;
         }
         if (groups.forkOf().isPresent() && !target.fillInlets.isEmpty()) {
-            // What one fill of a fork takes back, another mostly gives again. In one spool the two cancel.
+            // What one fill of a fork retracts, another mostly gives again. In one spool the two cancel.
             return target.fillInlets.firstEntry().getValue().index();
         }
         return target.fillInlets
-                .computeIfAbsent(feed.fill().getAsInt(), fill -> new FillInlet(inletCount++, fill))
+                .computeIfAbsent(storeInput.fill().getAsInt(), fill -> new FillInlet(inletCount++, fill))
                 .index();
     }
 
@@ -145,39 +145,39 @@ final class Compiler {
     }
 
     private SourceNode build(Source source, SourceUse use, List<StoreNode> nodes) {
-        List<FeedNode> live = new ArrayList<>();
+        List<InputNode> live = new ArrayList<>();
         Map<Integer, FillNode> fills = new LinkedHashMap<>();
         BitSet scanned = new BitSet();
         List<Expression> expressions = new ArrayList<>();
-        use.feeds.forEach(feedUse -> expressions.addAll(feedUse.feed().flow().expressions()));
+        use.inputs.forEach(inputUse -> expressions.addAll(inputUse.input().flow().expressions()));
         SharedCalls shared = new SharedCalls(expressions);
-        for (FeedUse feedUse : use.feeds) {
-            Feed feed = feedUse.feed();
-            Projection projection = Projection.of(feed.flow(), shared);
-            StoreNode.Derived target = (StoreNode.Derived) nodes.get(feedUse.target());
-            FeedNode node = new FeedNode(
+        for (InputUse inputUse : use.inputs) {
+            StoreInput storeInput = inputUse.input();
+            Projection projection = Projection.of(storeInput.flow(), shared);
+            StoreNode.Derived target = (StoreNode.Derived) nodes.get(inputUse.target());
+            InputNode node = new InputNode(
                     target,
-                    feedUse.inlet(),
+                    inputUse.inlet(),
                     projection.mask(),
                     shared,
-                    target.operator().feeder(feed, projection),
-                    feed.fill().isPresent()
+                    target.operator().compiledInput(storeInput, projection),
+                    storeInput.fill().isPresent()
                                     && source instanceof Source.Stored(StoreId id)
                                     && use(id).store instanceof Store.Table
-                            ? Optional.of(new BatchProjection(feed.flow()))
+                            ? Optional.of(new BatchProjection(storeInput.flow()))
                             : Optional.empty());
-            if (feed.fill().isEmpty()) {
+            if (storeInput.fill().isEmpty()) {
                 live.add(node);
             } else {
-                fills.computeIfAbsent(feed.fill().getAsInt(), id -> new FillNode(id, new ArrayList<>()))
-                        .feeds()
+                fills.computeIfAbsent(storeInput.fill().getAsInt(), id -> new FillNode(id, new ArrayList<>()))
+                        .inputs()
                         .add(node);
                 scanned.or(projection.inputs());
             }
         }
         Input input = switch (source) {
             case Source.Unit _ -> new Input.Unit();
-            case Source.Stored(StoreId id) -> new Input.Stored(use(id).index, Layout.of(use(id).store, scanned));
+            case Source.Stored(StoreId id) -> new Input.Stored(use(id).index, StoreReader.of(use(id).store, scanned));
             case Source.FedValues(StoreId id, int accumulator) ->
                 new Input.Values(use(id).index, new FedValues((Store.Groups) use(id).store, accumulator));
             case Source.Joined joined ->
@@ -191,7 +191,7 @@ final class Compiler {
         return source instanceof Source.Joined joined
                 && (joined.kind() == JoinKind.ANTI || joined.kind() == JoinKind.LEFT)
                 && use(joined.right().store()).store instanceof Store.Derived right
-                && right.feeds().stream().anyMatch(feed -> feed.fill().isPresent());
+                && right.inputs().stream().anyMatch(storeInput -> storeInput.fill().isPresent());
     }
 
     private static final class StoreUse {
@@ -211,7 +211,7 @@ final class Compiler {
     private static final class SourceUse {
         private final int level;
         private final Join join;
-        private final List<FeedUse> feeds = new ArrayList<>();
+        private final List<InputUse> inputs = new ArrayList<>();
 
         SourceUse(int level, Join join) {
             this.level = level;
@@ -219,5 +219,5 @@ final class Compiler {
         }
     }
 
-    private record FeedUse(Feed feed, int target, int inlet) {}
+    private record InputUse(StoreInput input, int target, int inlet) {}
 }

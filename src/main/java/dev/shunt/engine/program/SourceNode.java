@@ -3,26 +3,26 @@ package dev.shunt.engine.program;
 import dev.shunt.engine.join.Join;
 import dev.shunt.engine.row.BatchProjection;
 import dev.shunt.engine.store.FedValues;
-import dev.shunt.engine.store.Feeder;
-import dev.shunt.engine.store.Layout;
+import dev.shunt.engine.store.CompiledInput;
+import dev.shunt.engine.store.StoreReader;
 import dev.shunt.expression.SharedCalls;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * One source and all the feeds that read it, so that its changes are found once.
+ * One source and all the inputs that read it, so that its changes are found once.
  *
- * @param feeds those without a fill
+ * @param inputs those without a fill
  * @param awaitsMatches whether it gives rows for want of a match in a store that is being filled. A scan that did not
- *     wait for that would give rows only to take them back
+ *     wait for that would give rows only to retract them
  */
-public record SourceNode(Input input, List<FeedNode> feeds, List<FillNode> fills, boolean awaitsMatches) {
+public record SourceNode(Input input, List<InputNode> inputs, List<FillNode> fills, boolean awaitsMatches) {
     /** Where the changes come from; the numbers are {@link StoreNode#index indexes}. */
     public sealed interface Input {
         record Unit() implements Input {}
 
         /** {@code layout} decodes the columns that the source's fills need. */
-        record Stored(int store, Layout layout) implements Input {}
+        record Stored(int store, StoreReader layout) implements Input {}
 
         record Values(int store, FedValues values) implements Input {}
 
@@ -30,20 +30,20 @@ public record SourceNode(Input input, List<FeedNode> feeds, List<FillNode> fills
     }
 
     /**
-     * One feed of the source.
+     * One input of the source.
      *
      * @param inlet the index of the target, or of one of its {@link FillInlet}s
-     * @param mask the columns that the feed reads
-     * @param shared the calls that the source's feeds have in common. The feeder takes rows that are widened for them
+     * @param mask the columns that the input reads
+     * @param shared the calls that the source's inputs have in common. The feeder takes rows that are widened for them
      * @param batches present for a fill from a table
      */
-    public record FeedNode(
+    public record InputNode(
             StoreNode.Derived target,
             int inlet,
             long mask,
             SharedCalls shared,
-            Feeder feeder,
+            CompiledInput compiledInput,
             Optional<BatchProjection> batches) {}
 
-    public record FillNode(int id, List<FeedNode> feeds) {}
+    public record FillNode(int id, List<InputNode> inputs) {}
 }

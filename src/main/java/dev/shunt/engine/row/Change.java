@@ -44,7 +44,7 @@ public final class Change {
         return new Change(null, row, null, row, count, ColumnMask.NONE);
     }
 
-    /** The same change with room for its feeds' shared calls. All the feeds of its source get the same one. */
+    /** The same change with room for its inputs' shared calls. All the inputs of its source get the same one. */
     public Change widened(SharedCalls shared) {
         if (shared.isEmpty()) {
             return this;

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Passes on a stream of changes in lists small enough to stay in the processor's cache while every feed reads them. */
+/** Passes on a stream of changes in lists small enough to stay in the processor's cache while every input reads them. */
 final class Batcher implements Consumer<Change> {
     private static final int SIZE = 512;
 

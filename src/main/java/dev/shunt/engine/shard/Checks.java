@@ -5,7 +5,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.RowScan;
-import dev.shunt.engine.store.Layout;
+import dev.shunt.engine.store.StoreReader;
 import dev.shunt.storage.StateReader;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.RowCodec;
@@ -47,7 +47,7 @@ final class Checks {
     }
 
     private Optional<RowFailure> read(Store.Check check) {
-        try (RowScan rows = Layout.of(check, new BitSet()).scan(state, RowScan.Range.within(Keys.EMPTY))) {
+        try (RowScan rows = StoreReader.of(check, new BitSet()).scan(state, RowScan.Range.within(Keys.EMPTY))) {
             if (!rows.next()) {
                 return Optional.empty();
             }

@@ -7,7 +7,7 @@ import dev.shunt.engine.program.SourceNode.Input;
 import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.RowScan;
-import dev.shunt.engine.store.Layout;
+import dev.shunt.engine.store.StoreReader;
 import dev.shunt.engine.store.TableLayout;
 import dev.shunt.storage.StateReader;
 import dev.shunt.topology.ShardId;
@@ -22,14 +22,14 @@ import java.util.function.LongUnaryOperator;
 final class FillScans {
     private final ShardId shard;
     private final StateReader state;
-    private final Spaces spaces;
-    private final Cursors cursors;
+    private final SpaceReconciler spaces;
+    private final FillCursors cursors;
     private final Outgoing outgoing;
     private final Map<Integer, Long> scanned = new TreeMap<>();
     private final FillBudget allowed;
     private long budget;
 
-    FillScans(ShardId shard, StateReader state, Spaces spaces, Cursors cursors, Outgoing outgoing, FillBudget allowed) {
+    FillScans(ShardId shard, StateReader state, SpaceReconciler spaces, FillCursors cursors, Outgoing outgoing, FillBudget allowed) {
         this.shard = shard;
         this.state = state;
         this.spaces = spaces;
@@ -55,9 +55,9 @@ final class FillScans {
         return allowed.bulk();
     }
 
-    /** Whether the fill scanned in this epoch, and so many tallies could cost more to apply than its budget. */
-    boolean outran(int fill, int tallies) {
-        return allowed.bulk() > 1 && scanned.containsKey(fill) && tallies > allowed.rows();
+    /** Whether the fill scanned in this epoch, and so many partial aggregates could cost more to apply than its budget. */
+    boolean outran(int fill, int partials) {
+        return allowed.bulk() > 1 && scanned.containsKey(fill) && partials > allowed.rows();
     }
 
     Map<Integer, Long> scannedByFill() {
@@ -72,7 +72,7 @@ final class FillScans {
      *     had the fill been finished
      */
     void advance(SourceNode source, LongSupplier arrivals) {
-        Map<Cursor, List<FillNode>> byCursor = new TreeMap<>();
+        Map<FillCursor, List<FillNode>> byCursor = new TreeMap<>();
         for (FillNode fill : source.fills()) {
             if (!cursors.of(fill.id()).finished()) {
                 byCursor.computeIfAbsent(cursors.of(fill.id()), _ -> new ArrayList<>())
@@ -82,7 +82,7 @@ final class FillScans {
         byCursor.forEach((cursor, fills) -> {
             if (hasBudget()) {
                 long extra = cursor.started() ? Math.min(arrivals.getAsLong(), Long.MAX_VALUE - budget) : 0;
-                Cursor reached = switch (source.input()) {
+                FillCursor reached = switch (source.input()) {
                     case Input.Unit _ -> giveUnit(fills);
                     case Input.Stored stored
                     when stored.layout() instanceof TableLayout table -> scanTable(table, fills, cursor, extra);
@@ -95,15 +95,15 @@ final class FillScans {
         });
     }
 
-    private Cursor giveUnit(List<FillNode> fills) {
+    private FillCursor giveUnit(List<FillNode> fills) {
         if (shard.number() == 0) {
             feed(fills, List.of(Change.at(Keys.EMPTY, null, new Object[0], 1)));
         }
-        return Cursor.END;
+        return FillCursor.END;
     }
 
-    /** An entry is charged once for each feed, as feeding a row costs several times more than reading it. */
-    private Cursor scan(Layout layout, List<FillNode> fills, Cursor from, long extra) {
+    /** An entry is charged once for each input, as feeding a row costs several times more than reading it. */
+    private FillCursor scan(StoreReader layout, List<FillNode> fills, FillCursor from, long extra) {
         long price = priceOf(fills);
         long limit = Math.ceilDiv(budget, price) + extra;
         try (RowScan rows = layout.scan(state, new RowScan.Range(Keys.EMPTY, from.next(), limit))) {
@@ -114,31 +114,31 @@ final class FillScans {
             batcher.flush();
             budget -= Math.max(0, rows.entriesRead() - extra) * price;
             fills.forEach(fill -> scanned.merge(fill.id(), rows.entriesRead(), Long::sum));
-            return Cursor.at(rows.stoppedAt());
+            return FillCursor.at(rows.stoppedAt());
         }
     }
 
     private long priceOf(List<FillNode> fills) {
         return fills.stream()
-                .mapToLong(fill -> fill.feeds().size() * allowed.surchargeOf(fill.id()))
+                .mapToLong(fill -> fill.inputs().size() * allowed.surchargeOf(fill.id()))
                 .sum();
     }
 
-    private Cursor scanTable(TableLayout table, List<FillNode> fills, Cursor from, long extra) {
+    private FillCursor scanTable(TableLayout table, List<FillNode> fills, FillCursor from, long extra) {
         long price = priceOf(fills);
         long limit = Math.ceilDiv(budget, price) + extra;
         var piece = new TablePiece(
                 table,
                 outgoing,
-                fills.stream().flatMap(fill -> fill.feeds().stream()).toList(),
+                fills.stream().flatMap(fill -> fill.inputs().stream()).toList(),
                 allowed.bulk());
-        Cursor reached = piece.scan(state, from, limit);
+        FillCursor reached = piece.scan(state, from, limit);
         budget -= Math.max(0, piece.charge() - extra) * price;
         fills.forEach(fill -> scanned.merge(fill.id(), piece.rowsRead(), Long::sum));
         return reached;
     }
 
     private void feed(List<FillNode> fills, List<Change> rows) {
-        fills.forEach(fill -> fill.feeds().forEach(feed -> outgoing.feed(feed, rows, Cursor.END)));
+        fills.forEach(fill -> fill.inputs().forEach(input -> outgoing.feed(input, rows, FillCursor.END)));
     }
 }

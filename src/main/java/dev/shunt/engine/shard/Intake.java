@@ -5,31 +5,31 @@ import dev.shunt.engine.exchange.Section;
 import dev.shunt.engine.exchange.Sums;
 import dev.shunt.engine.program.FillInlet;
 import dev.shunt.engine.program.StoreNode;
-import dev.shunt.engine.store.Tally;
+import dev.shunt.engine.store.PartialAggregate;
 import java.util.List;
 import java.util.Optional;
 
-/** Finds the tallies that a level's stores apply now: those that arrived, less what is spooled, and what is drained. */
+/** Finds the partial aggregates that a level's stores apply now: those that arrived, less what is spooled, and what is drained. */
 record Intake(Shard shard, FillScans fills, Inbox inbox, Outgoing outgoing, boolean fillingAbove) {
-    List<Tally> take(StoreNode.Derived store) {
+    List<PartialAggregate> take(StoreNode.Derived store) {
         List<Section> direct = inbox.take(store.index());
-        List<Tally> kept = outgoing.takeKept(store);
+        List<PartialAggregate> kept = outgoing.takeKept(store);
         if (direct.isEmpty() && store.fillInlets().isEmpty()) {
             return kept;
         }
-        Sums sums = new Sums(store.operator(), kept.size() + tallies(direct));
+        Sums sums = new Sums(store.operator(), kept.size() + partials(direct));
         sums.startWith(kept);
         direct.forEach(sums::add);
         store.fillInlets().forEach(inlet -> take(store, inlet, sums));
-        return sums.tallies();
+        return sums.partials();
     }
 
     private void take(StoreNode.Derived store, FillInlet inlet, Sums sums) {
         List<Section> arrived = inbox.take(inlet.index());
         Spool spool = shard.spool(store, inlet);
         boolean scanning = isScanning(store, inlet);
-        boolean tooMany = fills.outran(inlet.fill(), tallies(arrived));
-        if (spool.isEmpty() && !((scanning || tooMany) && Spool.isWorthStarting(tallies(arrived)))) {
+        boolean tooMany = fills.outran(inlet.fill(), partials(arrived));
+        if (spool.isEmpty() && !((scanning || tooMany) && Spool.isWorthStarting(partials(arrived)))) {
             arrived.forEach(sums::add);
             return;
         }
@@ -43,7 +43,7 @@ record Intake(Shard shard, FillScans fills, Inbox inbox, Outgoing outgoing, bool
 
     /**
      * All shards scan at one pace, so this one's own cursor tells well enough when the others will have finished. A
-     * fork waits for them all, as a tally that comes late has missed the one that it cancels.
+     * fork waits for them all, as a partial aggregate that comes late has missed the one that it cancels.
      */
     private boolean isScanning(StoreNode.Derived store, FillInlet inlet) {
         return store.store().forkOf().isPresent()
@@ -51,7 +51,7 @@ record Intake(Shard shard, FillScans fills, Inbox inbox, Outgoing outgoing, bool
                 : !shard.cursors.of(inlet.fill()).finished();
     }
 
-    private static int tallies(List<Section> sections) {
-        return sections.stream().mapToInt(Section::tallies).sum();
+    private static int partials(List<Section> sections) {
+        return sections.stream().mapToInt(Section::partials).sum();
     }
 }

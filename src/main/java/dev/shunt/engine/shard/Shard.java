@@ -24,13 +24,13 @@ public final class Shard {
     final ShardId id;
     final int shardCount;
     final ShardState state;
-    final Spaces spaces;
-    final Cursors cursors;
+    final SpaceReconciler spaces;
+    final FillCursors cursors;
     final Checks checks;
 
     final Map<StoreId, Long> rowsWrittenByTable = new HashMap<>();
     private final Int2LongOpenHashMap rowsBeyondEntries = new Int2LongOpenHashMap();
-    int[] lastTallies;
+    int[] lastPartials;
     private Program program;
 
     /** The spaces of each fork and of each store with a fill, by the store's number. */
@@ -44,8 +44,8 @@ public final class Shard {
         this.shardCount = shardCount;
         this.id = id;
         this.state = state;
-        this.spaces = new Spaces(state);
-        this.cursors = new Cursors(state);
+        this.spaces = new SpaceReconciler(state);
+        this.cursors = new FillCursors(state);
         this.checks = new Checks(state);
     }
 
@@ -75,13 +75,13 @@ public final class Shard {
             }
         }
         cursors.retain(next.fillLevels().keySet());
-        lastTallies = new int[next.inletCount()];
+        lastPartials = new int[next.inletCount()];
         program = next;
     }
 
     private static boolean isMigrating(Store.Derived store) {
         return store.forkOf().isPresent()
-                || store.feeds().stream().anyMatch(feed -> feed.fill().isPresent());
+                || store.inputs().stream().anyMatch(input -> input.fill().isPresent());
     }
 
     /** The levels of the sources that a fill has yet to finish, and of the stores that have a spool to drain. */

@@ -12,7 +12,7 @@ import dev.shunt.engine.program.SourceNode;
 import dev.shunt.engine.program.SourceNode.Input;
 import dev.shunt.engine.program.StoreNode;
 import dev.shunt.engine.row.Change;
-import dev.shunt.engine.store.Tally;
+import dev.shunt.engine.store.PartialAggregate;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -35,7 +35,7 @@ public final class ShardEpoch {
     private final Int2ObjectMap<List<Change>> changes = new Int2ObjectOpenHashMap<>();
 
     /** What the stores of the current level were fed, by their index, where a source reads that. */
-    private final Int2ObjectMap<List<Tally>> applied = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<List<PartialAggregate>> applied = new Int2ObjectOpenHashMap<>();
 
     private final BitSet levelsWithChanges = new BitSet();
     private final BitSet unfilledLevels;
@@ -44,7 +44,7 @@ public final class ShardEpoch {
     ShardEpoch(Shard shard, Program program, FillBudget budget) {
         this.shard = shard;
         this.program = program;
-        this.outgoing = new Outgoing(program, shard.id, shard.shardCount, shard.lastTallies);
+        this.outgoing = new Outgoing(program, shard.id, shard.shardCount, shard.lastPartials);
         this.fills = new FillScans(shard.id, shard.state, shard.spaces, shard.cursors, outgoing, budget);
         this.writtenBefore = shard.migrationWrites();
         this.unfilledLevels = shard.unfilledLevels();
@@ -81,21 +81,21 @@ public final class ShardEpoch {
         runSources(level, fillingAbove);
     }
 
-    private void apply(StoreNode.Derived node, List<Tally> tallies) {
-        if (tallies.isEmpty()) {
+    private void apply(StoreNode.Derived node, List<PartialAggregate> partials) {
+        if (partials.isEmpty()) {
             return;
         }
-        rowsChanged += tallies.size();
+        rowsChanged += partials.size();
         if (program.levels().get(node.level()).readsValuesOf(node)) {
-            applied.put(node.index(), tallies);
+            applied.put(node.index(), partials);
         }
         StoreId id = node.store().id();
         Supplier<List<Change>> write =
-                () -> node.operator().apply(shard.state, tallies, extreme -> shard.spaces.overflow(id, extreme));
+                () -> node.operator().apply(shard.state, partials, extreme -> shard.spaces.overflow(id, extreme));
         publish(
                 node,
                 node.store() instanceof Store.Index index
-                        ? shard.countingRows(index, tallies.size(), write)
+                        ? shard.countingRows(index, partials.size(), write)
                         : write.get());
         if (node.store() instanceof Store.Check check) {
             shard.checks.refresh(check);
@@ -129,7 +129,7 @@ public final class ShardEpoch {
             case Input.Stored stored -> feed(source, changesOf(stored.store()));
             case Input.Values values -> feed(source, changesOf(values));
             case Input.Joined joined -> {
-                Cursor furthest = furthest(source);
+                FillCursor furthest = furthest(source);
                 List<Change> left = changesOf(joined.left());
                 List<Change> right = changesOf(joined.right());
                 if (furthest.started() && !(left.isEmpty() && right.isEmpty())) {
@@ -157,10 +157,10 @@ public final class ShardEpoch {
                 .anyMatch(cursor -> cursor.started() && !cursor.finished());
     }
 
-    /** No feed wants the changes beyond this. */
-    private Cursor furthest(SourceNode source) {
-        if (!source.feeds().isEmpty()) {
-            return Cursor.END;
+    /** No input wants the changes beyond this. */
+    private FillCursor furthest(SourceNode source) {
+        if (!source.inputs().isEmpty()) {
+            return FillCursor.END;
         }
         return source.fills().stream()
                 .map(fill -> shard.cursors.of(fill.id()))
@@ -169,11 +169,11 @@ public final class ShardEpoch {
     }
 
     private void feed(SourceNode source, List<Change> batch) {
-        source.feeds().forEach(feed -> outgoing.feed(feed, batch, Cursor.END));
+        source.inputs().forEach(storeInput -> outgoing.feed(storeInput, batch, FillCursor.END));
         for (SourceNode.FillNode fill : source.fills()) {
-            Cursor cursor = shard.cursors.of(fill.id());
+            FillCursor cursor = shard.cursors.of(fill.id());
             if (cursor.started()) {
-                fill.feeds().forEach(feed -> outgoing.feed(feed, batch, cursor));
+                fill.inputs().forEach(storeInput -> outgoing.feed(storeInput, batch, cursor));
             }
         }
     }

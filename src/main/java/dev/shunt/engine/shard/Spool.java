@@ -16,22 +16,22 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The tallies that one fill has sent to one shard's groups, and that are not applied yet.
+ * The partial aggregates that one fill has sent to one shard's groups, and that are not applied yet.
  *
  * <p>Each piece of a scan meets most groups again. Applied at once, it would have them all read, written, checkpointed
- * and passed downstream again. So the tallies are kept packed, in buckets by key, until the scan ends, and then each
+ * and passed downstream again. So the partial aggregates are kept packed, in buckets by key, until the scan ends, and then each
  * group takes all of its own together. They lie in the shard's state, so a checkpoint holds them with their cursor.
  *
- * <p>Safety: tallies add up in any order, and nobody reads a fill's accumulators until all spools are empty. The
- * feed's live changes queue in the same buckets, so a row is not taken back before it was given. Tallies name
+ * <p>Safety: partial aggregates add up in any order, and nobody reads a fill's accumulators until all spools are empty. The
+ * input's live changes queue in the same buckets, so a row is not retracted before it was given. Partial aggregates name
  * accumulators by position, which holds because a store does not change while it has an unfinished fill.
  */
 final class Spool {
     /** Few enough for a piece's part of a bucket to be worth an entry, and enough for an epoch to drain whole ones. */
     private static final int BUCKETS = 128;
 
-    /** Fewer tallies are applied at once, unless others are waiting. */
-    private static final int FEWEST_TALLIES = 8;
+    /** Fewer partial aggregates are applied at once, unless others are waiting. */
+    private static final int FEWEST_PARTIALS = 8;
 
     /** Once so much of a piece has been added up, the rest is only if that halved it. */
     private static final int BYTES_JUDGED = 64 << 10;
@@ -43,26 +43,26 @@ final class Spool {
     private static final byte[] APPENDS = {(byte) BUCKETS};
 
     private final ShardState state;
-    private final Spaces spaces;
+    private final SpaceReconciler spaces;
     private final StoreId store;
     private final int fill;
 
-    Spool(ShardState state, Spaces spaces, StoreId store, int fill) {
+    Spool(ShardState state, SpaceReconciler spaces, StoreId store, int fill) {
         this.state = state;
         this.spaces = spaces;
         this.store = store;
         this.fill = fill;
     }
 
-    static boolean isWorthStarting(int tallies) {
-        return tallies >= FEWEST_TALLIES;
+    static boolean isWorthStarting(int partials) {
+        return partials >= FEWEST_PARTIALS;
     }
 
     boolean isEmpty() {
         return spaces.spool(store, fill).isEmpty();
     }
 
-    /** {@code condenser} is present if the tallies are going to stay, and should be added up where that pays. */
+    /** {@code condenser} is present if the partial aggregates are going to stay, and should be added up where that pays. */
     void append(List<Section> sections, Optional<Operator> condenser) {
         if (sections.isEmpty()) {
             return;
@@ -123,9 +123,9 @@ final class Spool {
     }
 
     /**
-     * Moves tallies to the sums, a whole bucket at a time, and returns how much of the budget that took.
+     * Moves partial aggregates to the sums, a whole bucket at a time, and returns how much of the budget that took.
      *
-     * @param bulk how many tallies count as one row
+     * @param bulk how many partial aggregates count as one row
      * @param freeBytes how much to move on top of the budget, so that the spool shrinks however fast it is added to
      */
     long drain(Sums sums, long budget, int bulk, long freeBytes) {

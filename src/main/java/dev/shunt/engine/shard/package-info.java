@@ -1,2 +1,2 @@
-/** One shard's single-threaded part of an epoch: applying each level, running the feeds, and scanning for fills. */
+/** One shard's single-threaded part of an epoch: applying each level, running the inputs, and scanning for fills. */
 package dev.shunt.engine.shard;

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 
 /** A layout in which each entry gives one row by itself. A row's position is its entry's key. */
-public interface EntryLayout extends Layout {
+public interface EntryLayout extends StoreReader {
     /** Whether the first {@code columns} key columns are an entry's whole key. */
     boolean isKeyedBy(int columns);
 

@@ -32,11 +32,11 @@ public final class FedValues {
                 .indexOf(accumulatorId);
     }
 
-    /** What the groups' tallies of one epoch add and take away. */
-    public List<Change> changes(List<Tally> tallies) {
+    /** What the groups' partial aggregates of one epoch add and take away. */
+    public List<Change> changes(List<PartialAggregate> partials) {
         var changes = new ArrayList<Change>();
-        for (Tally tally : tallies) {
-            if (tally instanceof GroupTally group && group.touches(accumulator)) {
+        for (PartialAggregate partial : partials) {
+            if (partial instanceof GroupPartial group && group.touches(accumulator)) {
                 ValueCounts values = group.values(accumulator);
                 List<byte[]> positions = Overflow.keys(group.key(), values, 0);
                 for (int i = 0; i < values.size(); i++) {
@@ -51,7 +51,7 @@ public final class FedValues {
     }
 
     /** {@code overflowSpaces} takes a store and the id of one of its accumulators. */
-    public Layout layout(ToIntBiFunction<StoreId, Integer> overflowSpaces) {
+    public StoreReader layout(ToIntBiFunction<StoreId, Integer> overflowSpaces) {
         int overflowSpace = overflowSpaces.applyAsInt(groups.id(), accumulatorId);
         return (state, range) -> new Scan(state, overflowSpace, range);
     }

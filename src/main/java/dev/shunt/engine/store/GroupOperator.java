@@ -1,7 +1,7 @@
 package dev.shunt.engine.store;
 
 import dev.shunt.dataflow.Accumulator.Kind;
-import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.StoreInput;
 import dev.shunt.dataflow.Store;
 import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.Projection;
@@ -30,27 +30,27 @@ final class GroupOperator implements Operator {
     }
 
     @Override
-    public Feeder feeder(Feed feed, Projection projection) {
+    public CompiledInput compiledInput(StoreInput input, Projection projection) {
         List<Integer> named = Arrays.stream(ids).boxed().toList();
-        if (!named.containsAll(feed.accumulators())
-                || projection.width() != keyWidth + feed.accumulators().size()) {
-            throw new IllegalArgumentException("A feed does not fit the groups " + layout.space() + ": " + feed);
+        if (!named.containsAll(input.accumulators())
+                || projection.width() != keyWidth + input.accumulators().size()) {
+            throw new IllegalArgumentException("An input does not fit the groups " + layout.space() + ": " + input);
         }
-        int[] positions = feed.accumulators().stream().mapToInt(named::indexOf).toArray();
-        return new GroupFeeder(projection, keyWidth, positions, kinds);
+        int[] positions = input.accumulators().stream().mapToInt(named::indexOf).toArray();
+        return new CompiledGroupInput(projection, keyWidth, positions, kinds);
     }
 
     @Override
-    public Tally newTally(byte[] key) {
-        return new GroupTally(key, kinds);
+    public PartialAggregate newPartial(byte[] key) {
+        return new GroupPartial(key, kinds);
     }
 
     @Override
-    public List<Change> apply(ShardState state, List<Tally> tallies, IntUnaryOperator overflowSpaces) {
-        byte[][] stored = state.getAll(layout.space(), Tally.keys(tallies));
+    public List<Change> apply(ShardState state, List<PartialAggregate> partials, IntUnaryOperator overflowSpaces) {
+        byte[][] stored = state.getAll(layout.space(), PartialAggregate.keys(partials));
         Batch batch = new Batch(state, overflowSpaces);
         for (int index = 0; index < stored.length; index++) {
-            batch.apply((GroupTally) tallies.get(index), stored[index]);
+            batch.apply((GroupPartial) partials.get(index), stored[index]);
         }
         return batch.changes;
     }
@@ -63,7 +63,7 @@ final class GroupOperator implements Operator {
         private final ByteWriter scratch = new ByteWriter();
         private final List<Change> changes = new ArrayList<>();
 
-        /** The new value of each needed accumulator that the current tally touches. */
+        /** The new value of each needed accumulator that the current partial aggregate touches. */
         private final Object[] updated = new Object[kinds.length];
 
         private final boolean[] isUpdated = new boolean[kinds.length];
@@ -73,35 +73,35 @@ final class GroupOperator implements Operator {
             this.overflowSpaces = overflowSpaces;
         }
 
-        void apply(GroupTally tally, byte[] stored) {
+        void apply(GroupPartial partial, byte[] stored) {
             record.open(stored);
             writer.reset();
             boolean noticed = false;
             for (int accumulator = 0; accumulator < kinds.length; accumulator++) {
-                boolean touched = tally.touches(accumulator);
+                boolean touched = partial.touches(accumulator);
                 isUpdated[accumulator] = touched && layout.needs(accumulator);
                 noticed |= isUpdated[accumulator];
                 if (touched) {
-                    update(accumulator, tally);
+                    update(accumulator, partial);
                 } else {
                     record.copyField(accumulator, writer);
                 }
             }
             if (writer.size() == 0) {
-                state.delete(layout.space(), tally.key());
+                state.delete(layout.space(), partial.key());
             } else {
-                state.put(layout.space(), tally.key(), writer.toByteArray());
+                state.put(layout.space(), partial.key(), writer.toByteArray());
             }
-            boolean hasRow = record.integer(0) + tally.integer(0) != 0;
+            boolean hasRow = record.integer(0) + partial.integer(0) != 0;
             if (hasRow != record.hasRow() || (hasRow && noticed)) {
-                report(tally.key(), hasRow);
+                report(partial.key(), hasRow);
             }
         }
 
-        private void update(int accumulator, GroupTally tally) {
+        private void update(int accumulator, GroupPartial partial) {
             switch (kinds[accumulator]) {
                 case BIGINT_TOTAL -> {
-                    Number total = tally.addedTo(record.integerTotal(accumulator), accumulator);
+                    Number total = partial.addedTo(record.integerTotal(accumulator), accumulator);
                     if (total instanceof BigDecimal large) {
                         record.writeField(accumulator, large, writer);
                     } else {
@@ -112,14 +112,14 @@ final class GroupOperator implements Operator {
                 case NUMERIC_TOTAL -> {
                     // The canonical form keeps a group's row independent of the rows that came and went.
                     BigDecimal total = (BigDecimal)
-                            KeyCodec.canonical(record.numeric(accumulator).add(tally.numericTotal(accumulator)));
+                            KeyCodec.canonical(record.numeric(accumulator).add(partial.numericTotal(accumulator)));
                     record.writeField(accumulator, total, writer);
                     updated[accumulator] = total;
                 }
                 case MINIMUM, MAXIMUM -> {
                     Extremes extremes = record.extremes(accumulator);
                     int space = overflowSpaces.applyAsInt(ids[accumulator]);
-                    extremes.apply(tally.values(accumulator), new Overflow(state, space, tally.key()));
+                    extremes.apply(partial.values(accumulator), new Overflow(state, space, partial.key()));
                     record.writeField(accumulator, extremes, writer, scratch);
                     updated[accumulator] = extremes.value();
                 }

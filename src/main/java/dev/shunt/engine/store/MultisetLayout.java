@@ -13,7 +13,7 @@ import java.util.List;
  * An index or a check. Each key has a {@link KeyHead}, which holds its rows if they are few. A row's position is its key
  * and then the exact row. The key columns appear in both, as their ordered form loses a numeric's scale.
  */
-public final class MultisetLayout implements Layout {
+public final class MultisetLayout implements StoreReader {
     final int space;
     final int keyWidth;
     private final NeededColumns needed;

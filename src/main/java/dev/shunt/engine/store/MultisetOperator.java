@@ -1,6 +1,6 @@
 package dev.shunt.engine.store;
 
-import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.StoreInput;
 import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.KeyMap;
 import dev.shunt.engine.row.Keys;
@@ -21,21 +21,21 @@ final class MultisetOperator implements Operator {
     }
 
     @Override
-    public Feeder feeder(Feed feed, Projection projection) {
-        return new RowFeeder(projection, layout::writePosition);
+    public CompiledInput compiledInput(StoreInput input, Projection projection) {
+        return new CompiledRowInput(projection, layout::writePosition);
     }
 
     @Override
-    public Tally newTally(byte[] key) {
-        return new RowTally(key);
+    public PartialAggregate newPartial(byte[] key) {
+        return new RowPartial(key);
     }
 
     @Override
-    public List<Change> apply(ShardState state, List<Tally> tallies, IntUnaryOperator overflowSpaces) {
-        KeyMap<List<RowTally>> byKey = new KeyMap<>(tallies.size());
-        for (Tally tally : tallies) {
-            byKey.computeIfAbsent(tally.key(), 0, Keys.lengthOf(tally.key(), layout.keyWidth), _ -> new ArrayList<>(2))
-                    .add((RowTally) tally);
+    public List<Change> apply(ShardState state, List<PartialAggregate> partials, IntUnaryOperator overflowSpaces) {
+        KeyMap<List<RowPartial>> byKey = new KeyMap<>(partials.size());
+        for (PartialAggregate partial : partials) {
+            byKey.computeIfAbsent(partial.key(), 0, Keys.lengthOf(partial.key(), layout.keyWidth), _ -> new ArrayList<>(2))
+                    .add((RowPartial) partial);
         }
         List<byte[]> keys = byKey.keys();
         byte[][] heads = layout.heads(state, keys);
@@ -53,7 +53,7 @@ final class MultisetOperator implements Operator {
         private byte[] key;
 
         /** A row that came or went, and waits for one to be paired with. */
-        private RowTally unpaired;
+        private RowPartial unpaired;
 
         private long unpairedCopies;
 
@@ -61,36 +61,36 @@ final class MultisetOperator implements Operator {
             this.state = state;
         }
 
-        void apply(byte[] next, byte[] stored, List<RowTally> tallies) {
+        void apply(byte[] next, byte[] stored, List<RowPartial> partials) {
             key = next;
-            tallies.sort(Tally.KEY_ORDER);
+            partials.sort(PartialAggregate.KEY_ORDER);
             KeyHead head = new KeyHead(key, stored);
             if (head.isSpread()) {
-                applyToSpread(head, tallies);
+                applyToSpread(head, partials);
             } else {
-                applyToHead(head, tallies);
+                applyToHead(head, partials);
             }
             reportUnpaired();
         }
 
-        private void applyToHead(KeyHead head, List<RowTally> tallies) {
+        private void applyToHead(KeyHead head, List<RowPartial> partials) {
             KeyHead.writeStart(writer, 0);
             int rows = 0;
             boolean hasRow = head.next();
-            for (RowTally tally : tallies) {
-                byte[] position = tally.key();
+            for (RowPartial partial : partials) {
+                byte[] position = partial.key();
                 int order = 1;
                 for (; hasRow && (order = head.compareTo(position)) < 0; hasRow = head.next(), rows++) {
                     head.copyRow(writer);
                 }
                 long before = order == 0 ? head.count() : 0;
                 hasRow = order == 0 ? head.next() : hasRow;
-                long after = before + tally.count();
+                long after = before + partial.count();
                 if (after != 0) {
                     KeyHead.writeRow(writer, position, key.length, position.length, after);
                     rows++;
                 }
-                report(tally, before, after);
+                report(partial, before, after);
             }
             for (; hasRow; hasRow = head.next(), rows++) {
                 head.copyRow(writer);
@@ -109,16 +109,16 @@ final class MultisetOperator implements Operator {
             KeyHead.writeStart(writer, rows);
         }
 
-        private void applyToSpread(KeyHead head, List<RowTally> tallies) {
-            byte[][] stored = state.getAll(layout.space, Tally.keys(tallies));
+        private void applyToSpread(KeyHead head, List<RowPartial> partials) {
+            byte[][] stored = state.getAll(layout.space, PartialAggregate.keys(partials));
             long rows = head.spreadRows();
             for (int index = 0; index < stored.length; index++) {
-                RowTally tally = tallies.get(index);
+                RowPartial partial = partials.get(index);
                 long before = Counts.of(stored[index]);
-                long after = before + tally.count();
-                Counts.store(state, layout.space, tally.key(), after);
+                long after = before + partial.count();
+                Counts.store(state, layout.space, partial.key(), after);
                 rows += (after == 0 ? 0 : 1) - (before == 0 ? 0 : 1);
-                report(tally, before, after);
+                report(partial, before, after);
             }
             if (rows != head.spreadRows()) {
                 KeyHead.writeStart(writer, rows);
@@ -138,19 +138,19 @@ final class MultisetOperator implements Operator {
          * An update arrives as a delete and an insert. In the order of their bytes the two are mostly neighbours, so
          * they are paired again. Any pairing within one key is right; a good one lets the change stop sooner.
          */
-        private void report(RowTally tally, long before, long after) {
+        private void report(RowPartial partial, long before, long after) {
             long shown = Math.max(after, 0) - Math.max(before, 0);
             if (shown == 0) {
                 return;
             }
             if (unpaired != null && unpairedCopies == -shown) {
-                RowTally gone = shown < 0 ? tally : unpaired;
-                RowTally come = shown < 0 ? unpaired : tally;
+                RowPartial gone = shown < 0 ? partial : unpaired;
+                RowPartial come = shown < 0 ? unpaired : partial;
                 changes.add(new Change(gone.key(), row(gone), come.key(), row(come), Math.abs(shown)));
                 unpaired = null;
             } else {
                 reportUnpaired();
-                unpaired = tally;
+                unpaired = partial;
                 unpairedCopies = shown;
             }
         }
@@ -165,8 +165,8 @@ final class MultisetOperator implements Operator {
             }
         }
 
-        private Object[] row(RowTally tally) {
-            return layout.suffices(tally.row()) ? tally.row() : layout.row(tally.key(), key.length);
+        private Object[] row(RowPartial partial) {
+            return layout.suffices(partial.row()) ? partial.row() : layout.row(partial.key(), key.length);
         }
     }
 }

@@ -1,6 +1,6 @@
 package dev.shunt.engine.store;
 
-import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.StoreInput;
 import dev.shunt.dataflow.Store;
 import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.Projection;
@@ -21,15 +21,15 @@ public interface Operator {
         };
     }
 
-    Feeder feeder(Feed feed, Projection projection);
+    CompiledInput compiledInput(StoreInput input, Projection projection);
 
-    Tally newTally(byte[] key);
+    PartialAggregate newPartial(byte[] key);
 
     /**
-     * Writes the tallies, which have distinct keys and are not empty, into the state.
+     * Writes the partial aggregates, which have distinct keys and are not empty, into the state.
      *
      * @param overflowSpaces gives the space of each MINIMUM and MAXIMUM accumulator, by its id
      * @return how the needed columns changed. No position is in it twice, but for those of a ranking
      */
-    List<Change> apply(ShardState state, List<Tally> tallies, IntUnaryOperator overflowSpaces);
+    List<Change> apply(ShardState state, List<PartialAggregate> partials, IntUnaryOperator overflowSpaces);
 }

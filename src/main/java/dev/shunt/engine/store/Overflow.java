@@ -14,7 +14,7 @@ import java.util.List;
  *
  * <p>The <em>pack</em> is one entry under the group's own key, with the values that overflowed first. A fill gives a
  * group all its values together, so nearly all of them cost a few bytes there and not an entry. Later changes never
- * touch it: each value has an entry of its own, whose count is negative if it takes back from the pack.
+ * touch it: each value has an entry of its own, whose count is negative if it retracts from the pack.
  */
 final class Overflow {
     /** Bounds the work of a refill, which reads and writes the whole pack. */

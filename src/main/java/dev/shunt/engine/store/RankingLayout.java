@@ -13,7 +13,7 @@ import dev.shunt.value.RowCodec;
 import java.util.Arrays;
 
 /** A ranking keeps its rows in order but not their ranks, which are counted on reading. */
-final class RankingLayout implements Layout {
+final class RankingLayout implements StoreReader {
     private final Store.Ranking ranking;
     private final Evaluator[] order;
 

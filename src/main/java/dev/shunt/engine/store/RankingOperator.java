@@ -1,6 +1,6 @@
 package dev.shunt.engine.store;
 
-import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.StoreInput;
 import dev.shunt.dataflow.Store;
 import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.Keys;
@@ -23,28 +23,28 @@ final class RankingOperator implements Operator {
     }
 
     @Override
-    public Feeder feeder(Feed feed, Projection projection) {
-        return new RowFeeder(projection, layout::writeEntryKey);
+    public CompiledInput compiledInput(StoreInput input, Projection projection) {
+        return new CompiledRowInput(projection, layout::writeEntryKey);
     }
 
     @Override
-    public Tally newTally(byte[] key) {
-        return new RowTally(key);
+    public PartialAggregate newPartial(byte[] key) {
+        return new RowPartial(key);
     }
 
     @Override
-    public List<Change> apply(ShardState state, List<Tally> tallies, IntUnaryOperator overflowSpaces) {
+    public List<Change> apply(ShardState state, List<PartialAggregate> partials, IntUnaryOperator overflowSpaces) {
         int space = ranking.id().number();
-        tallies.sort(Tally.KEY_ORDER);
-        byte[][] stored = state.getAll(space, Tally.keys(tallies));
+        partials.sort(PartialAggregate.KEY_ORDER);
+        byte[][] stored = state.getAll(space, PartialAggregate.keys(partials));
         List<Change> changes = new ArrayList<>();
         int index = 0;
         while (index < stored.length) {
-            byte[] partition = Keys.leading(tallies.get(index).key(), ranking.keyWidth());
+            byte[] partition = Keys.leading(partials.get(index).key(), ranking.keyWidth());
             List<Ranked> before = shown(state, partition);
-            while (index < stored.length && Keys.startsWith(tallies.get(index).key(), partition)) {
-                RowTally tally = (RowTally) tallies.get(index);
-                Counts.store(state, space, tally.key(), Counts.of(stored[index]) + tally.count());
+            while (index < stored.length && Keys.startsWith(partials.get(index).key(), partition)) {
+                RowPartial partial = (RowPartial) partials.get(index);
+                Counts.store(state, space, partial.key(), Counts.of(stored[index]) + partial.count());
                 index++;
             }
             compare(partition, before, shown(state, partition), changes);

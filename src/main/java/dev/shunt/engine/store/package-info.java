@@ -9,7 +9,7 @@
  * ranking       partition, order, exact row  -> count
  * </pre>
  *
- * <p>Feeds add rows up as {@link Tally tallies}, one for each entry that they touch. Tallies cross the exchange, and
+ * <p>Inputs add rows up as {@link PartialAggregate partials}, one for each entry that they touch. Partial aggregates cross the exchange, and
  * an {@link Operator} applies them. While two fills run a count may be negative for a time; readers see that as no row.
  */
 package dev.shunt.engine.store;

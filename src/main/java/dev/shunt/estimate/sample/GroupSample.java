@@ -1,7 +1,7 @@
 package dev.shunt.estimate.sample;
 
 import dev.shunt.dataflow.Accumulator;
-import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.StoreInput;
 import dev.shunt.dataflow.Store;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -9,7 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 
-/** Sampled groups, made from samples of what their feeds give. */
+/** Sampled groups, made from samples of what their inputs give. */
 public final class GroupSample {
     private final Store.Groups store;
     private final List<Integer> ids;
@@ -20,9 +20,9 @@ public final class GroupSample {
         ids = store.accumulators().stream().map(Accumulator::id).toList();
     }
 
-    public void add(Feed feed, Sample rows) {
+    public void add(StoreInput input, Sample rows) {
         int keyWidth = store.keyWidth();
-        int[] positions = feed.accumulators().stream().mapToInt(ids::indexOf).toArray();
+        int[] positions = input.accumulators().stream().mapToInt(ids::indexOf).toArray();
         for (Sample.Row row : rows.rows()) {
             var values = new Object[keyWidth + ids.size()];
             System.arraycopy(row.values(), 0, values, 0, keyWidth);
@@ -34,7 +34,7 @@ public final class GroupSample {
     }
 
     public Sample groups() {
-        // Feeds of one source give the same runs again, which must not make their keys look common.
+        // Inputs of one source give the same runs again, which must not make their keys look common.
         fed.sort(Comparator.comparingInt(Sample.Row::run));
         var counts = new KeyCounts(new Sample(fed), store.keyColumns());
         ToDoubleFunction<KeyCounts.Bucket> keys = counts.keysOfBucket();

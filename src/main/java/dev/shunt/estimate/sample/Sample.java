@@ -4,7 +4,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.Projection;
 import dev.shunt.engine.row.RowScan;
-import dev.shunt.engine.store.Layout;
+import dev.shunt.engine.store.StoreReader;
 import dev.shunt.engine.store.TableLayout;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
@@ -33,7 +33,7 @@ public record Sample(List<Row> rows) {
     public static Sample of(Store store, List<EntryRun> runs) {
         var columns = new BitSet();
         columns.set(0, width(store));
-        Layout layout = Layout.of(store, columns);
+        StoreReader layout = StoreReader.of(store, columns);
         var rows = new ArrayList<Row>();
         for (EntryRun run : runs) {
             int first = rows.size();
@@ -44,7 +44,7 @@ public record Sample(List<Row> rows) {
         return new Sample(rows);
     }
 
-    private static List<Object[]> rowsOf(EntryRun run, Layout layout) {
+    private static List<Object[]> rowsOf(EntryRun run, StoreReader layout) {
         var rows = new ArrayList<Object[]>();
         if (layout instanceof TableLayout table) {
             run.values().forEach(slots -> rows.add(table.row(Keys.EMPTY, slots)));
@@ -64,8 +64,8 @@ public record Sample(List<Row> rows) {
             case Store.Groups groups ->
                 groups.keyWidth() + groups.accumulators().size();
             case Store.Derived derived ->
-                derived.feeds().stream()
-                        .mapToInt(feed -> feed.flow().columns().size())
+                derived.inputs().stream()
+                        .mapToInt(input -> input.flow().columns().size())
                         .findFirst()
                         .orElse(0);
         };

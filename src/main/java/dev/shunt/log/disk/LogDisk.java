@@ -3,7 +3,7 @@ package dev.shunt.log.disk;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
-import dev.shunt.log.trust.Position;
+import dev.shunt.log.trust.LogPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A seat's folder. Repair turns a damaged disk into an old one, which the seat must cope with anyway, and removes the
+ * A voter's folder. Repair turns a damaged disk into an old one, which the voter must cope with anyway, and removes the
  * file {@code intact} to remember that it knows.
  */
 public final class LogDisk {
@@ -32,9 +32,9 @@ public final class LogDisk {
     private final Snapshots snapshots;
     private volatile Optional<Path> syncedSegment = Optional.empty();
 
-    /** What a sound disk holds. {@code seats} is the last entry that set the seats. */
+    /** What a sound disk holds. {@code voters} is the last entry that set the voters. */
     public record Contents(
-            long term, Position last, Optional<LogEntryProto> seats, Optional<SnapshotFile> snapshot, boolean intact) {}
+            long term, LogPosition last, Optional<LogEntryProto> voters, Optional<SnapshotFile> snapshot, boolean intact) {}
 
     public LogDisk(Path folder) {
         this.folder = folder.toAbsolutePath();
@@ -51,19 +51,19 @@ public final class LogDisk {
     }
 
     public boolean wasEverUsed() {
-        return Files.exists(ballot()) || Files.exists(intact());
+        return Files.exists(persistedVote()) || Files.exists(intact());
     }
 
     public void format() throws IOException {
         Durable.createFolder(segments);
-        new Ballot(0, "").write(ballot());
+        new PersistedVote(0, "").write(persistedVote());
         markIntact();
     }
 
     /** A crash in between leaves a log that does not continue the snapshot, which {@link #repair} drops too. */
     public void replaceLogWith(SnapshotFile received) throws IOException {
         snapshots.publish(received);
-        for (Segment segment : Segment.readAll(segments).reversed()) {
+        for (LogSegment segment : LogSegment.readAll(segments).reversed()) {
             Files.delete(segment.path());
         }
         syncNames();
@@ -72,56 +72,56 @@ public final class LogDisk {
     /** Leaves a snapshot and a log that continues it, either of which may be missing. Ratis must not be running. */
     public Contents repair() throws IOException {
         discardIfCondemned();
-        undoFailedBallot();
+        undoFailedVote();
         var damaged = new ArrayList<Path>();
         Optional<SnapshotFile> snapshot = snapshots.newestSound(damaged);
-        Position base = snapshot.map(SnapshotFile::last).orElse(Position.EMPTY);
-        List<Segment> all = Segment.readAll(segments);
-        List<Segment> log = logThatContinues(base, all);
-        List<Segment> dropped =
+        LogPosition base = snapshot.map(SnapshotFile::last).orElse(LogPosition.EMPTY);
+        List<LogSegment> all = LogSegment.readAll(segments);
+        List<LogSegment> log = logThatContinues(base, all);
+        List<LogSegment> dropped =
                 all.stream().filter(segment -> !log.contains(segment)).toList();
-        Optional<Ballot> ballot = Ballot.read(ballot());
-        Position last = log.stream()
+        Optional<PersistedVote> persistedVote = PersistedVote.read(persistedVote());
+        LogPosition last = log.stream()
                 .flatMap(segment -> segment.entries().stream())
                 .reduce(base, (earlier, later) -> later.index() > earlier.index() ? later : earlier);
 
-        boolean voteLost = ballot.isEmpty() && Files.exists(intact());
+        boolean voteLost = persistedVote.isEmpty() && Files.exists(intact());
         boolean lost = dropped.stream().anyMatch(segment -> segment.heldEntriesAfter(last.index()))
                 || damaged.stream().anyMatch(file -> Snapshots.lastIndexOf(file) > last.index())
                 || voteLost;
         if (lost) {
-            LOG.warn("The log in {} has lost entries or votes, which only the other seats can make good", folder);
+            LOG.warn("The log in {} has lost entries or votes, which only the other voters can make good", folder);
             markNotIntact();
         }
-        if (voteLost && Files.exists(ballot())) {
+        if (voteLost && Files.exists(persistedVote())) {
             // A copy, because the file itself shows that this disk has been used.
-            damaged.add(Files.copy(ballot(), folder.resolve("raft-meta"), REPLACE_EXISTING));
+            damaged.add(Files.copy(persistedVote(), folder.resolve("raft-meta"), REPLACE_EXISTING));
         }
         if (!damaged.isEmpty() || dropped.stream().anyMatch(segment -> lost || segment.damaged())) {
             dropped.forEach(segment -> damaged.add(segment.path()));
             setAside(damaged);
         }
-        for (Segment segment : dropped) {
+        for (LogSegment segment : dropped) {
             Files.deleteIfExists(segment.path());
         }
-        for (Segment segment : log) {
+        for (LogSegment segment : log) {
             segment.settle();
         }
-        long term = Math.max(last.term(), ballot.map(Ballot::term).orElse(0L));
-        return new Contents(term, last, lastSeats(snapshot, log), snapshot, Files.exists(intact()));
+        long term = Math.max(last.term(), persistedVote.map(PersistedVote::term).orElse(0L));
+        return new Contents(term, last, lastVoters(snapshot, log), snapshot, Files.exists(intact()));
     }
 
-    private static Optional<LogEntryProto> lastSeats(Optional<SnapshotFile> snapshot, List<Segment> log) {
+    private static Optional<LogEntryProto> lastVoters(Optional<SnapshotFile> snapshot, List<LogSegment> log) {
         return Stream.concat(
-                        snapshot.map(SnapshotFile::seats).stream(),
-                        log.stream().flatMap(segment -> segment.seats().stream()))
+                        snapshot.map(SnapshotFile::voters).stream(),
+                        log.stream().flatMap(segment -> segment.voters().stream()))
                 .max(Comparator.comparingLong(LogEntryProto::getIndex));
     }
 
     /** The unbroken run of sound segments that holds the entry {@code base} or starts right after it, if there is one. */
-    private static List<Segment> logThatContinues(Position base, List<Segment> all) {
-        var run = new ArrayList<Segment>();
-        for (Segment segment : all) {
+    private static List<LogSegment> logThatContinues(LogPosition base, List<LogSegment> all) {
+        var run = new ArrayList<LogSegment>();
+        for (LogSegment segment : all) {
             if (!run.isEmpty()
                     && (segment.damaged() || segment.start() != run.getLast().next())) {
                 if (run.getLast().next() > base.index()) {
@@ -140,21 +140,21 @@ public final class LogDisk {
     }
 
     /**
-     * Writes the files that Ratis reads first. The seat's vote is spent in every term up to {@code term}, as it may
+     * Writes the files that Ratis reads first. The voter's vote is spent in every term up to {@code term}, as it may
      * have cast one there and forgotten.
      */
     public void prepare(Contents contents, long term, String self) throws IOException {
         Durable.createFolder(segments);
         long newest = Math.max(term, contents.term());
-        Optional<Ballot> kept = Ballot.read(ballot())
-                .filter(ballot -> ballot.term() == newest && !ballot.votedFor().isEmpty());
-        kept.orElse(new Ballot(newest, self)).write(ballot());
+        Optional<PersistedVote> kept = PersistedVote.read(persistedVote())
+                .filter(persistedVote -> persistedVote.term() == newest && !persistedVote.votedFor().isEmpty());
+        kept.orElse(new PersistedVote(newest, self)).write(persistedVote());
         syncNames();
-        // Ratis's own record of the seats has no checksum, and may be ahead of a log that was repaired.
-        Path seats = segments.resolve("raft-meta.conf");
-        Files.deleteIfExists(seats);
+        // Ratis's own record of the voters has no checksum, and may be ahead of a log that was repaired.
+        Path voters = segments.resolve("raft-meta.conf");
+        Files.deleteIfExists(voters);
         if (contents.snapshot().isPresent()) {
-            Files.write(seats, contents.snapshot().get().seats().toByteArray());
+            Files.write(voters, contents.snapshot().get().voters().toByteArray());
         }
         syncedSegment = Optional.empty();
     }
@@ -162,7 +162,7 @@ public final class LogDisk {
     /** Ratis must not be running, and must be in an earlier term. */
     public void castVote(long term, String candidate) throws IOException {
         Durable.createFolder(segments);
-        new Ballot(term, candidate).write(ballot());
+        new PersistedVote(term, candidate).write(persistedVote());
     }
 
     public void markIntact() throws IOException {
@@ -179,18 +179,18 @@ public final class LogDisk {
     /** Ratis flushes files but not their folder, so a vote or a new segment could vanish in a power cut. */
     public synchronized void syncNames() throws IOException {
         Durable.sync(segments);
-        if (linkUnlessEmpty(ballot(), lastBallot())) {
+        if (linkUnlessEmpty(persistedVote(), lastVote())) {
             Durable.sync(folder);
         }
     }
 
     /**
-     * When the disk is full, Ratis puts an empty file in the ballot's place. It has then told nobody of what it meant to
-     * write, so the ballot before still holds all that this seat has promised.
+     * When the disk is full, Ratis puts an empty file in the persisted vote's place. It has then told nobody of what it meant to
+     * write, so the persisted vote before still holds all that this voter has promised.
      */
-    private synchronized void undoFailedBallot() throws IOException {
-        if (Files.exists(ballot()) && Files.size(ballot()) == 0 && linkUnlessEmpty(lastBallot(), ballot())) {
-            LOG.warn("A ballot in {} could not be written, and the one before is back in its place", folder);
+    private synchronized void undoFailedVote() throws IOException {
+        if (Files.exists(persistedVote()) && Files.size(persistedVote()) == 0 && linkUnlessEmpty(lastVote(), persistedVote())) {
+            LOG.warn("A persisted vote in {} could not be written, and the one before is back in its place", folder);
             Durable.sync(segments);
         }
     }
@@ -215,7 +215,7 @@ public final class LogDisk {
     public void syncNamesIfSegmentIsNew() throws IOException {
         if (syncedSegment.filter(Files::exists).isEmpty()) {
             syncedSegment = Durable.list(segments).stream()
-                    .filter(path -> path.getFileName().toString().startsWith(Segment.OPEN_PREFIX))
+                    .filter(path -> path.getFileName().toString().startsWith(LogSegment.OPEN_PREFIX))
                     .findAny();
             syncNames();
         }
@@ -230,7 +230,7 @@ public final class LogDisk {
         if (Files.exists(condemned())) {
             markNotIntact();
             var files = new ArrayList<>(Durable.list(folder.resolve("snapshots")));
-            Segment.readAll(segments).forEach(segment -> files.add(segment.path()));
+            LogSegment.readAll(segments).forEach(segment -> files.add(segment.path()));
             setAside(files);
             syncNames();
             Files.delete(condemned());
@@ -255,11 +255,11 @@ public final class LogDisk {
         }
     }
 
-    private Path ballot() {
+    private Path persistedVote() {
         return segments.resolve("raft-meta");
     }
 
-    private Path lastBallot() {
+    private Path lastVote() {
         return folder.resolve("last-ballot");
     }
 

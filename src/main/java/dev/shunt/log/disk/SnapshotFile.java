@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.shunt.log.trust.Position;
+import dev.shunt.log.trust.LogPosition;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -24,18 +24,18 @@ import java.util.zip.CheckedOutputStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 
 /**
- * A file that holds a checksum of the rest, the last entry's position, the seats at that point and then the state.
+ * A file that holds a checksum of the rest, the last entry's position, the voters at that point and then the state.
  *
- * @param seats the last of the entries that set the seats
+ * @param voters the last of the entries that set the voters
  */
-public record SnapshotFile(Path path, Position last, LogEntryProto seats) {
+public record SnapshotFile(Path path, LogPosition last, LogEntryProto voters) {
     private static final int BUFFER_BYTES = 256 << 10;
 
     public interface Content {
         void writeTo(OutputStream output) throws IOException;
     }
 
-    static void write(Path path, Position last, LogEntryProto seats, Content state) throws IOException {
+    static void write(Path path, LogPosition last, LogEntryProto voters, Content state) throws IOException {
         try (FileChannel channel = FileChannel.open(path, CREATE, WRITE, TRUNCATE_EXISTING)) {
             var checksum = new CRC32C();
             var checked = new CheckedOutputStream(new FlushedAsItGrows(channel.position(Integer.BYTES)), checksum);
@@ -47,7 +47,7 @@ public record SnapshotFile(Path path, Position last, LogEntryProto seats) {
             };
             output.writeLong(last.term());
             output.writeLong(last.index());
-            seats.writeDelimitedTo(output);
+            voters.writeDelimitedTo(output);
             state.writeTo(output);
             output.flush();
             channel.write(ByteBuffer.allocate(Integer.BYTES).putInt(0, (int) checksum.getValue()), 0);
@@ -79,7 +79,7 @@ public record SnapshotFile(Path path, Position last, LogEntryProto seats) {
 
     private static SnapshotFile readHeader(Path path, DataInputStream input) throws IOException {
         input.skipNBytes(Integer.BYTES);
-        var last = new Position(input.readLong(), input.readLong());
+        var last = new LogPosition(input.readLong(), input.readLong());
         return new SnapshotFile(path, last, LogEntryProto.parseDelimitedFrom(input));
     }
 

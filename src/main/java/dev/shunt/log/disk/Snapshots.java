@@ -2,7 +2,7 @@ package dev.shunt.log.disk;
 
 import static java.nio.file.StandardOpenOption.APPEND;
 
-import dev.shunt.log.trust.Position;
+import dev.shunt.log.trust.LogPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,12 +22,12 @@ public final class Snapshots {
         this.folder = folder;
     }
 
-    public SnapshotFile write(Position last, LogEntryProto seats, SnapshotFile.Content state) throws IOException {
+    public SnapshotFile write(LogPosition last, LogEntryProto voters, SnapshotFile.Content state) throws IOException {
         Durable.createFolder(folder);
         Path draft = folder.resolve("writing");
         try {
-            SnapshotFile.write(draft, last, seats, state);
-            return publish(new SnapshotFile(draft, last, seats));
+            SnapshotFile.write(draft, last, voters, state);
+            return publish(new SnapshotFile(draft, last, voters));
         } finally {
             Files.deleteIfExists(draft);
         }
@@ -57,7 +57,7 @@ public final class Snapshots {
         for (Path old : newestFirst().stream().skip(KEPT).toList()) {
             Files.delete(old);
         }
-        return new SnapshotFile(path, draft.last(), draft.seats());
+        return new SnapshotFile(path, draft.last(), draft.voters());
     }
 
     /** The newest that is sound. Newer ones are handed to {@code damaged}. */

@@ -1,2 +1,2 @@
-/** A seat's files while Ratis is not running, and its snapshots at all times. */
+/** A voter's files while Ratis is not running, and its snapshots at all times. */
 package dev.shunt.log.disk;

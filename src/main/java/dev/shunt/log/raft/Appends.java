@@ -29,7 +29,7 @@ final class Appends implements AutoCloseable {
     private final ExecutorService thread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("log-append").daemon().factory());
 
-    Appends(RaftServer.Division division, Budget budget) {
+    Appends(RaftServer.Division division, RaftSettings budget) {
         this.division = division;
         limitBytes = budget.pendingBytes();
     }
@@ -84,7 +84,7 @@ final class Appends implements AutoCloseable {
                     .submitClientRequestAsync(RaftClientRequest.newBuilder()
                             .setClientId(client)
                             .setServerId(division.getId())
-                            .setGroupId(Names.GROUP)
+                            .setGroupId(RatisNames.GROUP)
                             .setCallId(CallId.getAndIncrement())
                             .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
                             .setType(RaftClientRequest.writeRequestType())

@@ -1,6 +1,6 @@
 package dev.shunt.log.raft;
 
-import dev.shunt.log.trust.Position;
+import dev.shunt.log.trust.LogPosition;
 import java.io.IOException;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -13,7 +13,7 @@ public record Candidacy(RequestVoteRequestProto request) {
         return new Candidacy(RequestVoteRequestProto.parseFrom(bytes));
     }
 
-    /** The candidate, as Ratis names it in a ballot. */
+    /** The candidate, as Ratis names it in a persisted vote. */
     public String candidate() {
         return request.getServerRequest().getRequestorId().toStringUtf8();
     }
@@ -22,8 +22,8 @@ public record Candidacy(RequestVoteRequestProto request) {
         return request.getCandidateTerm();
     }
 
-    public Position last() {
-        return Names.position(TermIndex.valueOf(request.getCandidateLastEntry()));
+    public LogPosition last() {
+        return RatisNames.position(TermIndex.valueOf(request.getCandidateLastEntry()));
     }
 
     /** A trial asks whether the vote would be given, and binds nobody. */

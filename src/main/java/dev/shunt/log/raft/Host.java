@@ -7,7 +7,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * What a seat needs from its node.
+ * What a voter needs from its node.
  *
  * @param trusted whether the node's log is known to hold all that it ever acknowledged
  * @param fatal stops the process
@@ -16,6 +16,6 @@ public record Host(
         Transport transport,
         LogDisk disk,
         LogApplier applier,
-        Budget budget,
+        RaftSettings budget,
         BooleanSupplier trusted,
         Consumer<Throwable> fatal) {}

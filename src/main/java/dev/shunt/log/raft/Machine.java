@@ -2,7 +2,7 @@ package dev.shunt.log.raft;
 
 import dev.shunt.log.LogApplier;
 import dev.shunt.log.disk.SnapshotFile;
-import dev.shunt.log.trust.Position;
+import dev.shunt.log.trust.LogPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -48,12 +48,12 @@ final class Machine extends BaseStateMachine {
     private volatile boolean usurped;
     private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
     private long bytesSinceSnapshot;
-    private Optional<LogEntryProto> seats;
+    private Optional<LogEntryProto> voters;
     private OptionalLong announcedTerm = OptionalLong.empty();
 
     /**
      * @param snapshot what the applier has just been restored from
-     * @param termLed the term in which this seat leads and has applied all earlier entries
+     * @param termLed the term in which this voter leads and has applied all earlier entries
      * @param onSnapshot takes the last index of each new snapshot, once that is durable
      */
     Machine(Host host, Optional<SnapshotFile> snapshot, Supplier<OptionalLong> termLed, LongConsumer onSnapshot) {
@@ -62,8 +62,8 @@ final class Machine extends BaseStateMachine {
         this.termLed = termLed;
         this.onSnapshot = onSnapshot;
         applier = host.applier();
-        seats = snapshot.map(SnapshotFile::seats);
-        snapshot.ifPresent(file -> setLastAppliedTermIndex(Names.termIndex(file.last())));
+        voters = snapshot.map(SnapshotFile::voters);
+        snapshot.ifPresent(file -> setLastAppliedTermIndex(RatisNames.termIndex(file.last())));
     }
 
     Optional<SnapshotFile> snapshot() {
@@ -80,14 +80,14 @@ final class Machine extends BaseStateMachine {
         }
     }
 
-    /** Whether this seat took the lead before it was trusted, which has spoilt its log. */
+    /** Whether this voter took the lead before it was trusted, which has spoilt its log. */
     boolean usurped() {
         return usurped;
     }
 
     /**
-     * A log that is back at a time when this was the only seat lets Ratis take the lead without asking anyone, and
-     * commit an entry that no other seat has. That cannot be stopped, but this is called just before it.
+     * A log that is back at a time when this was the only voter lets Ratis take the lead without asking anyone, and
+     * commit an entry that no other voter has. That cannot be stopped, but this is called just before it.
      */
     @Override
     public void notifyLeaderChanged(RaftGroupMemberId self, RaftPeerId leader) {
@@ -126,16 +126,16 @@ final class Machine extends BaseStateMachine {
         bytesSinceSnapshot += applied.getSerializedSize() + ENTRY_OVERHEAD_BYTES;
         if (writing.isDone() && bytesSinceSnapshot >= Math.max(host.budget().snapshotAfterBytes(), snapshotBytes)) {
             bytesSinceSnapshot = 0;
-            var last = new Position(applied.getTerm(), applied.getIndex());
-            LogEntryProto seatsThen = seats.orElseThrow();
+            var last = new LogPosition(applied.getTerm(), applied.getIndex());
+            LogEntryProto votersThen = voters.orElseThrow();
             LogApplier.Snapshot state = applier.snapshot();
-            writing = CompletableFuture.runAsync(() -> orDie(() -> write(last, seatsThen, state)), writer);
+            writing = CompletableFuture.runAsync(() -> orDie(() -> write(last, votersThen, state)), writer);
         }
     }
 
-    private void write(Position last, LogEntryProto seatsThen, LogApplier.Snapshot state) {
+    private void write(LogPosition last, LogEntryProto votersThen, LogApplier.Snapshot state) {
         try {
-            SnapshotFile written = host.disk().snapshots().write(last, seatsThen, state::writeTo);
+            SnapshotFile written = host.disk().snapshots().write(last, votersThen, state::writeTo);
             snapshotBytes = Files.size(written.path());
             snapshot = Optional.of(written);
             onSnapshot.accept(last.index());
@@ -146,7 +146,7 @@ final class Machine extends BaseStateMachine {
 
     @Override
     public synchronized void notifyConfigurationChanged(long term, long index, RaftConfigurationProto configuration) {
-        seats = Optional.of(LogEntryProto.newBuilder()
+        voters = Optional.of(LogEntryProto.newBuilder()
                 .setTerm(term)
                 .setIndex(index)
                 .setConfigurationEntry(configuration)
@@ -155,7 +155,7 @@ final class Machine extends BaseStateMachine {
 
     @Override
     public SnapshotInfo getLatestSnapshot() {
-        return snapshot.map(file -> new Summary(Names.termIndex(file.last()))).orElse(null);
+        return snapshot.map(file -> new Summary(RatisNames.termIndex(file.last()))).orElse(null);
     }
 
     /** Ratis calls this just before it flushes the log. */

@@ -59,7 +59,7 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
         return parameters;
     }
 
-    /** Those that are at work, so none unless this seat leads. */
+    /** Those that are at work, so none unless this voter leads. */
     Collection<Replicator> replicators() {
         return replicators.values().stream().filter(Replicator::isRunning).toList();
     }
@@ -80,15 +80,15 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         canvassed.set(true);
         if (!host.trusted().getAsBoolean()) {
-            throw new IOException("This seat may not stand before it has caught up");
+            throw new IOException("This voter may not stand before it has caught up");
         }
-        NodeId voter = Names.node(request.getServerRequest().getReplyId());
+        NodeId voter = RatisNames.node(request.getServerRequest().getReplyId());
         byte[] reply =
-                IOUtils.getFromFuture(host.transport().call(voter, Wire.VOTE, request.toByteArray()), () -> voter);
+                IOUtils.getFromFuture(host.transport().call(voter, LogMessages.VOTE, request.toByteArray()), () -> voter);
         if (!request.getPreVote()) {
             host.disk().syncNames();
         }
-        // A former seat finds out that it is one by itself, and then closes in good order.
+        // A former voter finds out that it is one by itself, and then closes in good order.
         return RequestVoteReplyProto.parseFrom(reply).toBuilder()
                 .setShouldShutdown(false)
                 .build();

@@ -60,7 +60,7 @@ final class Replicator extends LogAppenderBase {
     Replicator(Host host, RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
         super(server, leader, follower);
         this.host = host;
-        node = Names.node(follower.getId().toByteString());
+        node = RatisNames.node(follower.getId().toByteString());
     }
 
     NodeId node() {
@@ -82,7 +82,7 @@ final class Replicator extends LogAppenderBase {
 
     @Override
     public void run() throws InterruptedException {
-        // Ratis would otherwise not let a new seat count until it had been offered a snapshot.
+        // Ratis would otherwise not let a new voter count until it had been offered a snapshot.
         getFollower().setAttemptedToInstallSnapshot();
         try {
             forget();
@@ -149,7 +149,7 @@ final class Replicator extends LogAppenderBase {
         long last = first + entries.size() - 1;
         long committed = getRaftLog().getLastCommittedIndex();
         commitSent = Math.min(committed, last);
-        Wire.Appended answer = call(Wire.APPEND, request(previous, entries, commitSent));
+        LogMessages.Appended answer = call(LogMessages.APPEND, request(previous, entries, commitSent));
         AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(answer.reply());
         switch (reply.getResult()) {
             case SUCCESS -> {
@@ -186,8 +186,8 @@ final class Replicator extends LogAppenderBase {
             boolean installed = false;
             for (long offset = 0; !installed; offset += PIECE_BYTES) {
                 byte[] bytes = input.readNBytes(PIECE_BYTES);
-                var piece = new Wire.SnapshotPiece(snapshot.last(), offset, bytes, bytes.length < PIECE_BYTES);
-                installed = call(Wire.SNAPSHOT, piece);
+                var piece = new LogMessages.SnapshotPiece(snapshot.last(), offset, bytes, bytes.length < PIECE_BYTES);
+                installed = call(LogMessages.SNAPSHOT, piece);
             }
         }
         getFollower().setNextIndex(snapshot.last().index() + 1);
@@ -200,7 +200,7 @@ final class Replicator extends LogAppenderBase {
             if (keepAlive.isDone() && millisSinceHeartbeat() >= HEARTBEAT_MILLIS) {
                 byte[] empty = request(getRaftLog().getLastEntryTermIndex(), List.of(), RaftLog.INVALID_LOG_INDEX);
                 keepAlive = host.transport()
-                        .call(node, Wire.KEEP_ALIVE, empty)
+                        .call(node, LogMessages.KEEP_ALIVE, empty)
                         .thenRun(getFollower()::updateLastRpcResponseTime);
             }
             try {

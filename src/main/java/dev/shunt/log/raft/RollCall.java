@@ -1,6 +1,6 @@
 package dev.shunt.log.raft;
 
-import dev.shunt.log.trust.Seating;
+import dev.shunt.log.trust.VoterSet;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Transport;
 import java.io.IOException;
@@ -8,41 +8,41 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** Asks the seats for their terms. A majority that is still in the leader's has elected no successor. */
+/** Asks the voters for their terms. A majority that is still in the leader's has elected no successor. */
 final class RollCall {
-    private final Seating seating;
+    private final VoterSet voterSet;
     private final Set<NodeId> loyal = new HashSet<>();
     private final CompletableFuture<Void> outcome = new CompletableFuture<>();
     private int unanswered;
 
-    private RollCall(Seating seating) {
-        this.seating = seating;
-        unanswered = seating.all().size();
+    private RollCall(VoterSet voterSet) {
+        this.voterSet = voterSet;
+        unanswered = voterSet.all().size();
     }
 
-    static CompletableFuture<Void> hold(Transport transport, Seating seating, long term) {
-        var call = new RollCall(seating);
-        for (NodeId seat : seating.all()) {
-            if (seat.equals(transport.self())) {
-                call.count(seat, true);
+    static CompletableFuture<Void> hold(Transport transport, VoterSet voterSet, long term) {
+        var call = new RollCall(voterSet);
+        for (NodeId voter : voterSet.all()) {
+            if (voter.equals(transport.self())) {
+                call.count(voter, true);
             } else {
                 var _ = transport
-                        .call(seat, Wire.TERM, null)
-                        .whenComplete((answer, _) -> call.count(seat, answer != null && answer == term));
+                        .call(voter, LogMessages.TERM, null)
+                        .whenComplete((answer, _) -> call.count(voter, answer != null && answer == term));
             }
         }
         return call.outcome;
     }
 
-    private synchronized void count(NodeId seat, boolean isLoyal) {
+    private synchronized void count(NodeId voter, boolean isLoyal) {
         unanswered--;
         if (isLoyal) {
-            loyal.add(seat);
+            loyal.add(voter);
         }
-        if (seating.hasMajorityIn(loyal)) {
+        if (voterSet.hasMajorityIn(loyal)) {
             outcome.complete(null);
         } else if (unanswered == 0) {
-            outcome.completeExceptionally(new IOException("Too few of " + seating.all() + " are still in this term"));
+            outcome.completeExceptionally(new IOException("Too few of " + voterSet.all() + " are still in this term"));
         }
     }
 }

@@ -25,16 +25,16 @@ public final class Frontend {
     }
 
     /** A connection's first message, which has no type. */
-    public Message readGreeting() {
+    public FrontendMessage readGreeting() {
         return read(false, MAX_GREETING_BYTES);
     }
 
     /** A client that has not proved who it is cannot make the server hold much. */
-    public Message readUnauthenticated() {
+    public FrontendMessage readUnauthenticated() {
         return read(true, MAX_GREETING_BYTES);
     }
 
-    public Message read() {
+    public FrontendMessage read() {
         return read(true, MAX_MESSAGE_BYTES);
     }
 
@@ -56,7 +56,7 @@ public final class Frontend {
         held = 0;
     }
 
-    private Message read(boolean typed, int maxBytes) {
+    private FrontendMessage read(boolean typed, int maxBytes) {
         release();
         try {
             char type = typed ? (char) input.readUnsignedByte() : UNTYPED;
@@ -72,7 +72,7 @@ public final class Frontend {
             if (body.length < length) {
                 throw new EOFException();
             }
-            return new Message(type, body);
+            return new FrontendMessage(type, body);
         } catch (IOException e) {
             throw failure(e);
         }

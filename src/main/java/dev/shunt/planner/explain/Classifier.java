@@ -1,12 +1,12 @@
 package dev.shunt.planner.explain;
 
-import dev.shunt.admin.ChangeClass;
-import dev.shunt.admin.TableChange;
-import dev.shunt.admin.TableChange.Action;
+import dev.shunt.change.ChangeClass;
+import dev.shunt.change.TableChange;
+import dev.shunt.change.TableChange.Action;
 import dev.shunt.algebra.Field;
-import dev.shunt.planner.reuse.Step;
-import dev.shunt.planner.reuse.Step.Method;
-import dev.shunt.planner.wiring.Wire;
+import dev.shunt.planner.reuse.BuildStep;
+import dev.shunt.planner.reuse.BuildStep.Method;
+import dev.shunt.planner.wiring.Edge;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -30,7 +30,7 @@ public final class Classifier {
             String name,
             Optional<Definition> before,
             Definition after,
-            List<Step> steps,
+            List<BuildStep> steps,
             List<String> readsFrom,
             boolean losesState,
             boolean isReadAlike,
@@ -137,7 +137,7 @@ public final class Classifier {
 
     private String describe(Function<Method, String> text) {
         return change.steps.stream()
-                .map(Step::method)
+                .map(BuildStep::method)
                 .distinct()
                 .sorted()
                 .map(text)
@@ -151,7 +151,7 @@ public final class Classifier {
     private boolean scans(Method method) {
         return change.steps.stream()
                 .anyMatch(step ->
-                        step.method() == method && step.during().stream().anyMatch(Wire::fill));
+                        step.method() == method && step.during().stream().anyMatch(Edge::fill));
     }
 
     private boolean same(Function<ViewDigest, Object> aspect) {

@@ -57,7 +57,7 @@ public sealed interface Attribute extends Identity.Bearer {
             Identity id =
                     Identity.of(terms.isEmpty() ? type.kind().name() : "choice").andInOrder(terms);
             return terms.stream().allMatch(Term.Literal.class::isInstance)
-                    ? id.shapedAs(Identity.of(Types.family(type)))
+                    ? id.shapedAs(Identity.of(TypeFacts.family(type)))
                     : id;
         }
     }
@@ -105,7 +105,7 @@ public sealed interface Attribute extends Identity.Bearer {
         public Type type() {
             return switch (kind) {
                 case COUNT -> Type.BIGINT;
-                case SUM -> Types.fitsInt(argument.type()) ? Type.BIGINT : Type.NUMERIC;
+                case SUM -> TypeFacts.fitsInt(argument.type()) ? Type.BIGINT : Type.NUMERIC;
                 case TOTAL -> argument.type().kind().integral() ? Type.BIGINT : Type.NUMERIC;
                 case MIN, MAX -> argument.type();
             };

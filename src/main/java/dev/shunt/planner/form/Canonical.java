@@ -34,7 +34,7 @@ public final class Canonical {
         }
         renumber(canonicalNumbers());
         chooseRepresentatives();
-        rows = Rows.of(instances, classes, Logic.withoutImplied(conditions));
+        rows = Rows.of(instances, classes, TermLogic.withoutImplied(conditions));
     }
 
     public Rows rows() {
@@ -81,8 +81,8 @@ public final class Canonical {
     private static boolean interchangeable(Leaf first, Leaf second) {
         return !first.instance().isAttachment()
                 && !second.instance().isAttachment()
-                && Types.family(first.type()) == Types.family(second.type())
-                && Logic.equalMeansSame(first)
+                && TypeFacts.family(first.type()) == TypeFacts.family(second.type())
+                && TermLogic.equalMeansSame(first)
                 && first.scale().equals(second.scale());
     }
 

@@ -75,9 +75,9 @@ public final class Dependencies {
         if (term instanceof Term.Leaf leaf) {
             return rows.classOf(leaf).stream()
                     .anyMatch(member ->
-                            fixes(member.instance()) || (equal.contains(member) && Logic.equalMeansSame(member)));
+                            fixes(member.instance()) || (equal.contains(member) && TermLogic.equalMeansSame(member)));
         }
-        return given.contains(term) && Logic.equalMeansSame(term);
+        return given.contains(term) && TermLogic.equalMeansSame(term);
     }
 
     public boolean determines(Term term) {

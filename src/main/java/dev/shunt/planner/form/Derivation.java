@@ -44,7 +44,7 @@ public final class Derivation {
         for (Term period : Periods.around(moment)) {
             Optional<Term> atHand = known.apply(period);
             if (atHand.isPresent()
-                    && Logic.normalize(over(call, moment, period)).equals(call)) {
+                    && TermLogic.normalize(over(call, moment, period)).equals(call)) {
                 return Optional.of(over(call, moment, atHand.get()));
             }
         }

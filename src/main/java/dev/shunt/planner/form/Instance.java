@@ -56,13 +56,13 @@ public record Instance(Atom atom, int occurrence, Identity id) implements Identi
         return switch (attribute) {
             case Attribute.Slot slot -> slot.notNull();
             case Attribute.Passed passed ->
-                !isAttachment() && !(atom instanceof Atom.Full) && Logic.neverNull(passed.term());
-            case Attribute.Choice choice -> choice.terms().stream().allMatch(Logic::neverNull);
+                !isAttachment() && !(atom instanceof Atom.Full) && TermLogic.neverNull(passed.term());
+            case Attribute.Choice choice -> choice.terms().stream().allMatch(TermLogic::neverNull);
             case Attribute.Rank _ -> true;
             case Measure measure ->
                 measure.kind() == Measure.Kind.COUNT
                         || measure.kind() == Measure.Kind.TOTAL
-                        || (atom instanceof Atom.Group group && !group.global() && Logic.neverNull(measure.argument()));
+                        || (atom instanceof Atom.Group group && !group.global() && TermLogic.neverNull(measure.argument()));
         };
     }
 
@@ -75,15 +75,15 @@ public record Instance(Atom atom, int occurrence, Identity id) implements Identi
                 slot.type().precision() == Type.UNCONSTRAINED
                         ? OptionalInt.empty()
                         : OptionalInt.of(Math.max(0, slot.type().scale()));
-            case Attribute.Passed passed -> Logic.scale(passed.term());
+            case Attribute.Passed passed -> TermLogic.scale(passed.term());
             case Attribute.Choice choice -> {
                 List<OptionalInt> scales =
-                        choice.terms().stream().map(Logic::scale).distinct().toList();
+                        choice.terms().stream().map(TermLogic::scale).distinct().toList();
                 yield scales.size() == 1 ? scales.getFirst() : OptionalInt.empty();
             }
             case Attribute.Rank _ -> OptionalInt.of(0);
             case Measure measure ->
-                measure.kind() == Measure.Kind.TOTAL ? OptionalInt.empty() : Logic.scale(measure.argument());
+                measure.kind() == Measure.Kind.TOTAL ? OptionalInt.empty() : TermLogic.scale(measure.argument());
         };
     }
 

@@ -85,7 +85,7 @@ public record Rows(List<Instance> instances, List<List<Term.Leaf>> classes, List
 
     /** The same product under other conditions. No instance is renumbered, so terms over it keep their meaning. */
     public Rows where(List<Term> others) {
-        return of(instances, classes, Logic.withoutImplied(others)).including(others);
+        return of(instances, classes, TermLogic.withoutImplied(others)).including(others);
     }
 
     /** The conditions, gathered by the leaves that they test. */

@@ -47,10 +47,10 @@ final class Spelling {
                     case GREATER -> of(Function.LESS, type, arguments.reversed());
                     case GREATER_OR_EQUAL -> of(Function.LESS_OR_EQUAL, type, arguments.reversed());
                     case LESS_OR_EQUAL -> strictly(first, arguments.getLast());
-                    case IS_NULL -> Logic.neverNull(first) ? Terms.FALSE : null;
-                    case COALESCE -> Logic.neverNull(first) ? first : null;
+                    case IS_NULL -> TermLogic.neverNull(first) ? Terms.FALSE : null;
+                    case COALESCE -> TermLogic.neverNull(first) ? first : null;
                     case NOT_DISTINCT ->
-                        arguments.stream().allMatch(Logic::neverNull) ? of(Function.EQUAL, type, arguments) : null;
+                        arguments.stream().allMatch(TermLogic::neverNull) ? of(Function.EQUAL, type, arguments) : null;
                     default -> null;
                 });
     }
@@ -113,8 +113,8 @@ final class Spelling {
 
     private static Term plain(Function function, Type type, List<Term> given) {
         boolean commutes = COMMUTATIVE.contains(function)
-                && Types.family(given.getFirst().type())
-                        == Types.family(given.getLast().type());
+                && TypeFacts.family(given.getFirst().type())
+                        == TypeFacts.family(given.getLast().type());
         List<Term> arguments = commutes ? given.stream().sorted(Term.ORDER).toList() : List.copyOf(given);
         Identity id = Identity.of(function).andInOrder(arguments);
         if (function == Function.CAST || function == Function.ASSIGN) {

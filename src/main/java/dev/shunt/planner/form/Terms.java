@@ -22,7 +22,7 @@ public final class Terms {
     private Terms() {}
 
     public static Literal literal(Object value, Type type) {
-        Identity family = Identity.of(Types.family(type));
+        Identity family = Identity.of(TypeFacts.family(type));
         return new Literal(new Expression.Constant(value, type), value == null ? family : family.and(value.toString()));
     }
 
@@ -58,7 +58,7 @@ public final class Terms {
                 && isNull(call.argument(2))) {
             return and(List.of(call.argument(0), present(call.argument(1))));
         }
-        return Logic.neverNull(term) ? TRUE : test(Function.NOT, test(Function.IS_NULL, term));
+        return TermLogic.neverNull(term) ? TRUE : test(Function.NOT, test(Function.IS_NULL, term));
     }
 
     public static boolean isNull(Term term) {

@@ -8,10 +8,10 @@ import dev.shunt.expression.Function;
 import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Attribute;
 import dev.shunt.planner.form.Instance;
-import dev.shunt.planner.form.Logic;
+import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
-import dev.shunt.planner.form.Types;
+import dev.shunt.planner.form.TypeFacts;
 import dev.shunt.planner.wiring.Half;
 import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Port;
@@ -98,8 +98,8 @@ record BinaryJoin(
                     Type.BOOLEAN);
         }
         if (equality.function == Function.NOT_DISTINCT
-                || Logic.neverNull(equality.left)
-                || Logic.neverNull(equality.right)) {
+                || TermLogic.neverNull(equality.left)
+                || TermLogic.neverNull(equality.right)) {
             return Expression.TRUE;
         }
         return Expressions.not(
@@ -120,7 +120,7 @@ record BinaryJoin(
                 && !(second instanceof Term.Literal)
                 && left.covers(first)
                 && right.covers(second)
-                && Types.family(first.type()) == Types.family(second.type());
+                && TypeFacts.family(first.type()) == TypeFacts.family(second.type());
         return separable
                 ? Optional.of(new Equality(
                         function, left.restate().apply(first), right.restate().apply(second)))

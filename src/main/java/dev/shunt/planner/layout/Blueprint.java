@@ -14,11 +14,11 @@ import dev.shunt.planner.form.Instance;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
-import dev.shunt.planner.normalize.Block;
+import dev.shunt.planner.normalize.NormalRelation;
 import dev.shunt.planner.normalize.NormalView.Hazard;
 import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Port;
-import dev.shunt.planner.wiring.Wire;
+import dev.shunt.planner.wiring.Edge;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -31,7 +31,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
 
-/** Collects the stores that views need, each once. Wires name base tables by their ids and designs by placeholders. */
+/** Collects the stores that views need, each once. Edges name base tables by their ids and designs by placeholders. */
 public final class Blueprint {
     /** Tells what is stored already, which it would be a waste to lay out anew. */
     public interface Precedent {
@@ -56,10 +56,10 @@ public final class Blueprint {
         return List.copyOf(designs.values());
     }
 
-    /** The wires whose sum is the block. State that is not yet designed is put down to the view. */
-    public List<Wire> read(String view, Block block) {
+    /** The edges whose sum is the block. State that is not yet designed is put down to the view. */
+    public List<Edge> read(String view, NormalRelation block) {
         currentView = view;
-        return taps(block.rows()).stream().map(tap -> tap.wire(block.columns())).toList();
+        return taps(block.rows()).stream().map(tap -> tap.edge(block.columns())).toList();
     }
 
     /** The check that holds the rows for which the hazard comes true, each with its key and the values at fault. */

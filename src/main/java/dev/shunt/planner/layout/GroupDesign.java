@@ -9,12 +9,12 @@ import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Attribute;
 import dev.shunt.planner.form.Attribute.Measure;
 import dev.shunt.planner.form.Identity;
-import dev.shunt.planner.form.Logic;
+import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
 import dev.shunt.planner.wiring.Input;
-import dev.shunt.planner.wiring.Wire;
+import dev.shunt.planner.wiring.Edge;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,7 +26,7 @@ import java.util.OptionalInt;
 /** Stored groups. Each measure is a formula over accumulators, which the measures share. */
 public final class GroupDesign implements Design {
     /** An accumulator. Its placeholder id is its position among these. */
-    public record Column(Cell cell, String view, List<Wire> wires) {}
+    public record Column(Cell cell, String view, List<Edge> edges) {}
 
     private final Blueprint blueprint;
     private final Atom.Group group;
@@ -79,7 +79,7 @@ public final class GroupDesign implements Design {
         return List.copyOf(columns);
     }
 
-    /** A global group counts one more than its rows, by its last wire, so that it is there without any. */
+    /** A global group counts one more than its rows, by its last edge, so that it is there without any. */
     public boolean countsUnit(Cell cell) {
         return group.global() && cell.id().equals(first.id());
     }
@@ -98,7 +98,7 @@ public final class GroupDesign implements Design {
     /** What the key column cannot give back as it was written, or is not in the key at all, is kept as a maximum. */
     private Term constant(Term term) {
         int position = key.terms().indexOf(term);
-        if (position >= 0 && (Logic.equalMeansSame(term) || term.type().kind() == Type.Kind.DOUBLE)) {
+        if (position >= 0 && (TermLogic.equalMeansSame(term) || term.type().kind() == Type.Kind.DOUBLE)) {
             return GroupKey.restore(term, StoredColumns.column(position, GroupKey.storedType(term)));
         }
         Optional<Term> overFiner = group.finer().flatMap(finer -> finer.restate(term));
@@ -137,7 +137,7 @@ public final class GroupDesign implements Design {
                     ? total
                     : Terms.call(Function.EXACT_NUMERIC, Type.NUMERIC, total);
         } else {
-            OptionalInt scale = Logic.scale(argument);
+            OptionalInt scale = TermLogic.scale(argument);
             Term decimals = scale.isPresent()
                     ? Terms.literal((long) scale.getAsInt(), Type.INT)
                     : held(Kind.MAXIMUM, Terms.call(Function.SCALE, Type.INT, argument), measure);
@@ -146,7 +146,7 @@ public final class GroupDesign implements Design {
                 return total;
             }
         }
-        Term present = Logic.normalize(Terms.present(argument));
+        Term present = TermLogic.normalize(Terms.present(argument));
         return present.equals(Terms.TRUE) && !group.global()
                 ? total
                 : Terms.when(Terms.test(Function.LESS, Terms.ZERO, count(present, measure)), total);
@@ -159,13 +159,13 @@ public final class GroupDesign implements Design {
     private Term held(Cell cell) {
         Integer position = positions.get(cell.id());
         if (position == null) {
-            var wires = new ArrayList<>(cell.route().isEmpty() ? fromRows(cell) : fromFinerGroups(cell));
+            var edges = new ArrayList<>(cell.route().isEmpty() ? fromRows(cell) : fromFinerGroups(cell));
             if (countsUnit(cell)) {
-                wires.add(new Wire(new Input.Unit(), Expression.TRUE, List.of(Expression.ONE), Expression.ONE));
+                edges.add(new Edge(new Input.Unit(), Expression.TRUE, List.of(Expression.ONE), Expression.ONE));
             }
             position = columns.size();
             positions.put(cell.id(), position);
-            columns.add(new Column(cell, blueprint.currentView(), List.copyOf(wires)));
+            columns.add(new Column(cell, blueprint.currentView(), List.copyOf(edges)));
         }
         return StoredColumns.column(shape.keyWidth() + position, typeOf(cell));
     }
@@ -178,24 +178,24 @@ public final class GroupDesign implements Design {
         };
     }
 
-    private List<Wire> fromRows(Cell cell) {
+    private List<Edge> fromRows(Cell cell) {
         var terms = new ArrayList<>(keysOver(cell.levels()));
         terms.add(cell.argument());
         Rows rows =
                 cell.levels().isEmpty() ? group.input() : Rows.of(cell.levels().getLast());
         List<Term> filter = cell.levels().size() == 1 ? filterOver(cell.levels().getFirst()) : List.of();
         return blueprint.taps(rows.including(terms)).stream()
-                .map(tap -> tap.where(filter).wire(terms))
+                .map(tap -> tap.where(filter).edge(terms))
                 .toList();
     }
 
-    private List<Wire> fromFinerGroups(Cell cell) {
+    private List<Edge> fromFinerGroups(Cell cell) {
         Atom.Group finer = cell.route().getFirst();
         Tap groups = blueprint.taps(Rows.of(finer)).getFirst();
         GroupDesign source = blueprint.groups(finer);
         Cell wanted = cell.finer();
         Pivot pivot = source.positions.containsKey(wanted.id()) ? Pivot.none(wanted) : Pivot.of(wanted, finer);
-        Wire keys = groups.where(filterOver(finer)).where(pivot.filter()).wire(keysOver(List.of(finer)));
+        Edge keys = groups.where(filterOver(finer)).where(pivot.filter()).edge(keysOver(List.of(finer)));
         var values = new ArrayList<>(keys.columns());
         values.add(StoredColumns.read(source.held(pivot.cell())));
         return List.of(keys.withColumns(values));

@@ -1,7 +1,7 @@
 package dev.shunt.planner.layout;
 
 import dev.shunt.expression.Function;
-import dev.shunt.planner.form.Logic;
+import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.Periods;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
@@ -29,7 +29,7 @@ public record GroupKey(List<Term> terms, int partitionWidth) {
 
     /** The type of the key's column. Its scale shows that rounding to it loses nothing. */
     public static Type storedType(Term key) {
-        OptionalInt scale = Logic.scale(key);
+        OptionalInt scale = TermLogic.scale(key);
         return key.type().kind() == Type.Kind.NUMERIC
                         && scale.isPresent()
                         && key.type().precision() == Type.UNCONSTRAINED
@@ -39,7 +39,7 @@ public record GroupKey(List<Term> terms, int partitionWidth) {
 
     /** The key's value, from a column that holds it without trailing zeros. */
     public static Term restore(Term key, Term stored) {
-        OptionalInt scale = Logic.scale(key);
+        OptionalInt scale = TermLogic.scale(key);
         return key.type().kind() == Type.Kind.NUMERIC && scale.isPresent()
                 ? Terms.call(Function.ROUND, Type.NUMERIC, stored, Terms.literal((long) scale.getAsInt(), Type.INT))
                 : stored;

@@ -5,14 +5,14 @@ import dev.shunt.expression.Expression;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.wiring.Port;
-import dev.shunt.planner.wiring.Wire;
+import dev.shunt.planner.wiring.Edge;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** An index, a ranking or a check: a store that holds rows as they are fed. */
 public final class RowDesign implements Design {
-    /** {@code values} has one expression for each wire. */
+    /** {@code values} has one expression for each edge. */
     public record Column(Identity id, String view, List<Expression> values) {}
 
     private final Identity id;
@@ -55,10 +55,10 @@ public final class RowDesign implements Design {
         return List.copyOf(columns);
     }
 
-    public List<Wire> wires() {
+    public List<Edge> edges() {
         return IntStream.range(0, taps.size())
                 .mapToObj(tap -> taps.get(tap)
-                        .wire(List.of())
+                        .edge(List.of())
                         .withColumns(columns.stream()
                                 .map(column -> column.values.get(tap))
                                 .toList()))

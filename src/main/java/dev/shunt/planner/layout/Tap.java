@@ -5,7 +5,7 @@ import dev.shunt.expression.Expressions;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
 import dev.shunt.planner.wiring.Input;
-import dev.shunt.planner.wiring.Wire;
+import dev.shunt.planner.wiring.Edge;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -26,7 +26,7 @@ record Tap(Input input, Expression filter, Expression copies, Function<Term.Leaf
         return new Tap(input, Expressions.and(all), copies, leaves);
     }
 
-    Wire wire(List<Term> columns) {
-        return new Wire(input, filter, columns.stream().map(this::read).toList(), copies);
+    Edge edge(List<Term> columns) {
+        return new Edge(input, filter, columns.stream().map(this::read).toList(), copies);
     }
 }

@@ -6,7 +6,7 @@ import dev.shunt.planner.form.Attribute.Measure.Kind;
 import dev.shunt.planner.form.Canonical;
 import dev.shunt.planner.form.Dependencies;
 import dev.shunt.planner.form.Derivation;
-import dev.shunt.planner.form.Logic;
+import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
@@ -41,11 +41,11 @@ final class Aggregation {
 
     private Aggregation() {}
 
-    static Block of(Rows rows, List<Term> keys, List<Call> calls) {
+    static NormalRelation of(Rows rows, List<Term> keys, List<Call> calls) {
         if (!keys.isEmpty() && Dependencies.of(rows, keys).fixesRow()) {
             var columns = new ArrayList<>(keys);
             calls.forEach(call -> columns.add(formula(call, call.argument(), Aggregation::ofOneRow)));
-            return new Block(rows, columns);
+            return new NormalRelation(rows, columns);
         }
         List<Term> lifted = rows.conditions().stream()
                 .filter(condition -> picksCategories(condition, keys))
@@ -56,20 +56,20 @@ final class Aggregation {
         return EarlyRollUp.of(rows, keys, calls).orElseGet(() -> grouped(rows, keys, calls));
     }
 
-    private static Block grouped(Rows rows, List<Term> keys, List<Call> calls) {
+    private static NormalRelation grouped(Rows rows, List<Term> keys, List<Call> calls) {
         var columns = new ArrayList<Term>();
-        Grouping grouping = Grouping.of(rows, keys);
+        NormalGrouping grouping = NormalGrouping.of(rows, keys);
         keys.forEach(key -> columns.add(grouping.restate(key)));
         for (Call call : calls) {
             boolean countsRepeats = call.kind() == AggregateCall.Kind.COUNT
                     || call.kind() == AggregateCall.Kind.SUM
                     || call.kind() == AggregateCall.Kind.AVG;
-            Grouping.Values values = call.distinct() && countsRepeats
+            NormalGrouping.Values values = call.distinct() && countsRepeats
                     ? grouping.distinct(call.argument())
-                    : new Grouping.Values(call.argument(), grouping::measure);
+                    : new NormalGrouping.Values(call.argument(), grouping::measure);
             columns.add(formula(call, values.value(), values.measurer()));
         }
-        return new Block(Rows.of(grouping.group()), columns);
+        return new NormalRelation(Rows.of(grouping.group()), columns);
     }
 
     /**
@@ -91,13 +91,13 @@ final class Aggregation {
     }
 
     /** A condition on the keys passes or fails each group whole, so it may as well be tested on the groups. */
-    static Block filteredAfter(Rows rows, List<Term> keys, List<Call> calls, List<Term> lifted) {
+    static NormalRelation filteredAfter(Rows rows, List<Term> keys, List<Call> calls, List<Term> lifted) {
         var canonical = new Canonical(
                 rows.instances(),
                 rows.conjuncts().stream()
                         .filter(conjunct -> !lifted.contains(conjunct))
                         .toList());
-        Block groups = of(
+        NormalRelation groups = of(
                 canonical.rows(),
                 canonical.restate(keys),
                 calls.stream()
@@ -123,7 +123,7 @@ final class Aggregation {
 
     private static Term formula(Call call, Term value, Measurer measurer) {
         Type type = Type.of(call.type().kind());
-        return Logic.normalize(
+        return TermLogic.normalize(
                 switch (call.kind()) {
                     case COUNT -> count(Terms.present(value), measurer);
                     case SUM -> Terms.cast(sum(value, measurer), type);
@@ -146,7 +146,7 @@ final class Aggregation {
     }
 
     private static Term count(Term filter, Measurer measurer) {
-        return measurer.measure(Kind.COUNT, Logic.normalize(filter));
+        return measurer.measure(Kind.COUNT, TermLogic.normalize(filter));
     }
 
     private static Term sum(Term value, Measurer measurer) {

@@ -10,7 +10,7 @@ import dev.shunt.planner.form.Attribute.Passed;
 import dev.shunt.planner.form.Canonical;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.form.Instance;
-import dev.shunt.planner.form.Logic;
+import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
@@ -51,7 +51,7 @@ final class AntiJoins {
     }
 
     /** The same rows and columns. A join is rewritten only if none of the terms {@code used} reads its right side. */
-    Block recognize(Block block, List<Term> used) {
+    NormalRelation recognize(NormalRelation block, List<Term> used) {
         for (Term condition : block.rows().conditions()) {
             if (condition instanceof Term.Call test
                     && test.function() == Function.IS_NULL
@@ -71,7 +71,7 @@ final class AntiJoins {
     }
 
     /** Groups without GROUP BY are exactly one row, so joining them changes no other. */
-    private Block withoutIdleRow(Block block, List<Term> used) {
+    private NormalRelation withoutIdleRow(NormalRelation block, List<Term> used) {
         Rows rows = block.rows();
         return rows.instances().stream()
                 .filter(instance -> tested.contains(instance.atom().id())
@@ -83,8 +83,8 @@ final class AntiJoins {
 
     private static boolean isPresentInEveryMatch(Term.Leaf leaf, Attachment join) {
         Term value = ((Passed) leaf.attribute()).term();
-        return Logic.implies(Terms.and(join.right().conjuncts()), Terms.present(value))
-                || Logic.implies(Terms.and(join.condition()), Terms.present(Instance.SELF.leaf(leaf.attribute())));
+        return TermLogic.implies(Terms.and(join.right().conjuncts()), Terms.present(value))
+                || TermLogic.implies(Terms.and(join.condition()), Terms.present(Instance.SELF.leaf(leaf.attribute())));
     }
 
     private static boolean isRead(Instance join, Rows rows, List<Term> terms) {
@@ -93,7 +93,7 @@ final class AntiJoins {
         return leaves.stream().anyMatch(leaf -> leaf.instance().equals(join));
     }
 
-    private Block replace(Block block, List<Term> used, Instance outer, List<Instance> others, List<Term> conjuncts) {
+    private NormalRelation replace(NormalRelation block, List<Term> used, Instance outer, List<Instance> others, List<Term> conjuncts) {
         var instances = new ArrayList<>(block.rows().instances());
         instances.remove(outer);
         instances.addAll(others);
@@ -102,6 +102,6 @@ final class AntiJoins {
                 .map(column -> Terms.replaceLeaves(
                         column, leaf -> leaf.instance().equals(outer) ? Terms.literal(null, leaf.type()) : leaf))
                 .toList();
-        return recognize(new Block(canonical.rows(), canonical.restate(columns)), canonical.restate(used));
+        return recognize(new NormalRelation(canonical.rows(), canonical.restate(columns)), canonical.restate(used));
     }
 }

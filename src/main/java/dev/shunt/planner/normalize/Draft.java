@@ -13,16 +13,16 @@ import java.util.List;
  * @param carried the rows, with the columns and then the conjuncts that can fail, which are not yet applied
  * @param risky for each column, whether this view's part of it can fail
  */
-record Draft(Block carried, List<Boolean> risky) {
-    static Draft safe(Block block) {
+record Draft(NormalRelation carried, List<Boolean> risky) {
+    static Draft safe(NormalRelation block) {
         return new Draft(block, Collections.nCopies(block.columns().size(), false));
     }
 
-    static Draft of(Block block, List<Boolean> risky, List<Term> pending) {
+    static Draft of(NormalRelation block, List<Boolean> risky, List<Term> pending) {
         return new Draft(block.with(Lists.concatenate(block.columns(), pending)), risky);
     }
 
-    Block block() {
+    NormalRelation block() {
         return carried.with(columns());
     }
 

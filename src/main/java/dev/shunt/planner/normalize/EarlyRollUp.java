@@ -7,7 +7,7 @@ import dev.shunt.planner.form.Attribute.Measure;
 import dev.shunt.planner.form.Canonical;
 import dev.shunt.planner.form.Dependencies;
 import dev.shunt.planner.form.Instance;
-import dev.shunt.planner.form.Logic;
+import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Substitution;
 import dev.shunt.planner.form.Term;
@@ -43,9 +43,9 @@ final class EarlyRollUp {
     }
 
     /** The aggregation over the coarser groups, if there are any. */
-    static Optional<Block> of(Rows rows, List<Term> keys, List<Aggregation.Call> calls) {
+    static Optional<NormalRelation> of(Rows rows, List<Term> keys, List<Aggregation.Call> calls) {
         if (calls.isEmpty()
-                || !(Grouping.uncast(calls.getFirst().argument()) instanceof Term.Leaf first)
+                || !(NormalGrouping.uncast(calls.getFirst().argument()) instanceof Term.Leaf first)
                 || !calls.stream().allMatch(call -> addsUp(call, first.instance()))) {
             return Optional.empty();
         }
@@ -57,7 +57,7 @@ final class EarlyRollUp {
 
     private static boolean addsUp(Aggregation.Call call, Instance groups) {
         return !call.distinct()
-                && Grouping.uncast(call.argument()) instanceof Term.Leaf leaf
+                && NormalGrouping.uncast(call.argument()) instanceof Term.Leaf leaf
                 && leaf.instance().equals(groups)
                 && leaf.attribute() instanceof Measure measure
                 && call.kind()
@@ -68,7 +68,7 @@ final class EarlyRollUp {
                         };
     }
 
-    private Optional<Block> rolledUp() {
+    private Optional<NormalRelation> rolledUp() {
         var own = new ArrayList<Term>();
         var joining = new ArrayList<Term>();
         rows.conjuncts().forEach(conjunct -> (isOwn(conjunct) ? own : joining).add(conjunct));
@@ -79,7 +79,7 @@ final class EarlyRollUp {
                 || Dependencies.of(alone, used).fixesRow()) {
             return Optional.empty();
         }
-        Block coarser = Aggregation.of(alone, used, calls);
+        NormalRelation coarser = Aggregation.of(alone, used, calls);
         boolean stands = coarser.rows().soleAtom().orElse(null) instanceof Atom.Group group
                 && group.finer().isPresent()
                 && rows.instances().stream()
@@ -107,11 +107,11 @@ final class EarlyRollUp {
     }
 
     private static boolean isOfKeys(List<Term> terms) {
-        return terms.stream().allMatch(Logic::equalMeansSame)
+        return terms.stream().allMatch(TermLogic::equalMeansSame)
                 && Terms.leaves(terms).stream().allMatch(leaf -> leaf.attribute() instanceof Attribute.Passed);
     }
 
-    private Block over(Block coarser, List<Term> used, List<Term> joining) {
+    private NormalRelation over(NormalRelation coarser, List<Term> used, List<Term> joining) {
         Map<Term.Leaf, Term.Leaf> leaves = new HashMap<>();
         for (int i = 0; i < used.size(); i++) {
             if (used.get(i) instanceof Term.Leaf leaf) {

@@ -25,14 +25,14 @@ public final class GraphNormalizer {
     static final int MOST_BRANCHES = 64;
     private static final int LARGEST_TERM = 400;
 
-    private Map<Catalog.Writable, Block> tableBlocks = Map.of();
+    private Map<Catalog.Writable, NormalRelation> tableBlocks = Map.of();
     private Map<String, Derived> derivedViews = Map.of();
 
     /** A view's normal form, with all that it depended on. {@code readable} is how other views see it. */
-    private record Derived(NormalView view, Block readable, List<Block> inputs, SharedGroups.Dealings dealings) {
+    private record Derived(NormalView view, NormalRelation readable, List<NormalRelation> inputs, SharedGroups.Dealings dealings) {
         /** What has not changed is the same object, and comparing terms would cost much of what is saved. */
         @SuppressWarnings("ReferenceEquality")
-        boolean holdsFor(ViewDefinition definition, Map<String, Block> blocks, SharedGroups sharedGroups) {
+        boolean holdsFor(ViewDefinition definition, Map<String, NormalRelation> blocks, SharedGroups sharedGroups) {
             for (int i = 0; i < inputs.size(); i++) {
                 if (inputs.get(i) != blocks.get(view.inputs().get(i))) {
                     return false;
@@ -45,8 +45,8 @@ public final class GraphNormalizer {
     /** Each view must come after those that it reads. */
     public synchronized List<NormalView> normalize(
             Map<String, Catalog.Writable> tables, List<ViewDefinition> views, SharedGroups sharedGroups) {
-        var readable = new HashMap<String, Block>();
-        var blocks = new HashMap<Catalog.Writable, Block>();
+        var readable = new HashMap<String, NormalRelation>();
+        var blocks = new HashMap<Catalog.Writable, NormalRelation>();
         tables.forEach((name, table) -> {
             blocks.put(table, tableBlocks.containsKey(table) ? tableBlocks.get(table) : blockOf(table));
             readable.put(name, blocks.get(table));
@@ -68,7 +68,7 @@ public final class GraphNormalizer {
         return normal;
     }
 
-    private static Derived derive(ViewDefinition definition, Map<String, Block> readable, SharedGroups sharedGroups) {
+    private static Derived derive(ViewDefinition definition, Map<String, NormalRelation> readable, SharedGroups sharedGroups) {
         SharedGroups own = sharedGroups.forOneView();
         NormalView view = new ViewNormalizer(definition, readable, own).normalize();
         return new Derived(
@@ -78,7 +78,7 @@ public final class GraphNormalizer {
                 own.dealings());
     }
 
-    public static Block blockOf(Catalog.Writable table) {
+    public static NormalRelation blockOf(Catalog.Writable table) {
         var slots = new ArrayList<Attribute>();
         for (ColumnDefinition column : table.definition().columns()) {
             boolean notNull =
@@ -88,7 +88,7 @@ public final class GraphNormalizer {
         var atom = new Atom.Table(
                 table.store().id(),
                 table.definition().primaryKey().stream().map(slots::get).toList());
-        return new Block(
+        return new NormalRelation(
                 Rows.of(atom), slots.stream().<Term>map(Instance.of(atom)::leaf).toList());
     }
 
@@ -105,7 +105,7 @@ public final class GraphNormalizer {
                                 conversion.toType())));
     }
 
-    private static boolean isLarge(Block block) {
+    private static boolean isLarge(NormalRelation block) {
         return isLarge(block.rows()) || block.columns().stream().anyMatch(GraphNormalizer::isLarge);
     }
 
@@ -125,10 +125,10 @@ public final class GraphNormalizer {
                         && choice.terms().stream().anyMatch(GraphNormalizer::isLarge));
     }
 
-    private static Block sealed(Block block) {
+    private static NormalRelation sealed(NormalRelation block) {
         var atom = Atom.Sealed.of(block.rows(), block.columns());
         Instance instance = Instance.of(atom);
-        return new Block(
+        return new NormalRelation(
                 Rows.of(atom),
                 block.columns().stream()
                         .<Term>map(column -> instance.leaf(new Attribute.Passed(column)))

@@ -12,7 +12,7 @@ import dev.shunt.planner.form.Canonical;
 import dev.shunt.planner.form.Dependencies;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.form.Instance;
-import dev.shunt.planner.form.Logic;
+import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Substitution;
 import dev.shunt.planner.form.Term;
@@ -24,7 +24,7 @@ import java.util.List;
 final class Joins {
     private Joins() {}
 
-    static Block product(Block left, Block right) {
+    static NormalRelation product(NormalRelation left, NormalRelation right) {
         Substitution apart =
                 Substitution.separating(right.rows().instances(), left.rows().instances());
         var canonical = new Canonical(
@@ -32,17 +32,17 @@ final class Joins {
                         left.rows().instances(),
                         right.rows().instances().stream().map(apart::apply).toList()),
                 concatenate(left.rows().conjuncts(), apart.apply(right.rows().conjuncts())));
-        return new Block(
+        return new NormalRelation(
                 canonical.rows(), canonical.restate(concatenate(left.columns(), apart.apply(right.columns()))));
     }
 
     /** A left, semi or anti join. Conjuncts on the right side alone filter that side before the join. */
-    static Block attach(JoinKind kind, Block left, Draft right, Expression condition) {
+    static NormalRelation attach(JoinKind kind, NormalRelation left, Draft right, Expression condition) {
         var rightOnly = new ArrayList<>(right.block().rows().conjuncts());
         var leftOnly = new ArrayList<>(left.rows().conjuncts());
         var joining = new ArrayList<Term>();
         List<Term> seen = concatenate(left.columns(), throughSelf(Side.RIGHT, right.columns()));
-        for (Term conjunct : Logic.conjuncts(Terms.from(condition, seen))) {
+        for (Term conjunct : TermLogic.conjuncts(Terms.from(condition, seen))) {
             if (isOfRightSide(conjunct)) {
                 rightOnly.add(fromSelf(conjunct));
             } else {
@@ -63,10 +63,10 @@ final class Joins {
             columns.addAll(padded(attached, Side.RIGHT, filtered.restate(right.columns()), right.risky()));
         }
         var canonical = new Canonical(concatenate(left.rows().instances(), List.of(attached)), leftOnly);
-        return new Block(canonical.rows(), canonical.restate(columns));
+        return new NormalRelation(canonical.rows(), canonical.restate(columns));
     }
 
-    static Block full(Draft left, Draft right, Expression condition) {
+    static NormalRelation full(Draft left, Draft right, Expression condition) {
         Rows first = left.block().rows();
         Rows second = right.block().rows();
         // By shape alone, so that no change of filter exchanges the sides.
@@ -74,10 +74,10 @@ final class Joins {
         Side ofLeft = inOrder ? Side.LEFT : Side.RIGHT;
         Side ofRight = inOrder ? Side.RIGHT : Side.LEFT;
         List<Term> seen = concatenate(throughSelf(ofLeft, left.columns()), throughSelf(ofRight, right.columns()));
-        List<Term> conjuncts = Logic.conjuncts(Terms.from(condition, seen));
+        List<Term> conjuncts = TermLogic.conjuncts(Terms.from(condition, seen));
         var atom = inOrder ? Atom.Full.of(first, second, conjuncts) : Atom.Full.of(second, first, conjuncts);
         Instance instance = Instance.of(atom);
-        return new Block(
+        return new NormalRelation(
                 Rows.of(atom),
                 concatenate(
                         padded(instance, ofLeft, left.columns(), left.risky()),

@@ -11,7 +11,7 @@ import java.util.List;
  * @param hazards what its own SQL evaluates that can fail
  * @param inputs the tables and views that it names
  */
-public record NormalView(ViewDefinition definition, Block block, List<Hazard> hazards, List<String> inputs) {
+public record NormalView(ViewDefinition definition, NormalRelation block, List<Hazard> hazards, List<String> inputs) {
     /** The view fails while {@code value} cannot be evaluated for one of {@code rows}. */
     public record Hazard(Rows rows, Term value) {}
 

@@ -21,7 +21,7 @@ final class Rankings {
     private Rankings() {}
 
     /** Gives the input's columns, then the rank. */
-    static Block rank(Block input, RankKind kind, List<Term> partition, List<Order> order) {
+    static NormalRelation rank(NormalRelation input, RankKind kind, List<Term> partition, List<Order> order) {
         List<Order> complete = kind == RankKind.ROW_NUMBER ? withoutTies(input, partition, order) : order;
         var atom = Atom.Ranked.of(input.rows(), kind, partition, complete);
         Instance instance = Instance.of(atom);
@@ -30,11 +30,11 @@ final class Rankings {
             columns.add(Terms.replaceLeaves(column, leaf -> instance.leaf(new Attribute.Passed(leaf))));
         }
         columns.add(instance.leaf(new Attribute.Rank()));
-        return new Block(Rows.of(atom), columns);
+        return new NormalRelation(Rows.of(atom), columns);
     }
 
-    static Block slice(Block input, List<Order> order, long offset, OptionalLong limit) {
-        Block ranked = rank(input, RankKind.ROW_NUMBER, List.of(), order);
+    static NormalRelation slice(NormalRelation input, List<Order> order, long offset, OptionalLong limit) {
+        NormalRelation ranked = rank(input, RankKind.ROW_NUMBER, List.of(), order);
         Term rank = ranked.columns().getLast();
         var bounds = new ArrayList<Term>();
         if (offset > 0) {
@@ -51,7 +51,7 @@ final class Rankings {
      * Two stores with one identity must number their rows alike, whichever other columns they hold. So ties are broken
      * by a key, or failing that by every column.
      */
-    private static List<Order> withoutTies(Block input, List<Term> partition, List<Order> order) {
+    private static List<Order> withoutTies(NormalRelation input, List<Term> partition, List<Order> order) {
         List<Term> given =
                 Lists.concatenate(partition, order.stream().map(Order::value).toList());
         Dependencies fixed = Dependencies.of(input.rows(), given);

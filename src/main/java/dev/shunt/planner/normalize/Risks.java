@@ -7,7 +7,7 @@ import dev.shunt.expression.logic.Facts;
 import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Attribute;
 import dev.shunt.planner.form.Attribute.Measure;
-import dev.shunt.planner.form.Logic;
+import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
 import dev.shunt.value.Type;
@@ -75,7 +75,7 @@ final class Risks {
         boolean onlyDivisorMatters = failing.isEmpty()
                 && call.function() == Function.DIVIDE
                 && call.type().kind() == Type.Kind.NUMERIC
-                && Logic.neverNull(call.argument(0));
+                && TermLogic.neverNull(call.argument(0));
         return onlyDivisorMatters
                 ? Terms.call(
                         Function.DIVIDE, call.type(), Terms.literal(BigDecimal.ONE, Type.NUMERIC), call.argument(1))

@@ -6,7 +6,7 @@ import dev.shunt.algebra.SetOperator;
 import dev.shunt.expression.Function;
 import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Attribute;
-import dev.shunt.planner.form.Logic;
+import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
 import dev.shunt.value.Lists;
@@ -17,12 +17,12 @@ import java.util.List;
 final class SetOperations {
     private SetOperations() {}
 
-    static Block of(Relation.SetOperation operation, Block left, Block right) {
+    static NormalRelation of(Relation.SetOperation operation, NormalRelation left, NormalRelation right) {
         if (operation.operator() == SetOperator.UNION) {
             if (operation.all()) {
                 return Unions.of(List.of(left, right), operation.types());
             }
-            Block both = Unions.of(List.of(withRepeats(left), withRepeats(right)), operation.types());
+            NormalRelation both = Unions.of(List.of(withRepeats(left), withRepeats(right)), operation.types());
             return Aggregation.of(both.rows(), both.columns(), List.of());
         }
         if (operation.operator() == SetOperator.INTERSECT
@@ -30,11 +30,11 @@ final class SetOperations {
             return of(operation, right, left);
         }
         int width = operation.types().size();
-        Block both = Unions.of(
+        NormalRelation both = Unions.of(
                 List.of(marked(left, Terms.TRUE), marked(right, Terms.FALSE)),
                 Lists.concatenate(operation.types(), List.of(Type.BOOLEAN)));
         Term isLeft = both.columns().getLast();
-        Block counted = Aggregation.of(
+        NormalRelation counted = Aggregation.of(
                 both.rows(),
                 both.columns().subList(0, width),
                 List.of(count(isLeft), count(Terms.test(Function.NOT, isLeft))));
@@ -46,14 +46,14 @@ final class SetOperations {
         Term shown = operation.operator() == SetOperator.EXCEPT && !operation.all()
                 ? Terms.test(Function.EQUAL, inRight, Terms.ZERO)
                 : Terms.test(Function.LESS, Terms.ZERO, copies);
-        Block kept = counted.with(Lists.concatenate(counted.columns().subList(0, width), List.of(copies)))
+        NormalRelation kept = counted.with(Lists.concatenate(counted.columns().subList(0, width), List.of(copies)))
                 .where(shown);
-        Block rows = kept.with(kept.columns().subList(0, width));
+        NormalRelation rows = kept.with(kept.columns().subList(0, width));
         return operation.all() ? Unions.repeated(rows, kept.columns().getLast()) : rows;
     }
 
     /** A UNION within a UNION need not remove repeats. So a chain of them is one, to which a branch can be added. */
-    private static Block withRepeats(Block block) {
+    private static NormalRelation withRepeats(NormalRelation block) {
         return block.rows().soleAtom().orElse(null) instanceof Atom.Group group
                         && group.input().soleAtom().orElse(null) instanceof Atom.Union union
                         && union.branches().size() <= GraphNormalizer.MOST_BRANCHES
@@ -61,14 +61,14 @@ final class SetOperations {
                         && !block.rows().isFiltered()
                         && Terms.leaves(block.columns()).stream()
                                 .allMatch(leaf ->
-                                        leaf.attribute() instanceof Attribute.Passed && Logic.equalMeansSame(leaf))
-                ? new Block(
+                                        leaf.attribute() instanceof Attribute.Passed && TermLogic.equalMeansSame(leaf))
+                ? new NormalRelation(
                         group.input(),
-                        block.columns().stream().map(Grouping::beneath).toList())
+                        block.columns().stream().map(NormalGrouping::beneath).toList())
                 : block;
     }
 
-    private static Block marked(Block block, Term mark) {
+    private static NormalRelation marked(NormalRelation block, Term mark) {
         return block.with(Lists.concatenate(block.columns(), List.of(mark)));
     }
 

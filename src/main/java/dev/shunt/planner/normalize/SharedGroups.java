@@ -4,7 +4,7 @@ import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Canonical;
 import dev.shunt.planner.form.Derivation;
 import dev.shunt.planner.form.Identity;
-import dev.shunt.planner.form.Logic;
+import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Substitution;
 import dev.shunt.planner.form.Term;
@@ -73,8 +73,8 @@ public final class SharedGroups {
                 uses.computeIfAbsent(group, _ -> new ArrayList<>()).addAll(more));
     }
 
-    Block aggregate(String view, Rows rows, List<Term> keys, List<Aggregation.Call> calls) {
-        Block written = Aggregation.of(rows, keys, calls);
+    NormalRelation aggregate(String view, Rows rows, List<Term> keys, List<Aggregation.Call> calls) {
+        NormalRelation written = Aggregation.of(rows, keys, calls);
         if (readsStoredGroups(written)) {
             return noted(view, written, false);
         }
@@ -90,7 +90,7 @@ public final class SharedGroups {
     }
 
     /** The same, with the sides of a self-join exchanged. The normal form tells them apart unless they are used alike. */
-    private static Optional<Block> mirrored(Rows rows, List<Term> keys, List<Aggregation.Call> calls) {
+    private static Optional<NormalRelation> mirrored(Rows rows, List<Term> keys, List<Aggregation.Call> calls) {
         if (rows.instances().stream().allMatch(instance -> instance.occurrence() == 0)) {
             return Optional.empty();
         }
@@ -109,20 +109,20 @@ public final class SharedGroups {
                         .toList()));
     }
 
-    private Block noted(String view, Block block, boolean isPart) {
+    private NormalRelation noted(String view, NormalRelation block, boolean isPart) {
         groupOf(block)
                 .ifPresent(group -> uses.computeIfAbsent(group, _ -> new ArrayList<>())
                         .add(new Use(view, block.rows().id(), isPart)));
         return block;
     }
 
-    private boolean readsStoredGroups(Block block) {
+    private boolean readsStoredGroups(NormalRelation block) {
         return groupOf(block)
                 .filter(group -> answers.computeIfAbsent(group, isStored::test))
                 .isPresent();
     }
 
-    private static Optional<Identity> groupOf(Block block) {
+    private static Optional<Identity> groupOf(NormalRelation block) {
         return block.rows().soleAtom().filter(Atom.Group.class::isInstance).map(Atom::id);
     }
 
@@ -144,7 +144,7 @@ public final class SharedGroups {
         return !Terms.leaves(condition).isEmpty()
                 && Derivation.derive(
                                 condition,
-                                part -> Optional.of(part).filter(keys::contains).filter(Logic::equalMeansSame))
+                                part -> Optional.of(part).filter(keys::contains).filter(TermLogic::equalMeansSame))
                         .isPresent();
     }
 }

@@ -6,7 +6,7 @@ import dev.shunt.planner.form.Attribute;
 import dev.shunt.planner.form.Canonical;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.form.Instance;
-import dev.shunt.planner.form.Logic;
+import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
@@ -29,14 +29,14 @@ final class Unions {
 
     private Unions() {}
 
-    static Block of(List<Block> blocks, List<Type> types) {
-        var branches = new LinkedHashMap<List<Term>, List<Block>>();
+    static NormalRelation of(List<NormalRelation> blocks, List<Type> types) {
+        var branches = new LinkedHashMap<List<Term>, List<NormalRelation>>();
         blocks.forEach(block -> addFlattened(counted(block, Terms.ONE), branches));
         return assemble(branches.values().stream().flatMap(List::stream).toList(), types);
     }
 
     /** Each row, as many times as {@code copies} says. */
-    static Block repeated(Block block, Term copies) {
+    static NormalRelation repeated(NormalRelation block, Term copies) {
         return assemble(List.of(counted(block, copies)), typesOf(block));
     }
 
@@ -44,7 +44,7 @@ final class Unions {
      * A reader that filters a union then depends only on the branches that can pass. The risky columns stay above the
      * union, where a check can see them fail.
      */
-    static Block withFilterInBranches(Block block, List<Boolean> risky) {
+    static NormalRelation withFilterInBranches(NormalRelation block, List<Boolean> risky) {
         if (!block.rows().isFiltered() || !(block.rows().soleAtom().orElse(null) instanceof Atom.Union)) {
             return block;
         }
@@ -53,28 +53,28 @@ final class Unions {
             Term column = block.columns().get(i);
             lowered.addAll(risky.get(i) ? Terms.leaves(column) : List.of(column));
         }
-        Block union = of(List.of(block.with(lowered)), typesOf(block.with(lowered)));
+        NormalRelation union = of(List.of(block.with(lowered)), typesOf(block.with(lowered)));
         var columns = new ArrayList<Term>();
         for (int i = 0; i < risky.size(); i++) {
             Term column = block.columns().get(i);
             columns.add(
                     risky.get(i)
-                            ? Logic.normalize(Terms.replaceLeaves(
+                            ? TermLogic.normalize(Terms.replaceLeaves(
                                     column, leaf -> union.columns().get(lowered.indexOf(leaf))))
                             : union.columns().get(lowered.indexOf(column)));
         }
         return union.with(columns);
     }
 
-    private static List<Type> typesOf(Block block) {
+    private static List<Type> typesOf(NormalRelation block) {
         return block.columns().stream().map(Term::type).toList();
     }
 
-    private static Block counted(Block block, Term copies) {
+    private static NormalRelation counted(NormalRelation block, Term copies) {
         return block.with(Lists.concatenate(block.columns(), List.of(copies))).trimmed();
     }
 
-    private static void addFlattened(Block block, Map<List<Term>, List<Block>> branches) {
+    private static void addFlattened(NormalRelation block, Map<List<Term>, List<NormalRelation>> branches) {
         if (!(block.rows().soleAtom().orElse(null) instanceof Atom.Union union)) {
             add(block, branches);
             return;
@@ -85,7 +85,7 @@ final class Unions {
                     .map(column -> inBranch(branch, column))
                     .toList();
             Atom.Union.Branch inner = union.branches().get(branch);
-            Block unfiltered = new Block(inner.rows(), Lists.concatenate(columns, List.of(inner.copies())));
+            NormalRelation unfiltered = new NormalRelation(inner.rows(), Lists.concatenate(columns, List.of(inner.copies())));
             add(
                     unfiltered
                             .where(inBranch(branch, Terms.and(block.rows().conjuncts())))
@@ -95,18 +95,18 @@ final class Unions {
     }
 
     private static Term inBranch(int branch, Term term) {
-        return Logic.normalize(Terms.replaceLeaves(
+        return TermLogic.normalize(Terms.replaceLeaves(
                 term, leaf -> ((Attribute.Choice) leaf.attribute()).terms().get(branch)));
     }
 
     /** The branches are filed by their columns, as only those with the same can be merged. */
-    private static void add(Block block, Map<List<Term>, List<Block>> branches) {
+    private static void add(NormalRelation block, Map<List<Term>, List<NormalRelation>> branches) {
         if (block.rows().conditions().contains(Terms.FALSE)) {
             return;
         }
-        List<Block> alike = branches.computeIfAbsent(block.columns(), _ -> new ArrayList<>());
+        List<NormalRelation> alike = branches.computeIfAbsent(block.columns(), _ -> new ArrayList<>());
         for (int i = 0; i < alike.size() && block.rows().isFiltered(); i++) {
-            Optional<Block> merged = merge(alike.get(i), block);
+            Optional<NormalRelation> merged = merge(alike.get(i), block);
             if (merged.isPresent()) {
                 alike.remove(i);
                 add(merged.get(), branches);
@@ -117,35 +117,35 @@ final class Unions {
     }
 
     /** Two branches that differ only in filters which no row passes both of are one branch with either filter. */
-    private static Optional<Block> merge(Block first, Block second) {
+    private static Optional<NormalRelation> merge(NormalRelation first, NormalRelation second) {
         if (!first.rows().instances().equals(second.rows().instances())
                 || !first.rows().classes().equals(second.rows().classes())) {
             return Optional.empty();
         }
         Term one = Terms.and(first.rows().conditions());
         Term other = Terms.and(second.rows().conditions());
-        if (one.size() + other.size() > LARGEST_FILTER_TO_MERGE || !Logic.disjoint(one, other)) {
+        if (one.size() + other.size() > LARGEST_FILTER_TO_MERGE || !TermLogic.disjoint(one, other)) {
             return Optional.empty();
         }
         Term either = Terms.test(Function.OR, one, other);
         var conjuncts = new ArrayList<Term>();
         first.rows().conditions().stream()
-                .filter(part -> Logic.implies(other, part))
+                .filter(part -> TermLogic.implies(other, part))
                 .forEach(conjuncts::add);
         second.rows().conditions().stream()
-                .filter(part -> Logic.implies(one, part))
+                .filter(part -> TermLogic.implies(one, part))
                 .forEach(conjuncts::add);
-        if (!Logic.implies(Terms.and(conjuncts), either)) {
-            conjuncts.addAll(Logic.conjuncts(either));
+        if (!TermLogic.implies(Terms.and(conjuncts), either)) {
+            conjuncts.addAll(TermLogic.conjuncts(either));
         }
         first.rows().classes().forEach(members -> conjuncts.addAll(Terms.allEqual(members)));
         var canonical = new Canonical(first.rows().instances(), conjuncts);
-        return Optional.of(new Block(canonical.rows(), canonical.restate(first.columns())));
+        return Optional.of(new NormalRelation(canonical.rows(), canonical.restate(first.columns())));
     }
 
     /** The canonical order of blocks with this many columns. */
-    static Comparator<Block> order(int width) {
-        Comparator<Block> order = Comparator.comparing(block -> block.rows().id());
+    static Comparator<NormalRelation> order(int width) {
+        Comparator<NormalRelation> order = Comparator.comparing(block -> block.rows().id());
         for (int i = 0; i < width; i++) {
             int column = i;
             order = order.thenComparing(block -> block.columns().get(column), Identity.Bearer.ORDER);
@@ -153,11 +153,11 @@ final class Unions {
         return order;
     }
 
-    private static Block assemble(List<Block> unordered, List<Type> types) {
+    private static NormalRelation assemble(List<NormalRelation> unordered, List<Type> types) {
         if (unordered.size() == 1 && unordered.getFirst().columns().getLast().equals(Terms.ONE)) {
             return unordered.getFirst().with(unordered.getFirst().columns().subList(0, types.size()));
         }
-        List<Block> branches = unordered.stream().sorted(order(types.size())).toList();
+        List<NormalRelation> branches = unordered.stream().sorted(order(types.size())).toList();
         var union = Atom.Union.of(branches.stream()
                 .map(branch ->
                         new Atom.Union.Branch(branch.rows(), branch.columns().getLast()))
@@ -169,6 +169,6 @@ final class Unions {
                     .toList();
             columns.add(Instance.of(union).leaf(new Attribute.Choice(terms, type)));
         }
-        return new Block(Rows.of(union), columns);
+        return new NormalRelation(Rows.of(union), columns);
     }
 }

@@ -10,7 +10,7 @@ import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.planner.form.Atom;
-import dev.shunt.planner.form.Logic;
+import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
@@ -24,20 +24,20 @@ import java.util.Set;
 /** Walks one view's query from the bottom up. */
 final class ViewNormalizer {
     private final ViewDefinition view;
-    private final Map<String, Block> readable;
+    private final Map<String, NormalRelation> readable;
     private final SharedGroups sharedGroups;
     private final List<Hazard> hazards = new ArrayList<>();
     private final Set<String> inputs = new LinkedHashSet<>();
     private final AntiJoins antiJoins = new AntiJoins();
 
-    ViewNormalizer(ViewDefinition view, Map<String, Block> readable, SharedGroups sharedGroups) {
+    ViewNormalizer(ViewDefinition view, Map<String, NormalRelation> readable, SharedGroups sharedGroups) {
         this.view = view;
         this.readable = readable;
         this.sharedGroups = sharedGroups;
     }
 
     NormalView normalize() {
-        Block block = evaluated(view.query());
+        NormalRelation block = evaluated(view.query());
         return new NormalView(view, block, List.copyOf(hazards), List.copyOf(inputs));
     }
 
@@ -64,8 +64,8 @@ final class ViewNormalizer {
     }
 
     private Draft values(Relation.Values values) {
-        Draft unit = Draft.safe(new Block(Rows.UNIT, List.of()));
-        List<Block> rows =
+        Draft unit = Draft.safe(new NormalRelation(Rows.UNIT, List.of()));
+        List<NormalRelation> rows =
                 values.rows().stream().map(row -> evaluated(project(unit, row))).toList();
         return Draft.safe(Unions.of(rows, values.types()));
     }
@@ -87,12 +87,12 @@ final class ViewNormalizer {
         for (Expression conjunct : Expressions.conjuncts(condition)) {
             (Risks.canFail(conjunct, input) ? pending : safe).add(Terms.from(conjunct, input.columns()));
         }
-        Block carried = Draft.of(input.block(), input.risky(), pending).carried();
+        NormalRelation carried = Draft.of(input.block(), input.risky(), pending).carried();
         return new Draft(carried.where(Terms.and(safe)), input.risky());
     }
 
     private static Draft product(Draft left, Draft right) {
-        Block product = Joins.product(left.carried(), right.carried());
+        NormalRelation product = Joins.product(left.carried(), right.carried());
         int split = left.carried().columns().size();
         var first = new Draft(product.with(product.columns().subList(0, split)), left.risky());
         var second = new Draft(
@@ -111,7 +111,7 @@ final class ViewNormalizer {
             // The condition is evaluated for the same pairs as in an inner join.
             filtered(filter(product(left, right), join.condition()));
         }
-        Block joined = join.kind() == JoinKind.FULL
+        NormalRelation joined = join.kind() == JoinKind.FULL
                 ? Joins.full(left, right, join.condition())
                 : Joins.attach(join.kind(), left.block(), right, join.condition());
         return new Draft(joined, join.kind().keepsRightColumns() ? risky : left.risky());
@@ -123,7 +123,7 @@ final class ViewNormalizer {
                 aggregate.keys().stream().map(key -> evaluate(key, input)).toList();
         var calls = new ArrayList<Aggregation.Call>();
         for (AggregateCall call : aggregate.calls()) {
-            Term argument = Logic.normalize(Terms.when(evaluate(call.filter(), input), term(call.argument(), input)));
+            Term argument = TermLogic.normalize(Terms.when(evaluate(call.filter(), input), term(call.argument(), input)));
             if (Risks.canFail(call.argument(), input)) {
                 note(input.block().rows(), argument);
             }
@@ -164,22 +164,22 @@ final class ViewNormalizer {
 
     /** Applies the conjuncts that were put off. */
     private Draft filtered(Draft draft) {
-        Block block = draft.block();
+        NormalRelation block = draft.block();
         if (!draft.pending().isEmpty()) {
-            Term condition = Logic.normalize(Terms.and(draft.pending()));
+            Term condition = TermLogic.normalize(Terms.and(draft.pending()));
             note(block.rows(), condition);
             block = block.where(condition);
         }
         return new Draft(Unions.withFilterInBranches(block, draft.risky()), draft.risky());
     }
 
-    private Block evaluated(Relation relation) {
+    private NormalRelation evaluated(Relation relation) {
         return evaluated(draft(relation));
     }
 
-    private Block evaluated(Draft draft) {
-        Block written = filtered(draft).block();
-        Block block = antiJoins.recognize(written, written.columns());
+    private NormalRelation evaluated(Draft draft) {
+        NormalRelation written = filtered(draft).block();
+        NormalRelation block = antiJoins.recognize(written, written.columns());
         for (int i = 0; i < block.columns().size(); i++) {
             if (draft.risky().get(i)) {
                 note(block.rows(), block.columns().get(i));
@@ -205,6 +205,6 @@ final class ViewNormalizer {
 
     private static Term term(Expression expression, Draft input) {
         Term term = Terms.from(expression, input.columns());
-        return expression instanceof Expression.Call ? Grouping.withoutIdleTruncation(Logic.normalize(term)) : term;
+        return expression instanceof Expression.Call ? NormalGrouping.withoutIdleTruncation(TermLogic.normalize(term)) : term;
     }
 }

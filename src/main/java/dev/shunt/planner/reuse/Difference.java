@@ -7,7 +7,7 @@ import dev.shunt.expression.Function;
 import dev.shunt.expression.logic.Prover;
 import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Port;
-import dev.shunt.planner.wiring.Wire;
+import dev.shunt.planner.wiring.Edge;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,44 +15,44 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * One new wire minus an old one that reads the same stores, or what they are forks of.
+ * One new edge minus an old one that reads the same stores, or what they are forks of.
  *
- * @param moved the old wire, on the new one's stores
- * @param corrections what must be added to {@code moved} to give the new wire. They pass only the rows that differ
+ * @param moved the old edge, on the new one's stores
+ * @param corrections what must be added to {@code moved} to give the new edge. They pass only the rows that differ
  */
-record Difference(Wire old, Wire moved, List<Wire> corrections, int distance) {
+record Difference(Edge old, Edge moved, List<Edge> corrections, int distance) {
     /** Empty if they are not alike enough for few rows to differ. */
-    static Optional<Difference> between(Wire old, Wire wire, int changeable, Workbench bench) {
-        if (!readSameStores(old, wire, bench) || !old.copies().equals(wire.copies())) {
+    static Optional<Difference> between(Edge old, Edge edge, int changeable, ReuseState reuse) {
+        if (!readSameStores(old, edge, reuse) || !old.copies().equals(edge.copies())) {
             return Optional.empty();
         }
-        Wire moved = old.withInput(wire.input().map(id -> id, _ -> condition(old)));
+        Edge moved = old.withInput(edge.input().map(id -> id, _ -> condition(old)));
         var changes = new ArrayList<Expression>();
-        for (int i = 0; i < wire.columns().size(); i++) {
+        for (int i = 0; i < edge.columns().size(); i++) {
             Expression before = old.columns().get(i);
-            Expression after = wire.columns().get(i);
+            Expression after = edge.columns().get(i);
             if (!before.equals(after)) {
-                if (i >= changeable || !new Resemblance(wire, bench).holds(before, after)) {
+                if (i >= changeable || !new Resemblance(edge, reuse).holds(before, after)) {
                     return Optional.empty();
                 }
                 changes.add(differ(before, after));
             }
         }
-        if (!bench.canRead(moved)
-                || (!old.filter().equals(wire.filter()) && Prover.disjoint(old.filter(), wire.filter()))) {
+        if (!reuse.canRead(moved)
+                || (!old.filter().equals(edge.filter()) && Prover.disjoint(old.filter(), edge.filter()))) {
             return Optional.empty();
         }
         int distance =
-                changes.size() + distance(old.filter(), wire.filter()) + distance(condition(old), condition(wire));
-        if (Prover.equivalent(condition(old), condition(wire))) {
-            return Optional.of(new Difference(old, moved, rowByRow(moved, wire, changes), distance));
+                changes.size() + distance(old.filter(), edge.filter()) + distance(condition(old), condition(edge));
+        if (Prover.equivalent(condition(old), condition(edge))) {
+            return Optional.of(new Difference(old, moved, rowByRow(moved, edge, changes), distance));
         }
-        if (!changes.isEmpty() || !hasOneCandidate(wire, bench)) {
+        if (!changes.isEmpty() || !hasOneCandidate(edge, reuse)) {
             return Optional.empty();
         }
-        Wire refiltered = wire.withInput(moved.input());
+        Edge refiltered = edge.withInput(moved.input());
         var corrections = new ArrayList<>(rowByRow(moved, refiltered, changes));
-        corrections.addAll(rematched(refiltered, wire));
+        corrections.addAll(rematched(refiltered, edge));
         return Optional.of(new Difference(old, moved, corrections, distance));
     }
 
@@ -60,26 +60,26 @@ record Difference(Wire old, Wire moved, List<Wire> corrections, int distance) {
         return corrections.isEmpty() && moved.equals(old);
     }
 
-    static boolean readSameStores(Wire old, Wire wire, Workbench bench) {
-        return wire.input()
-                .map(bench::original, _ -> Expression.TRUE)
-                .equals(old.input().map(bench::original, _ -> Expression.TRUE));
+    static boolean readSameStores(Edge old, Edge edge, ReuseState reuse) {
+        return edge.input()
+                .map(reuse::original, _ -> Expression.TRUE)
+                .equals(old.input().map(reuse::original, _ -> Expression.TRUE));
     }
 
-    private static List<Wire> rowByRow(Wire old, Wire wire, List<Expression> changes) {
-        var corrections = new ArrayList<Wire>();
-        onlyIn(old, wire, changes).ifPresent(removed -> corrections.add(removed.negated()));
-        onlyIn(wire, old, changes).ifPresent(corrections::add);
+    private static List<Edge> rowByRow(Edge old, Edge edge, List<Expression> changes) {
+        var corrections = new ArrayList<Edge>();
+        onlyIn(old, edge, changes).ifPresent(removed -> corrections.add(removed.negated()));
+        onlyIn(edge, old, changes).ifPresent(corrections::add);
         return corrections;
     }
 
-    /** The first wire's rows that the second does not give, or gives with other values. */
-    private static Optional<Wire> onlyIn(Wire wire, Wire other, List<Expression> changes) {
+    /** The first edge's rows that the second does not give, or gives with other values. */
+    private static Optional<Edge> onlyIn(Edge edge, Edge other, List<Expression> changes) {
         var reasons = new ArrayList<>(changes);
-        failing(wire.filter(), other.filter()).ifPresent(reasons::add);
+        failing(edge.filter(), other.filter()).ifPresent(reasons::add);
         return reasons.isEmpty()
                 ? Optional.empty()
-                : Optional.of(wire.withFilter(Expressions.and(List.of(wire.filter(), Expressions.or(reasons)))));
+                : Optional.of(edge.withFilter(Expressions.and(List.of(edge.filter(), Expressions.or(reasons)))));
     }
 
     /** Which of the rows that pass the first filter do not pass the second, for which it may be NULL. Empty if none. */
@@ -106,39 +106,39 @@ record Difference(Wire old, Wire moved, List<Wire> corrections, int distance) {
     }
 
     /** Whether it is a left, semi or anti join on a key of its right side. */
-    private static boolean hasOneCandidate(Wire wire, Workbench bench) {
-        return wire.input() instanceof Input.Join join && join.kind() != JoinKind.FULL && bench.findsOne(join);
+    private static boolean hasOneCandidate(Edge edge, ReuseState reuse) {
+        return edge.input() instanceof Input.Join join && join.kind() != JoinKind.FULL && reuse.findsOne(join);
     }
 
     /** With one candidate for each left row, the rows that gain or lose their match are found by an inner join. */
-    private static List<Wire> rematched(Wire old, Wire wire) {
-        var corrections = new ArrayList<Wire>();
-        failing(condition(old), condition(wire)).ifPresent(lost -> {
+    private static List<Edge> rematched(Edge old, Edge edge) {
+        var corrections = new ArrayList<Edge>();
+        failing(condition(old), condition(edge)).ifPresent(lost -> {
             Expression pairs = Expressions.and(List.of(condition(old), lost));
-            outcome(old, pairs, true).map(Wire::negated).ifPresent(corrections::add);
-            outcome(wire, pairs, false).ifPresent(corrections::add);
+            outcome(old, pairs, true).map(Edge::negated).ifPresent(corrections::add);
+            outcome(edge, pairs, false).ifPresent(corrections::add);
         });
-        failing(condition(wire), condition(old)).ifPresent(gained -> {
-            Expression pairs = Expressions.and(List.of(condition(wire), gained));
-            outcome(old, pairs, false).map(Wire::negated).ifPresent(corrections::add);
-            outcome(wire, pairs, true).ifPresent(corrections::add);
+        failing(condition(edge), condition(old)).ifPresent(gained -> {
+            Expression pairs = Expressions.and(List.of(condition(edge), gained));
+            outcome(old, pairs, false).map(Edge::negated).ifPresent(corrections::add);
+            outcome(edge, pairs, true).ifPresent(corrections::add);
         });
         return corrections;
     }
 
-    /** What the wire gives for the left rows of these pairs, if they match or if they do not. */
-    static Optional<Wire> outcome(Wire wire, Expression pairs, boolean matched) {
-        var join = (Input.Join) wire.input();
+    /** What the edge gives for the left rows of these pairs, if they match or if they do not. */
+    static Optional<Edge> outcome(Edge edge, Expression pairs, boolean matched) {
+        var join = (Input.Join) edge.input();
         if (join.kind() == (matched ? JoinKind.ANTI : JoinKind.SEMI)) {
             return Optional.empty();
         }
-        Wire settled = wire.map(id -> id, expression -> Port.settle(expression, Port.RIGHT, matched));
+        Edge settled = edge.map(id -> id, expression -> Port.settle(expression, Port.RIGHT, matched));
         return Optional.of(settled.withInput(join.as(JoinKind.INNER, Expression.TRUE))
                 .withFilter(Expressions.and(List.of(pairs, settled.filter()))));
     }
 
-    private static Expression condition(Wire wire) {
-        return wire.input() instanceof Input.Join join ? join.condition() : Expression.TRUE;
+    private static Expression condition(Edge edge) {
+        return edge.input() instanceof Input.Join join ? join.condition() : Expression.TRUE;
     }
 
     private static int distance(Expression first, Expression second) {

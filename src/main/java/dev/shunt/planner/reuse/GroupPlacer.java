@@ -7,10 +7,10 @@ import dev.shunt.expression.Expression;
 import dev.shunt.expression.Function;
 import dev.shunt.planner.layout.Cell;
 import dev.shunt.planner.layout.GroupDesign;
-import dev.shunt.planner.reuse.Step.Method;
+import dev.shunt.planner.reuse.BuildStep.Method;
 import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Stores;
-import dev.shunt.planner.wiring.Wire;
+import dev.shunt.planner.wiring.Edge;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -23,27 +23,27 @@ import java.util.stream.Stream;
 /**
  * Places groups, one accumulator at a time.
  *
- * <p>Safety of adding an accumulator in place: it has its own wires and its own fill, it does not decide which groups
+ * <p>Safety of adding an accumulator in place: it has its own edges and its own fill, it does not decide which groups
  * exist, and nothing live reads it. So the live version sees no difference, and cancelling only drops it.
  */
 final class GroupPlacer {
     private record Match(Store.Groups store, Accumulator accumulator, Patch patch) {}
 
-    private final Workbench bench;
+    private final ReuseState reuse;
     private final GroupDesign design;
     private final List<GroupDesign.Column> columns;
     /** For each column. */
-    private final List<List<Wire>> wires;
+    private final List<List<Edge>> edges;
 
     private final int keyWidth;
     private final Accumulator[] placed;
     private final List<Label.Column> contents = new ArrayList<>();
 
-    GroupPlacer(Workbench bench, GroupDesign design, List<List<Wire>> wires) {
-        this.bench = bench;
+    GroupPlacer(ReuseState reuse, GroupDesign design, List<List<Edge>> edges) {
+        this.reuse = reuse;
         this.design = design;
         this.columns = design.columns();
-        this.wires = wires;
+        this.edges = edges;
         this.keyWidth = design.shape().keyWidth();
         this.placed = new Accumulator[columns.size()];
         design.key().terms().forEach(key -> contents.add(new Label.Column(contents.size(), key.id())));
@@ -53,32 +53,32 @@ final class GroupPlacer {
         return live.holding(design.id()).stream().findFirst();
     }
 
-    Placement reuse() {
-        Optional<Label> holder = holderOf(design, bench.live());
+    PlacedStore reuse() {
+        Optional<Label> holder = holderOf(design, reuse.live());
         if (holder.isPresent()) {
             return wouldFeedItself(holder.get()) ? create(true) : keep(holder.get());
         }
-        return nearestOf(bench.counterparts(design, wires.getFirst()))
+        return nearestOf(reuse.counterparts(design, edges.getFirst()))
                 .map(this::patch)
                 .orElseGet(this::succeed);
     }
 
     /** No live groups read what these do, but some may have read the same rows with a join more or less. */
-    private Placement succeed() {
-        List<Predecessor> predecessors = Predecessor.of(design, bench);
+    private PlacedStore succeed() {
+        List<Predecessor> predecessors = Predecessor.of(design, reuse);
         return nearestOf(predecessors.stream().map(Predecessor::store).toList())
                 .map(this::patch)
-                .or(() -> Recomputation.of(design, predecessors, bench.live())
+                .or(() -> Recomputation.of(design, predecessors, reuse.live())
                         .filter(_ -> rolledUp(0).isEmpty())
                         .map(this::recompute))
                 .orElseGet(() -> create(true));
     }
 
-    private Placement patch(Match nearest) {
+    private PlacedStore patch(Match nearest) {
         Store.Groups store = nearest.store;
         boolean inPlace = nearest.patch.isEmpty()
-                && wires.stream().noneMatch(column -> bench.comesAfter(column, store.id()))
-                && bench.claim(store.id());
+                && edges.stream().noneMatch(column -> reuse.comesAfter(column, store.id()))
+                && reuse.claim(store.id());
         return inPlace ? extend(store) : fork(store);
     }
 
@@ -89,7 +89,7 @@ final class GroupPlacer {
                 .min(Comparator.comparingInt(match -> match.patch.distance()));
     }
 
-    Placement build() {
+    PlacedStore build() {
         return create(false);
     }
 
@@ -97,11 +97,11 @@ final class GroupPlacer {
     private boolean wouldFeedItself(Label label) {
         return IntStream.range(0, columns.size())
                 .filter(i -> label.find(columns.get(i).cell().stateId()).isEmpty())
-                .anyMatch(i -> bench.comesAfter(wires.get(i), label.store()));
+                .anyMatch(i -> reuse.comesAfter(edges.get(i), label.store()));
     }
 
-    private Placement keep(Label label) {
-        var store = (Store.Groups) bench.live().store(label);
+    private PlacedStore keep(Label label) {
+        var store = (Store.Groups) reuse.live().store(label);
         contents.clear();
         contents.addAll(label.columns());
         for (int i = 0; i < columns.size(); i++) {
@@ -113,13 +113,13 @@ final class GroupPlacer {
                 placed[i] = new Accumulator(column.getAsInt() - keyWidth, cell.kind());
             }
             if (sameState.isPresent()) {
-                bench.keep(new Part(store.id(), placed[i].id()), wires.get(i));
+                reuse.keep(new Part(store.id(), placed[i].id()), edges.get(i));
             }
         }
         return extend(store);
     }
 
-    private Placement extend(Store.Groups store) {
+    private PlacedStore extend(Store.Groups store) {
         var accumulators = new ArrayList<>(store.accumulators());
         for (int i = 0; i < columns.size(); i++) {
             if (placed[i] != null) {
@@ -128,7 +128,7 @@ final class GroupPlacer {
             Optional<Match> same = nearest(store, i).filter(match -> match.patch.isEmpty());
             if (same.isPresent()) {
                 place(i, same.get().accumulator);
-                bench.keep(new Part(store.id(), placed[i].id()), wires.get(i));
+                reuse.keep(new Part(store.id(), placed[i].id()), edges.get(i));
             } else {
                 add(store.id(), i, Method.EXTEND, true);
                 accumulators.add(placed[i]);
@@ -137,19 +137,19 @@ final class GroupPlacer {
         return finish(Stores.withAccumulators(store, accumulators));
     }
 
-    private Placement fork(Store.Groups original) {
-        var id = new StoreId(bench.nextNumber());
+    private PlacedStore fork(Store.Groups original) {
+        var id = new StoreId(reuse.nextNumber());
         for (int i = 0; i < columns.size(); i++) {
             Optional<Match> match = nearest(original, i);
             if (match.isPresent()) {
                 place(i, match.get().accumulator);
-                bench.add(
-                        new Step(
+                reuse.add(
+                        new BuildStep(
                                 new Part(id, placed[i].id()),
                                 Method.PATCH,
                                 design.view(),
-                                match.get().patch.wires()),
-                        wires.get(i));
+                                match.get().patch.edges()),
+                        edges.get(i));
             } else {
                 add(id, i, Method.EXTEND, true);
             }
@@ -157,8 +157,8 @@ final class GroupPlacer {
         return finishFork(id, original);
     }
 
-    private Placement recompute(Recomputation recomputation) {
-        var id = new StoreId(bench.nextNumber());
+    private PlacedStore recompute(Recomputation recomputation) {
+        var id = new StoreId(reuse.nextNumber());
         for (int i = 0; i < columns.size(); i++) {
             Cell cell = columns.get(i).cell();
             Optional<Accumulator> same = unplaced(recomputation.old(), i)
@@ -166,9 +166,9 @@ final class GroupPlacer {
                     .findFirst();
             if (same.isPresent()) {
                 place(i, same.get());
-                List<Wire> during = recomputation.wires(placed[i], cell, wires.get(i), bench);
-                bench.add(
-                        new Step(new Part(id, placed[i].id()), Method.RECOMPUTE, design.view(), during), wires.get(i));
+                List<Edge> during = recomputation.edges(placed[i], cell, edges.get(i), reuse);
+                reuse.add(
+                        new BuildStep(new Part(id, placed[i].id()), Method.RECOMPUTE, design.view(), during), edges.get(i));
             } else {
                 add(id, i, Method.EXTEND, true);
             }
@@ -176,19 +176,19 @@ final class GroupPlacer {
         return finishFork(id, recomputation.old());
     }
 
-    private Placement finishFork(StoreId id, Store.Groups original) {
+    private PlacedStore finishFork(StoreId id, Store.Groups original) {
         return finish(new Store.Groups(
                 id, keyWidth, original.partitionWidth(), List.of(placed), List.of(), Optional.of(original.id())));
     }
 
-    private Placement create(boolean mayRollUp) {
-        var id = new StoreId(bench.nextNumber());
+    private PlacedStore create(boolean mayRollUp) {
+        var id = new StoreId(reuse.nextNumber());
         Method otherwise = Method.BUILD;
         for (int i = 0; i < columns.size(); i++) {
             if (!(mayRollUp && addPatchedRollUp(id, i))) {
                 add(id, i, otherwise, mayRollUp);
             }
-            if (bench.steps().get(new Part(id, placed[0].id())).method() != Method.BUILD) {
+            if (reuse.steps().get(new Part(id, placed[0].id())).method() != Method.BUILD) {
                 otherwise = Method.EXTEND;
             }
         }
@@ -198,12 +198,12 @@ final class GroupPlacer {
 
     /** False if it cannot be done, or if a plain roll-up will do. */
     private boolean addPatchedRollUp(StoreId store, int i) {
-        Optional<List<Wire>> during = RollUp.patched(design, columns.get(i).cell(), wires.get(i), bench)
+        Optional<List<Edge>> during = RollUp.patched(design, columns.get(i).cell(), edges.get(i), reuse)
                 .filter(_ -> rolledUp(i).isEmpty());
         if (during.isPresent()) {
-            place(i, new Accumulator(bench.nextNumber(), columns.get(i).cell().kind()));
+            place(i, new Accumulator(reuse.nextNumber(), columns.get(i).cell().kind()));
             var part = new Part(store, placed[i].id());
-            bench.add(new Step(part, Method.PATCHED_ROLL_UP, design.view(), during.get()), wires.get(i));
+            reuse.add(new BuildStep(part, Method.PATCHED_ROLL_UP, design.view(), during.get()), edges.get(i));
         }
         return during.isPresent();
     }
@@ -222,49 +222,49 @@ final class GroupPlacer {
                 .filter(accumulator -> Arrays.stream(placed).noneMatch(accumulator::equals));
     }
 
-    private Optional<List<Wire>> rolledUp(int column) {
-        return RollUp.of(design, columns.get(column).cell(), wires.get(column), bench.live());
+    private Optional<List<Edge>> rolledUp(int column) {
+        return RollUp.of(design, columns.get(column).cell(), edges.get(column), reuse.live());
     }
 
     private Optional<Match> match(Store.Groups store, Accumulator accumulator, int column) {
         if (accumulator.kind() != columns.get(column).cell().kind()) {
             return Optional.empty();
         }
-        List<Wire> before = bench.circuit().wiresInto(new Part(store.id(), accumulator.id()));
-        return Patch.between(before, wires.get(column), keyWidth, bench, design.view())
+        List<Edge> before = reuse.circuit().edgesInto(new Part(store.id(), accumulator.id()));
+        return Patch.between(before, edges.get(column), keyWidth, reuse, design.view())
                 .map(patch -> new Match(store, accumulator, patch));
     }
 
     private void add(StoreId store, int i, Method method, boolean mayRollUp) {
         GroupDesign.Column column = columns.get(i);
-        place(i, new Accumulator(bench.nextNumber(), column.cell().kind()));
-        Optional<List<Wire>> rolledUp =
-                mayRollUp ? rolledUp(i).filter(finer -> !bench.comesAfter(finer, store)) : Optional.empty();
-        List<Wire> during = rolledUp.orElse(wires.get(i)).stream()
-                .map(wire ->
-                        bench.startsWithRows(store) && startsAtNothing(wire, column.cell()) ? wire : bench.filled(wire))
+        place(i, new Accumulator(reuse.nextNumber(), column.cell().kind()));
+        Optional<List<Edge>> rolledUp =
+                mayRollUp ? rolledUp(i).filter(finer -> !reuse.comesAfter(finer, store)) : Optional.empty();
+        List<Edge> during = rolledUp.orElse(edges.get(i)).stream()
+                .map(edge ->
+                        reuse.startsWithRows(store) && startsAtNothing(edge, column.cell()) ? edge : reuse.filled(edge))
                 .toList();
-        bench.add(
-                new Step(
+        reuse.add(
+                new BuildStep(
                         new Part(store, placed[i].id()),
                         rolledUp.isPresent() ? Method.ROLL_UP : method,
                         column.view(),
                         during),
-                wires.get(i));
+                edges.get(i));
     }
 
     /**
      * A total of an accumulator that starts at zero is owed nothing: all of it will arrive as changes. That saves a
      * scan for groups that exist. New groups scan their input anyway, and would only be rewritten with each piece.
      */
-    private boolean startsAtNothing(Wire wire, Cell cell) {
-        Expression value = wire.columns().getLast();
+    private boolean startsAtNothing(Edge edge, Cell cell) {
+        Expression value = edge.columns().getLast();
         while (value instanceof Expression.Call call
                 && (call.function() == Function.ROUND || call.function() == Function.EXACT_NUMERIC)) {
             value = call.argument(0);
         }
         return cell.isTotal()
-                && bench.accumulatorRead(wire, value).filter(bench::startsEmpty).isPresent();
+                && reuse.accumulatorRead(edge, value).filter(reuse::startsEmpty).isPresent();
     }
 
     private void place(int i, Accumulator accumulator) {
@@ -274,8 +274,8 @@ final class GroupPlacer {
                 keyWidth + accumulator.id(), columns.get(i).cell().stateId()));
     }
 
-    private Placement finish(Store.Groups store) {
-        bench.put(
+    private PlacedStore finish(Store.Groups store) {
+        reuse.put(
                 store,
                 new Label(
                         store.id(),
@@ -284,7 +284,7 @@ final class GroupPlacer {
                         Optional.of(Label.grouped(design.input())),
                         List.copyOf(contents)));
         IntStream accumulators = Arrays.stream(placed).mapToInt(accumulator -> keyWidth + accumulator.id());
-        return new Placement(
+        return new PlacedStore(
                 store.id(),
                 IntStream.concat(IntStream.range(0, keyWidth), accumulators)
                         .boxed()

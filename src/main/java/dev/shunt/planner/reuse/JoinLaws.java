@@ -6,12 +6,12 @@ import dev.shunt.expression.Expressions;
 import dev.shunt.planner.wiring.Half;
 import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Port;
-import dev.shunt.planner.wiring.Wire;
+import dev.shunt.planner.wiring.Edge;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** The ways to restate a wire over a join with a plainer join, or with none. */
+/** The ways to restate an edge over a join with a plainer join, or with none. */
 final class JoinLaws {
     private JoinLaws() {}
 
@@ -21,24 +21,24 @@ final class JoinLaws {
      * <p>Safety: no left row may come out twice. A semi or anti join gives each at most once, and any other does if no
      * row has two to choose from. Columns that need the right side are lost.
      */
-    static Optional<Restatement> withoutJoin(Wire wire, Input.Join join, Workbench bench) {
+    static Optional<Restatement> withoutJoin(Edge edge, Input.Join join, ReuseState reuse) {
         boolean givesEachOnce =
-                join.kind() != JoinKind.FULL && (!join.kind().keepsRightColumns() || bench.findsOne(join));
-        if (!givesEachOnce || Port.reads(wire.copies(), Port.RIGHT)) {
+                join.kind() != JoinKind.FULL && (!join.kind().keepsRightColumns() || reuse.findsOne(join));
+        if (!givesEachOnce || Port.reads(edge.copies(), Port.RIGHT)) {
             return Optional.empty();
         }
         var own = new ArrayList<Expression>();
         var tested = new ArrayList<Expression>();
-        Expressions.conjuncts(wire.filter()).forEach(each -> (Port.reads(each, Port.RIGHT) ? tested : own).add(each));
-        List<Expression> columns = wire.columns().stream()
+        Expressions.conjuncts(edge.filter()).forEach(each -> (Port.reads(each, Port.RIGHT) ? tested : own).add(each));
+        List<Expression> columns = edge.columns().stream()
                 .map(column -> Port.reads(column, Port.RIGHT) ? Restatement.LOST : column)
                 .toList();
-        var all = new Wire(new Input.Scan(join.left()), Expressions.and(own), columns, wire.copies());
+        var all = new Edge(new Input.Scan(join.left()), Expressions.and(own), columns, edge.copies());
         return Optional.of(new Restatement(List.of(all), dropped(all, join, Expressions.and(tested)), List.of()));
     }
 
     /** {@code tested} is the part of the filter that reads the right side. */
-    private static List<Wire> dropped(Wire all, Input.Join join, Expression tested) {
+    private static List<Edge> dropped(Edge all, Input.Join join, Expression tested) {
         return switch (join.kind()) {
             case SEMI -> List.of(all.withInput(join.as(JoinKind.ANTI, join.condition())));
             case ANTI -> List.of(all.withInput(join.as(JoinKind.SEMI, join.condition())));
@@ -53,21 +53,21 @@ final class JoinLaws {
     }
 
     /** A left join is the inner join, and the left rows that have no match. */
-    static Restatement asInner(Wire wire, Input.Join join) {
-        Wire alone = wire.map(id -> id, each -> Port.settle(each, Port.RIGHT, false))
+    static Restatement asInner(Edge edge, Input.Join join) {
+        Edge alone = edge.map(id -> id, each -> Port.settle(each, Port.RIGHT, false))
                 .withInput(join.as(JoinKind.ANTI, join.condition()));
         return new Restatement(
-                List.of(Difference.outcome(wire, join.condition(), true).orElseThrow()), List.of(), List.of(alone));
+                List.of(Difference.outcome(edge, join.condition(), true).orElseThrow()), List.of(), List.of(alone));
     }
 
-    static Restatement inHalves(Wire wire, Input.Join full) {
+    static Restatement inHalves(Edge edge, Input.Join full) {
         return Restatement.of(Half.of(full, Expression.TRUE, Expression.TRUE).stream()
-                .map(half -> wire.map(id -> id, half.restate()).withInput(half.join()))
+                .map(half -> edge.map(id -> id, half.restate()).withInput(half.join()))
                 .toList());
     }
 
     /** An inner join with its sides exchanged. */
-    static Wire mirrored(Wire wire, Input.Join join) {
-        return wire.map(id -> id, Port::mirror).withInput(join.mirrored());
+    static Edge mirrored(Edge edge, Input.Join join) {
+        return edge.map(id -> id, Port::mirror).withInput(join.mirrored());
     }
 }

@@ -17,7 +17,7 @@ import java.util.Set;
  * @param grouped for groups, the rows that they group
  */
 public record Label(StoreId store, Identity id, String view, Optional<Identity> grouped, List<Column> columns) {
-    /** {@code number} is as in a wire's ports. */
+    /** {@code number} is as in an edge's ports. */
     public record Column(int number, Identity id) {}
 
     /** Lookups only add columns, so groups that differ in them group the same rows. */

@@ -52,8 +52,8 @@ public final class LiveState implements Blueprint.Precedent {
                             .computeIfAbsent(rows, _ -> new ArrayList<>())
                             .add(label));
             Store.Derived store = store(label);
-            circuit.wiresInto(Part.first(store)).stream()
-                    .map(wire -> wire.input().stores())
+            circuit.edgesInto(Part.first(store)).stream()
+                    .map(edge -> edge.input().stores())
                     .distinct()
                     .forEach(input -> byInput.computeIfAbsent(input, _ -> new ArrayList<>())
                             .add(store));
@@ -143,8 +143,8 @@ public final class LiveState implements Blueprint.Precedent {
     /** Whether another store that is in use is fed from this one. */
     boolean feedsAnother(StoreId store) {
         return inUse.stream()
-                .flatMap(part -> circuit.wiresInto(part).stream())
-                .anyMatch(wire -> wire.input().stores().contains(store));
+                .flatMap(part -> circuit.edgesInto(part).stream())
+                .anyMatch(edge -> edge.input().stores().contains(store));
     }
 
     private Set<StoreId> storesBehind(String view) {

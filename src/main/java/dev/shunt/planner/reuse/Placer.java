@@ -7,7 +7,7 @@ import dev.shunt.planner.layout.GroupDesign;
 import dev.shunt.planner.layout.RowDesign;
 import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Port;
-import dev.shunt.planner.wiring.Wire;
+import dev.shunt.planner.wiring.Edge;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -18,10 +18,10 @@ import java.util.function.IntSupplier;
 
 /** Gives each design a real store, after those that it reads. */
 public final class Placer {
-    private final Workbench bench;
+    private final ReuseState reuse;
     private final Set<String> refreshed;
     private final Map<StoreId, Design> designs = new HashMap<>();
-    private final Map<StoreId, Placement> placements = new HashMap<>();
+    private final Map<StoreId, PlacedStore> placements = new HashMap<>();
 
     /** The stores of the {@code refreshed} views are built anew, whatever is live. The {@code unpatched} get no forks. */
     public Placer(
@@ -31,15 +31,15 @@ public final class Placer {
             Set<String> refreshed,
             Set<String> unpatched,
             IntSupplier numbers) {
-        this.bench = new Workbench(live, unpatched, numbers);
+        this.reuse = new ReuseState(live, unpatched, numbers);
         this.refreshed = refreshed;
         for (Store.Table table : tables) {
-            bench.circuit().put(table);
-            bench.circuit().connect(Part.whole(table.id()), List.of());
+            reuse.circuit().put(table);
+            reuse.circuit().connect(Part.whole(table.id()), List.of());
         }
         for (Design design : all) {
             designs.put(design.shape().id(), design);
-            holderOf(design).ifPresent(label -> bench.claim(label.store()));
+            holderOf(design).ifPresent(label -> reuse.claim(label.store()));
         }
         all.forEach(design -> place(design.shape().id()));
     }
@@ -49,17 +49,17 @@ public final class Placer {
         return designs.containsKey(store) ? place(store).store() : store;
     }
 
-    /** The same wires, over real stores. */
-    public List<Wire> bind(List<Wire> wires) {
-        return wires.stream()
-                .map(wire -> wire.map(
-                        this::bind, expression -> Port.move(expression, port -> bind(wire.storeAt(port), port))))
+    /** The same edges, over real stores. */
+    public List<Edge> bind(List<Edge> edges) {
+        return edges.stream()
+                .map(edge -> edge.map(
+                        this::bind, expression -> Port.move(expression, port -> bind(edge.storeAt(port), port))))
                 .toList();
     }
 
     /** The dataflows that serve these bound readers and checks, and if asked, keep the live state fresh too. */
-    public Transition transition(List<Wire> readers, Collection<StoreId> checks, boolean retain) {
-        return new Transition(bench, readers, checks, retain);
+    public Transition transition(List<Edge> readers, Collection<StoreId> checks, boolean retain) {
+        return new Transition(reuse, readers, checks, retain);
     }
 
     private Port bind(StoreId store, Port port) {
@@ -68,13 +68,13 @@ public final class Placer {
 
     private Optional<Label> holderOf(Design design) {
         return switch (design) {
-            case GroupDesign groups -> GroupPlacer.holderOf(groups, bench.live());
-            case RowDesign rows -> RowPlacer.holderOf(rows, bench.live());
+            case GroupDesign groups -> GroupPlacer.holderOf(groups, reuse.live());
+            case RowDesign rows -> RowPlacer.holderOf(rows, reuse.live());
         };
     }
 
-    private Placement place(StoreId placeholder) {
-        Placement placement = placements.get(placeholder);
+    private PlacedStore place(StoreId placeholder) {
+        PlacedStore placement = placements.get(placeholder);
         if (placement == null) {
             placement = place(designs.get(placeholder));
             placements.put(placeholder, placement);
@@ -82,20 +82,20 @@ public final class Placer {
         return placement;
     }
 
-    private Placement place(Design design) {
+    private PlacedStore place(Design design) {
         boolean anew = refreshed.contains(design.view());
         return switch (design) {
             case GroupDesign groups -> {
                 var placer = new GroupPlacer(
-                        bench,
+                        reuse,
                         groups,
                         groups.columns().stream()
-                                .map(column -> bind(column.wires()))
+                                .map(column -> bind(column.edges()))
                                 .toList());
                 yield anew ? placer.build() : placer.reuse();
             }
             case RowDesign rows -> {
-                var placer = new RowPlacer(bench, rows, bind(rows.wires()));
+                var placer = new RowPlacer(reuse, rows, bind(rows.edges()));
                 yield anew ? placer.build() : placer.reuse();
             }
         };

@@ -18,13 +18,13 @@ import java.util.stream.IntStream;
  */
 record Predecessor(Store.Derived store, Label label) {
     /** Of the stores behind the design's view, those that are its own or that nothing else is to use. */
-    static List<Predecessor> of(Design design, Workbench bench) {
-        LiveState live = bench.live();
-        if (!bench.mayFork(design.view()) || !live.hasView(design.view())) {
+    static List<Predecessor> of(Design design, ReuseState reuse) {
+        LiveState live = reuse.live();
+        if (!reuse.mayFork(design.view()) || !live.hasView(design.view())) {
             return List.of();
         }
         return live.labels().values().stream()
-                .filter(label -> label.view().equals(design.view()) || !bench.isClaimed(label.store()))
+                .filter(label -> label.view().equals(design.view()) || !reuse.isClaimed(label.store()))
                 .map(label -> new Predecessor(live.store(label), label))
                 .filter(each -> Stores.sameShape(each.store, design.shape())
                         && each.hasFormulasOf(design, live)

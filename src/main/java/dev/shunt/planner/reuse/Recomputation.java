@@ -7,17 +7,17 @@ import dev.shunt.planner.layout.Cell;
 import dev.shunt.planner.layout.GroupDesign;
 import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Port;
-import dev.shunt.planner.wiring.Wire;
+import dev.shunt.planner.wiring.Edge;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * Computes groups anew, but into a fork of those that they replace, and takes back what those hold. New and old cancel
+ * Computes groups anew, but into a fork of those that they replace, and retracts what those hold. New and old cancel
  * in the fork's spool, so only the groups that differ are written, and the readers can be patched by just those.
  *
- * <p>Safety: the fork starts as the live groups and follows their changes. One fill takes back all that they hold and
- * another gives all that the new wires do, so it ends as the sum of the new wires, whatever the two mean.
+ * <p>Safety: the fork starts as the live groups and follows their changes. One fill retracts all that they hold and
+ * another gives all that the new edges do, so it ends as the sum of the new edges, whatever the two mean.
  *
  * <p>It costs a scan of the live groups more than building does. So it is used only if another store reads them, and not
  * for a single group, which is no cheaper to patch than to replace.
@@ -34,8 +34,8 @@ record Recomputation(Store.Groups old, Predecessor predecessor) {
                 .findFirst();
     }
 
-    /** The wires that turn a fork of the accumulator into the sum of {@code after}. */
-    List<Wire> wires(Accumulator accumulator, Cell cell, List<Wire> after, Workbench bench) {
+    /** The edges that turn a fork of the accumulator into the sum of {@code after}. */
+    List<Edge> edges(Accumulator accumulator, Cell cell, List<Edge> after, ReuseState reuse) {
         var columns = new ArrayList<Expression>();
         for (int i = 0; i < old.keyWidth(); i++) {
             columns.add(new Port(Port.LEFT, i)
@@ -43,9 +43,9 @@ record Recomputation(Store.Groups old, Predecessor predecessor) {
         }
         columns.add(new Port(Port.LEFT, old.keyWidth() + accumulator.id()).read(GroupDesign.typeOf(cell)));
         Input input = cell.isTotal() ? new Input.Scan(old.id()) : new Input.FedValues(old.id(), accumulator.id());
-        var held = new Wire(input, Expression.TRUE, List.copyOf(columns), Expression.ONE);
-        var wires = new ArrayList<>(List.of(held, bench.filled(held.negated())));
-        after.forEach(wire -> wires.add(bench.filled(wire)));
-        return wires;
+        var held = new Edge(input, Expression.TRUE, List.copyOf(columns), Expression.ONE);
+        var edges = new ArrayList<>(List.of(held, reuse.filled(held.negated())));
+        after.forEach(edge -> edges.add(reuse.filled(edge)));
+        return edges;
     }
 }

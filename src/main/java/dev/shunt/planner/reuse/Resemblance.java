@@ -2,8 +2,8 @@ package dev.shunt.planner.reuse;
 
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Function;
-import dev.shunt.planner.form.Types;
-import dev.shunt.planner.wiring.Wire;
+import dev.shunt.planner.form.TypeFacts;
+import dev.shunt.planner.wiring.Edge;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  * rows specially, or reads a redefined aggregate. A wrong guess costs only time. A patch writes each row that differs
  * twice, so where all are likely to, a second copy is cheaper.
  */
-record Resemblance(Wire wire, Workbench bench) {
+record Resemblance(Edge edge, ReuseState reuse) {
     private static final Set<Function> SELECTING =
             EnumSet.of(Function.CASE, Function.COALESCE, Function.NULLIF, Function.GREATEST, Function.LEAST);
 
@@ -21,7 +21,7 @@ record Resemblance(Wire wire, Workbench bench) {
         if (before.equals(after)) {
             return true;
         }
-        if (Types.family(before.type()) != Types.family(after.type())) {
+        if (TypeFacts.family(before.type()) != TypeFacts.family(after.type())) {
             return false;
         }
         if (before instanceof Expression.Call first
@@ -31,9 +31,9 @@ record Resemblance(Wire wire, Workbench bench) {
         }
         return selects(before, after)
                 || selects(after, before)
-                || (bench.accumulatorRead(wire, before).isPresent()
-                        && bench.accumulatorRead(wire, after)
-                                .filter(bench::startsEmpty)
+                || (reuse.accumulatorRead(edge, before).isPresent()
+                        && reuse.accumulatorRead(edge, after)
+                                .filter(reuse::startsEmpty)
                                 .isPresent());
     }
 

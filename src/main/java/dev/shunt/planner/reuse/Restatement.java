@@ -1,21 +1,21 @@
 package dev.shunt.planner.reuse;
 
 import dev.shunt.expression.Expression;
-import dev.shunt.planner.wiring.Wire;
+import dev.shunt.planner.wiring.Edge;
 import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
 import java.util.List;
 
 /**
- * Some wires in other words: they give the rows of {@code main}, less those of {@code removed}, and those of {@code
+ * Some edges in other words: they give the rows of {@code main}, less those of {@code removed}, and those of {@code
  * added}. The last two are likely to be few. It holds once all fills have finished, which is all that a patch needs.
  */
-record Restatement(List<Wire> main, List<Wire> removed, List<Wire> added) {
+record Restatement(List<Edge> main, List<Edge> removed, List<Edge> added) {
     /** Stands in {@code main} for a column that cannot be restated. In the others that column then means nothing. */
     static final Expression LOST = new Expression.Constant(null, Type.UNKNOWN);
 
-    static Restatement of(List<Wire> wires) {
-        return new Restatement(wires, List.of(), List.of());
+    static Restatement of(List<Edge> edges) {
+        return new Restatement(edges, List.of(), List.of());
     }
 
     /** With other words for all of {@code main}. */
@@ -31,13 +31,13 @@ record Restatement(List<Wire> main, List<Wire> removed, List<Wire> added) {
                 parts.stream().flatMap(part -> part.added.stream()).toList());
     }
 
-    /** What must be added to {@code main} to give the wires. */
-    List<Wire> corrections() {
-        return Lists.concatenate(removed.stream().map(Wire::negated).toList(), added);
+    /** What must be added to {@code main} to give the edges. */
+    List<Edge> corrections() {
+        return Lists.concatenate(removed.stream().map(Edge::negated).toList(), added);
     }
 
-    /** What must be added to the wires to give {@code main}. */
-    List<Wire> reversal() {
+    /** What must be added to the edges to give {@code main}. */
+    List<Edge> reversal() {
         return new Restatement(main, /* removed= */ added, /* added= */ removed).corrections();
     }
 }

@@ -4,7 +4,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.logic.Normalizer;
 import dev.shunt.planner.form.Derivation;
-import dev.shunt.planner.form.Logic;
+import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
@@ -16,7 +16,7 @@ import dev.shunt.planner.wiring.Circuit;
 import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Port;
-import dev.shunt.planner.wiring.Wire;
+import dev.shunt.planner.wiring.Edge;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -33,7 +33,7 @@ import java.util.stream.Collectors;
  * have had the same route.
  */
 final class RollUp {
-    private record Candidate(Part source, Wire wire, int keyWidth, int formulaSize) {}
+    private record Candidate(Part source, Edge edge, int keyWidth, int formulaSize) {}
 
     private final Label finer;
     private final int keyWidth;
@@ -43,8 +43,8 @@ final class RollUp {
         this.keyWidth = keyWidth;
     }
 
-    /** The wires to use until the swap, if some live groups are nearer than what {@code usual} reads. */
-    static Optional<List<Wire>> of(GroupDesign design, Cell cell, List<Wire> usual, LiveState live) {
+    /** The edges to use until the swap, if some live groups are nearer than what {@code usual} reads. */
+    static Optional<List<Edge>> of(GroupDesign design, Cell cell, List<Edge> usual, LiveState live) {
 
         return filtersToLift(design.input()).stream()
                 .flatMap(filter -> live.grouping(design.input().without(filter)).stream()
@@ -54,25 +54,25 @@ final class RollUp {
                                 .candidate(design, cell, filter).stream()))
                 .min(Comparator.comparingInt(Candidate::keyWidth).thenComparingInt(Candidate::formulaSize))
                 .map(nearest ->
-                        design.countsUnit(cell) ? List.of(nearest.wire, usual.getLast()) : List.of(nearest.wire));
+                        design.countsUnit(cell) ? List.of(nearest.edge, usual.getLast()) : List.of(nearest.edge));
     }
 
     /**
-     * The wires to use until the swap where the rows change too: finer groups of the old rows, and a {@link Patch}.
+     * The edges to use until the swap where the rows change too: finer groups of the old rows, and a {@link Patch}.
      *
-     * <p>Safety: the finer groups are the sum of their wires. So rolled up they are, at every point, the sum of those
-     * wires with the coarser key. That is all that a patch asks of a fork, but that the old wires keep it so, and here
+     * <p>Safety: the finer groups are the sum of their edges. So rolled up they are, at every point, the sum of those
+     * edges with the coarser key. That is all that a patch asks of a fork, but that the old edges keep it so, and here
      * the roll-up does. So they are taken out again.
      */
-    static Optional<List<Wire>> patched(GroupDesign design, Cell cell, List<Wire> usual, Workbench bench) {
-        LiveState live = bench.live();
+    static Optional<List<Edge>> patched(GroupDesign design, Cell cell, List<Edge> usual, ReuseState reuse) {
+        LiveState live = reuse.live();
         return live.groupsBehind(design.view()).stream()
-                .filter(_ -> bench.mayFork(design.view()))
+                .filter(_ -> reuse.mayFork(design.view()))
                 .map(label -> new RollUp(label, live.store(label).keyColumns().size()))
                 .filter(rollUp -> rollUp.isFinerThan(design))
                 .sorted(Comparator.comparingInt(rollUp -> rollUp.keyWidth))
                 .flatMap(rollUp -> rollUp.candidate(design, cell, List.of()).stream()
-                        .flatMap(candidate -> rollUp.patched(candidate, design, usual, bench).stream()))
+                        .flatMap(candidate -> rollUp.patched(candidate, design, usual, reuse).stream()))
                 .findFirst();
     }
 
@@ -83,24 +83,24 @@ final class RollUp {
                 < keyWidth;
     }
 
-    private Optional<List<Wire>> patched(Candidate rolledUp, GroupDesign design, List<Wire> usual, Workbench bench) {
-        List<Wire> before = bench.circuit().wiresInto(rolledUp.source).stream()
-                .map(old -> withCoarserKey(old, rolledUp.wire, design.key().terms()))
+    private Optional<List<Edge>> patched(Candidate rolledUp, GroupDesign design, List<Edge> usual, ReuseState reuse) {
+        List<Edge> before = reuse.circuit().edgesInto(rolledUp.source).stream()
+                .map(old -> withCoarserKey(old, rolledUp.edge, design.key().terms()))
                 .toList();
-        return Patch.between(before, usual, design.shape().keyWidth(), bench, design.view())
+        return Patch.between(before, usual, design.shape().keyWidth(), reuse, design.view())
                 .map(patch -> {
-                    var wires = new ArrayList<>(patch.wires());
-                    for (Wire old : before) {
-                        if (!wires.remove(old)) {
-                            wires.add(old.negated());
+                    var edges = new ArrayList<>(patch.edges());
+                    for (Edge old : before) {
+                        if (!edges.remove(old)) {
+                            edges.add(old.negated());
                         }
                     }
-                    wires.addFirst(bench.filled(rolledUp.wire));
-                    return wires;
+                    edges.addFirst(reuse.filled(rolledUp.edge));
+                    return edges;
                 });
     }
 
-    private Wire withCoarserKey(Wire old, Wire rolledUp, List<Term> keys) {
+    private Edge withCoarserKey(Edge old, Edge rolledUp, List<Term> keys) {
         var columns = new ArrayList<Expression>();
         for (Term key : keys) {
             columns.add(
@@ -116,12 +116,12 @@ final class RollUp {
     }
 
     /** If the cell is to be fed by live groups anyway, only groups that are made from those are fewer. */
-    private static boolean isNearer(Label label, Cell cell, List<Wire> usual, LiveState live) {
+    private static boolean isNearer(Label label, Cell cell, List<Edge> usual, LiveState live) {
         Circuit circuit = live.circuit();
         return cell.route().isEmpty()
                 || !(usual.getFirst().input() instanceof Input.Scan scan)
                 || !(circuit.store(scan.store()) instanceof Store.Groups)
-                || circuit.dependsOn(circuit.wiresInto(Part.first(live.store(label))), scan.store());
+                || circuit.dependsOn(circuit.edgesInto(Part.first(live.store(label))), scan.store());
     }
 
     /**
@@ -149,20 +149,20 @@ final class RollUp {
         Input input = cell.isTotal()
                 ? new Input.Scan(finer.store())
                 : new Input.FedValues(finer.store(), column.getAsInt() - keyWidth);
-        var wire = new Wire(
+        var edge = new Edge(
                 input,
                 StoredColumns.read(passes.get()),
                 terms.stream().map(StoredColumns::read).toList(),
                 Expression.ONE);
         return Optional.of(new Candidate(
                 new Part(finer.store(), column.getAsInt() - keyWidth),
-                wire,
+                edge,
                 keyWidth,
                 terms.stream().mapToInt(Term::size).sum()));
     }
 
     private Optional<Term> derive(Term term) {
-        return Derivation.derive(term, part -> Logic.equalMeansSame(part) ? stored(part) : Optional.empty());
+        return Derivation.derive(term, part -> TermLogic.equalMeansSame(part) ? stored(part) : Optional.empty());
     }
 
     private Optional<Term> stored(Term term) {

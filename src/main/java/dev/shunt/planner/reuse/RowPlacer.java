@@ -4,10 +4,10 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
 import dev.shunt.planner.layout.RowDesign;
-import dev.shunt.planner.reuse.Step.Method;
+import dev.shunt.planner.reuse.BuildStep.Method;
 import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Stores;
-import dev.shunt.planner.wiring.Wire;
+import dev.shunt.planner.wiring.Edge;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -22,21 +22,21 @@ import java.util.stream.Stream;
  * fed as they were, or a delete would not find its row, so they stay until the store is next built.
  */
 final class RowPlacer {
-    /** {@code wires} give every column of {@code store}, in its order. */
-    private record Match(Store.Derived store, List<Integer> positions, List<Wire> wires, Patch patch) {}
+    /** {@code edges} give every column of {@code store}, in its order. */
+    private record Match(Store.Derived store, List<Integer> positions, List<Edge> edges, Patch patch) {}
 
     private static final int CONSTANT_ROWS_COMPARED = 8;
 
-    private final Workbench bench;
+    private final ReuseState reuse;
     private final RowDesign design;
     private final List<RowDesign.Column> columns;
-    private final List<Wire> wires;
+    private final List<Edge> edges;
 
-    RowPlacer(Workbench bench, RowDesign design, List<Wire> wires) {
-        this.bench = bench;
+    RowPlacer(ReuseState reuse, RowDesign design, List<Edge> edges) {
+        this.reuse = reuse;
         this.design = design;
         this.columns = design.columns();
-        this.wires = wires;
+        this.edges = edges;
     }
 
     static Optional<Label> holderOf(RowDesign design, LiveState live) {
@@ -46,15 +46,15 @@ final class RowPlacer {
                 .findFirst();
     }
 
-    Placement reuse() {
-        return holderOf(design, bench.live()).map(this::keep).or(this::patch).orElseGet(this::replace);
+    PlacedStore reuse() {
+        return holderOf(design, reuse.live()).map(this::keep).or(this::patch).orElseGet(this::replace);
     }
 
-    Placement build() {
+    PlacedStore build() {
         return create(design.shape() instanceof Store.Check ? Method.CHECK : Method.BUILD, design.view());
     }
 
-    private Placement keep(Label label) {
+    private PlacedStore keep(Label label) {
         var positions = new ArrayList<Integer>();
         for (RowDesign.Column column : columns) {
             positions.add(
@@ -62,30 +62,30 @@ final class RowPlacer {
                             ? positions.size()
                             : label.find(column.id()).orElseThrow());
         }
-        Store.Derived store = bench.live().store(label);
-        arranged(store, positions, (old, wire) -> old.input().equals(wire.input()))
-                .ifPresent(preferred -> bench.keep(Part.whole(store.id()), preferred));
-        bench.put(store, label(store.id(), positions).withColumns(label.columns()));
-        return new Placement(store.id(), positions);
+        Store.Derived store = reuse.live().store(label);
+        arranged(store, positions, (old, edge) -> old.input().equals(edge.input()))
+                .ifPresent(preferred -> reuse.keep(Part.whole(store.id()), preferred));
+        reuse.put(store, label(store.id(), positions).withColumns(label.columns()));
+        return new PlacedStore(store.id(), positions);
     }
 
-    private Optional<Placement> patch() {
-        return nearestOf(bench.counterparts(design, wires))
-                .or(() -> nearestOf(Predecessor.of(design, bench).stream()
+    private Optional<PlacedStore> patch() {
+        return nearestOf(reuse.counterparts(design, edges))
+                .or(() -> nearestOf(Predecessor.of(design, reuse).stream()
                         .map(Predecessor::store)
                         .toList()))
                 .map(match -> {
                     Store.Derived store = match.store;
-                    if (match.patch.isEmpty() && bench.claim(store.id())) {
-                        bench.keep(Part.whole(store.id()), match.wires);
+                    if (match.patch.isEmpty() && reuse.claim(store.id())) {
+                        reuse.keep(Part.whole(store.id()), match.edges);
                     } else {
-                        store = Stores.like(store, new StoreId(bench.nextNumber()), List.of(), Optional.of(store.id()));
-                        bench.add(
-                                new Step(Part.whole(store.id()), Method.PATCH, design.view(), match.patch.wires()),
-                                match.wires);
+                        store = Stores.like(store, new StoreId(reuse.nextNumber()), List.of(), Optional.of(store.id()));
+                        reuse.add(
+                                new BuildStep(Part.whole(store.id()), Method.PATCH, design.view(), match.patch.edges()),
+                                match.edges);
                     }
-                    bench.put(store, label(store.id(), match.positions));
-                    return new Placement(store.id(), match.positions);
+                    reuse.put(store, label(store.id(), match.positions));
+                    return new PlacedStore(store.id(), match.positions);
                 });
     }
 
@@ -97,51 +97,51 @@ final class RowPlacer {
 
     private Optional<Match> match(Store.Derived store) {
         Alignment.Sides aligned =
-                Alignment.of(bench.circuit().wiresInto(Part.whole(store.id())), wires, bench, design.view());
+                Alignment.of(reuse.circuit().edgesInto(Part.whole(store.id())), edges, reuse, design.view());
 
         return tellingOf(aligned.after().main())
-                .flatMap(wire -> aligned.before().main().stream()
-                        .filter(old -> Difference.readSameStores(old, wire, bench))
-                        .flatMap(old -> positions(old, wire).stream()))
+                .flatMap(edge -> aligned.before().main().stream()
+                        .filter(old -> Difference.readSameStores(old, edge, reuse))
+                        .flatMap(old -> positions(old, edge).stream()))
                 .distinct()
                 .flatMap(positions -> match(store, positions).stream())
                 .min(Comparator.comparingInt(match -> match.patch.distance()));
     }
 
     /** A few rows of a VALUES list say as much about the order of the columns as all do. */
-    private static Stream<Wire> tellingOf(List<Wire> wires) {
+    private static Stream<Edge> tellingOf(List<Edge> edges) {
         return Stream.concat(
-                wires.stream().filter(wire -> !wire.isConstant()),
-                wires.stream().filter(Wire::isConstant).limit(CONSTANT_ROWS_COMPARED));
+                edges.stream().filter(edge -> !edge.isConstant()),
+                edges.stream().filter(Edge::isConstant).limit(CONSTANT_ROWS_COMPARED));
     }
 
     private Optional<Match> match(Store.Derived store, List<Integer> positions) {
-        List<Wire> before = bench.circuit().wiresInto(Part.whole(store.id()));
-        return arranged(store, positions, (old, wire) -> Difference.readSameStores(old, wire, bench))
-                .flatMap(after -> Patch.between(before, after, Integer.MAX_VALUE, bench, design.view())
+        List<Edge> before = reuse.circuit().edgesInto(Part.whole(store.id()));
+        return arranged(store, positions, (old, edge) -> Difference.readSameStores(old, edge, reuse))
+                .flatMap(after -> Patch.between(before, after, Integer.MAX_VALUE, reuse, design.view())
                         .map(patch -> new Match(store, positions, after, patch)));
     }
 
-    /** Where the old wire has each column of the new one, or failing that, one that resembles it. */
-    private Optional<List<Integer>> positions(Wire old, Wire wire) {
+    /** Where the old edge has each column of the new one, or failing that, one that resembles it. */
+    private Optional<List<Integer>> positions(Edge old, Edge edge) {
         var positions = new ArrayList<Integer>(Collections.nCopies(columns.size(), null));
         for (int i = 0; i < design.fixedWidth(); i++) {
             positions.set(i, i);
         }
-        assign(old, wire, Expression::equals, positions);
-        assign(old, wire, new Resemblance(wire, bench)::holds, positions);
+        assign(old, edge, Expression::equals, positions);
+        assign(old, edge, new Resemblance(edge, reuse)::holds, positions);
         return positions.contains(null) || old.columns().size() < positions.size()
                 ? Optional.empty()
                 : Optional.of(positions);
     }
 
-    private static void assign(Wire old, Wire wire, BiPredicate<Expression, Expression> fits, List<Integer> positions) {
+    private static void assign(Edge old, Edge edge, BiPredicate<Expression, Expression> fits, List<Integer> positions) {
         for (int i = 0; i < positions.size(); i++) {
             for (int position = 0;
                     positions.get(i) == null && position < old.columns().size();
                     position++) {
                 if (!positions.contains(position)
-                        && fits.test(old.columns().get(position), wire.columns().get(i))) {
+                        && fits.test(old.columns().get(position), edge.columns().get(i))) {
                     positions.set(i, position);
                 }
             }
@@ -149,54 +149,54 @@ final class RowPlacer {
     }
 
     /**
-     * The new wires with the store's columns. Unread ones are taken from the only old wire, if it has the same input.
+     * The new edges with the store's columns. Unread ones are taken from the only old edge, if it has the same input.
      */
-    private Optional<List<Wire>> arranged(
-            Store.Derived store, List<Integer> positions, BiPredicate<Wire, Wire> sameInput) {
-        List<Wire> before = bench.circuit().wiresInto(Part.whole(store.id()));
-        Wire old = before.getFirst();
+    private Optional<List<Edge>> arranged(
+            Store.Derived store, List<Integer> positions, BiPredicate<Edge, Edge> sameInput) {
+        List<Edge> before = reuse.circuit().edgesInto(Part.whole(store.id()));
+        Edge old = before.getFirst();
         boolean hasUnread = old.columns().size() > positions.size();
-        if (hasUnread && (before.size() > 1 || wires.size() > 1 || !sameInput.test(old, wires.getFirst()))) {
+        if (hasUnread && (before.size() > 1 || edges.size() > 1 || !sameInput.test(old, edges.getFirst()))) {
             return Optional.empty();
         }
-        var arranged = new ArrayList<Wire>();
-        for (Wire wire : wires) {
+        var arranged = new ArrayList<Edge>();
+        for (Edge edge : edges) {
             var row = new ArrayList<>(old.columns());
             for (int i = 0; i < positions.size(); i++) {
-                row.set(positions.get(i), wire.columns().get(i));
+                row.set(positions.get(i), edge.columns().get(i));
             }
-            arranged.add(wire.withColumns(List.copyOf(row)));
+            arranged.add(edge.withColumns(List.copyOf(row)));
         }
-        return arranged.stream().allMatch(bench::canRead) ? Optional.of(arranged) : Optional.empty();
+        return arranged.stream().allMatch(reuse::canRead) ? Optional.of(arranged) : Optional.empty();
     }
 
-    private Placement replace() {
-        for (Label narrower : bench.live().holding(design.id())) {
+    private PlacedStore replace() {
+        for (Label narrower : reuse.live().holding(design.id())) {
             for (RowDesign.Column column : columns) {
                 if (narrower.find(column.id()).isEmpty()) {
                     return create(Method.WIDEN, column.view());
                 }
             }
         }
-        boolean overBuiltState = wires.stream()
-                .flatMap(wire -> wire.input().stores().stream())
-                .map(input -> bench.steps().get(Part.first(bench.circuit().store(input))))
+        boolean overBuiltState = edges.stream()
+                .flatMap(edge -> edge.input().stores().stream())
+                .map(input -> reuse.steps().get(Part.first(reuse.circuit().store(input))))
                 .anyMatch(step -> step != null && step.method() == Method.BUILD);
         return design.shape() instanceof Store.Index && !overBuiltState ? create(Method.INDEX, design.view()) : build();
     }
 
-    private Placement create(Method method, String view) {
-        var id = new StoreId(bench.nextNumber());
+    private PlacedStore create(Method method, String view) {
+        var id = new StoreId(reuse.nextNumber());
         List<Integer> positions = IntStream.range(0, columns.size()).boxed().toList();
-        bench.put(Stores.like(design.shape(), id, List.of(), Optional.empty()), label(id, positions));
-        bench.add(
-                new Step(
+        reuse.put(Stores.like(design.shape(), id, List.of(), Optional.empty()), label(id, positions));
+        reuse.add(
+                new BuildStep(
                         Part.whole(id),
                         method,
                         view,
-                        wires.stream().map(bench::filled).toList()),
-                wires);
-        return new Placement(id, positions);
+                        edges.stream().map(reuse::filled).toList()),
+                edges);
+        return new PlacedStore(id, positions);
     }
 
     private Label label(StoreId store, List<Integer> positions) {

@@ -10,7 +10,7 @@ import dev.shunt.expression.logic.Prover;
 import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Port;
-import dev.shunt.planner.wiring.Wire;
+import dev.shunt.planner.wiring.Edge;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -24,65 +24,65 @@ import java.util.stream.IntStream;
  * the sum of two sets of left rows, the sum of what it gives for each, and an inner join does so for right rows too. In
  * any other, a left row that matches one of the few has no match without them, provided that it has only one candidate.
  */
-record SideExchange(Workbench bench, Wire wire, Input.Join join, int side) {
+record SideExchange(ReuseState reuse, Edge edge, Input.Join join, int side) {
     /** The index's rows are those of {@code scan} less those of {@code surplus}. */
-    private record Superset(Wire scan, List<Wire> surplus) {}
+    private record Superset(Edge scan, List<Edge> surplus) {}
 
     Optional<Restatement> to(StoreId target, Alignment alignment, String view) {
-        if (!(bench.circuit().store(wire.input().stores().get(side)) instanceof Store.Index index)) {
+        if (!(reuse.circuit().store(edge.input().stores().get(side)) instanceof Store.Index index)) {
             return Optional.empty();
         }
-        return feedOf(index.id())
-                .flatMap(feed -> superset(feed, target, alignment))
+        return inputOf(index.id())
+                .flatMap(input -> superset(input, target, alignment))
                 .filter(superset -> isKeyedAlike(index, superset.scan))
                 .flatMap(superset -> restate(index, superset, view));
     }
 
-    private Optional<Wire> feedOf(StoreId store) {
-        return bench.circuit().store(store) instanceof Store.Index
-                ? Optional.of(bench.circuit().wiresInto(Part.whole(store)))
-                        .filter(wires -> wires.size() == 1)
+    private Optional<Edge> inputOf(StoreId store) {
+        return reuse.circuit().store(store) instanceof Store.Index
+                ? Optional.of(reuse.circuit().edgesInto(Part.whole(store)))
+                        .filter(edges -> edges.size() == 1)
                         .map(List::getFirst)
                 : Optional.empty();
     }
 
     /** The index is fed from the target, or from what the target is fed from. */
-    private Optional<Superset> superset(Wire feed, StoreId target, Alignment alignment) {
-        Wire scan = feed.withInput(new Input.Scan(target));
-        Optional<Wire> targetFeed = feedOf(target);
+    private Optional<Superset> superset(Edge input, StoreId target, Alignment alignment) {
+        Edge scan = input.withInput(new Input.Scan(target));
+        Optional<Edge> targetInput = inputOf(target);
         var models = new ArrayList<>(List.of(scan));
-        targetFeed.ifPresent(models::add);
+        targetInput.ifPresent(models::add);
         return alignment
-                .search(feed, models, _ -> true)
+                .search(input, models, _ -> true)
                 .filter(found -> found.main().size() == 1 && found.added().isEmpty())
-                .flatMap(found -> Difference.readSameStores(scan, found.main().getFirst(), bench)
+                .flatMap(found -> Difference.readSameStores(scan, found.main().getFirst(), reuse)
                         ? Optional.of(new Superset(found.main().getFirst(), found.removed()))
-                        : alongside(found, target, targetFeed.orElseThrow()))
+                        : alongside(found, target, targetInput.orElseThrow()))
                 .filter(superset -> superset.scan.copies().equals(Expression.ONE));
     }
 
-    private static Optional<Superset> alongside(Restatement found, StoreId target, Wire targetFeed) {
-        Wire feed = found.main().getFirst();
-        if (!feed.input().equals(targetFeed.input())
-                || !feed.copies().equals(targetFeed.copies())
-                || !Prover.implies(feed.filter(), targetFeed.filter())) {
+    private static Optional<Superset> alongside(Restatement found, StoreId target, Edge targetInput) {
+        Edge input = found.main().getFirst();
+        if (!input.input().equals(targetInput.input())
+                || !input.copies().equals(targetInput.copies())
+                || !Prover.implies(input.filter(), targetInput.filter())) {
             return Optional.empty();
         }
         var surplus = new ArrayList<>(found.removed());
-        Difference.failing(targetFeed.filter(), feed.filter())
-                .ifPresent(fails -> surplus.add(feed.withFilter(Expressions.and(List.of(targetFeed.filter(), fails)))));
+        Difference.failing(targetInput.filter(), input.filter())
+                .ifPresent(fails -> surplus.add(input.withFilter(Expressions.and(List.of(targetInput.filter(), fails)))));
         var columns = new ArrayList<Expression>();
-        for (Expression column : feed.columns()) {
-            int position = targetFeed.columns().indexOf(column);
+        for (Expression column : input.columns()) {
+            int position = targetInput.columns().indexOf(column);
             boolean held = position >= 0 && !Restatement.LOST.equals(column);
             columns.add(held ? new Port(Port.LEFT, position).read(column.type()) : Restatement.LOST);
         }
         return Optional.of(
-                new Superset(new Wire(new Input.Scan(target), Expression.TRUE, columns, Expression.ONE), surplus));
+                new Superset(new Edge(new Input.Scan(target), Expression.TRUE, columns, Expression.ONE), surplus));
     }
 
-    private boolean isKeyedAlike(Store.Index index, Wire scan) {
-        Store target = bench.circuit().store(scan.input().stores().getFirst());
+    private boolean isKeyedAlike(Store.Index index, Edge scan) {
+        Store target = reuse.circuit().store(scan.input().stores().getFirst());
         return target.partitionWidth() == index.partitionWidth()
                 && target.keyColumns().size() >= join.keyWidth()
                 && IntStream.range(0, join.keyWidth())
@@ -92,28 +92,28 @@ record SideExchange(Workbench bench, Wire wire, Input.Join join, int side) {
     }
 
     private Optional<Restatement> restate(Store.Index index, Superset superset, String view) {
-        Wire scan = superset.scan;
+        Edge scan = superset.scan;
         Input.Join exchanged = join.reading(side, scan.input().stores().getFirst());
         if (!isHeld(join.condition(), scan)
-                || !isHeld(wire.copies(), scan)
-                || (!isAdditive() && !superset.surplus.isEmpty() && !bench.findsOne(exchanged))) {
+                || !isHeld(edge.copies(), scan)
+                || (!isAdditive() && !superset.surplus.isEmpty() && !reuse.findsOne(exchanged))) {
             return Optional.empty();
         }
         var held = new ArrayList<Expression>();
         var unheld = new ArrayList<Expression>();
-        Expressions.conjuncts(wire.filter()).forEach(each -> (isHeld(each, scan) ? held : unheld).add(each));
-        Wire loose = wire.withFilter(Expressions.and(held))
-                .withColumns(wire.columns().stream()
+        Expressions.conjuncts(edge.filter()).forEach(each -> (isHeld(each, scan) ? held : unheld).add(each));
+        Edge loose = edge.withFilter(Expressions.and(held))
+                .withColumns(edge.columns().stream()
                         .map(column -> isHeld(column, scan) ? column : Restatement.LOST)
                         .toList());
-        var removed = new ArrayList<Wire>();
-        var added = new ArrayList<Wire>();
+        var removed = new ArrayList<Edge>();
+        var added = new ArrayList<Edge>();
         if (!unheld.isEmpty()) {
             removed.add(loose.withFilter(
                     Expressions.and(List.of(loose.filter(), Difference.fails(Expressions.and(unheld))))));
         }
         if (!superset.surplus.isEmpty()) {
-            Wire few = loose.withInput(join.reading(side, bench.setAside(index, superset.surplus, view)));
+            Edge few = loose.withInput(join.reading(side, reuse.setAside(index, superset.surplus, view)));
             if (isAdditive()) {
                 removed.add(few);
             } else {
@@ -124,8 +124,8 @@ record SideExchange(Workbench bench, Wire wire, Input.Join join, int side) {
         return Optional.of(new Restatement(List.of(over(scan, loose.withInput(exchanged))), removed, added));
     }
 
-    private Wire over(Wire scan, Wire loose) {
-        Wire restated = loose.map(
+    private Edge over(Edge scan, Edge loose) {
+        Edge restated = loose.map(
                 id -> id,
                 each -> Port.substitute(
                         each,
@@ -146,7 +146,7 @@ record SideExchange(Workbench bench, Wire wire, Input.Join join, int side) {
     }
 
     /** Whether the scan gives all that the expression reads of the index, and gives NULL where the index would. */
-    private boolean isHeld(Expression expression, Wire scan) {
+    private boolean isHeld(Expression expression, Edge scan) {
         return Port.within(expression).stream()
                 .filter(port -> port.side() == side && port.column() != Port.EXTRA)
                 .map(port -> scan.columns().get(port.column()))

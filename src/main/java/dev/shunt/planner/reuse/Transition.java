@@ -13,7 +13,7 @@ import dev.shunt.planner.wiring.Lowering;
 import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.RankLimits;
 import dev.shunt.planner.wiring.Stores;
-import dev.shunt.planner.wiring.Wire;
+import dev.shunt.planner.wiring.Edge;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -27,65 +27,65 @@ import java.util.stream.Collectors;
  * The dataflows during and after a change.
  *
  * <p>A part is built only if something would need it even with every live part fed as it is now. After that, a live
- * part takes the wires of its new definition wherever those need nothing more. So a rewording builds nothing, and state
+ * part takes the edges of its new definition wherever those need nothing more. So a rewording builds nothing, and state
  * that an earlier change left behind goes as soon as nothing has to read it.
  */
 public final class Transition {
-    private final Workbench bench;
+    private final ReuseState reuse;
     /** What the new version needs. */
     private final Set<Part> used;
     /** That, and what is retained of the old. */
     private final Set<Part> kept;
 
-    private final List<Step> steps;
+    private final List<BuildStep> steps;
     private final Lowering after;
     private final Circuit lifted;
     private final Dataflow during;
 
-    Transition(Workbench bench, List<Wire> readers, Collection<StoreId> checks, boolean retain) {
-        this.bench = bench;
-        Set<Part> roots = bench.circuit().readBy(readers);
+    Transition(ReuseState reuse, List<Edge> readers, Collection<StoreId> checks, boolean retain) {
+        this.reuse = reuse;
+        Set<Part> roots = reuse.circuit().readBy(readers);
         checks.forEach(check -> roots.add(Part.whole(check)));
         var limits = new RankLimits();
 
-        Circuit next = rewired(bench.circuit().upstreamOf(roots));
+        Circuit next = reconnected(reuse.circuit().upstreamOf(roots));
         used = next.upstreamOf(roots);
-        roots.addAll(retain ? bench.live().inUse() : Set.of());
+        roots.addAll(retain ? reuse.live().inUse() : Set.of());
         kept = next.upstreamOf(roots);
         putUsedFirst(next);
         limits.admit(readers);
-        kept.forEach(part -> limits.admit(next.wiresInto(part)));
+        kept.forEach(part -> limits.admit(next.edgesInto(part)));
         limits.applyTo(next);
-        after = new Lowering(next, kept, bench::nextNumber);
+        after = new Lowering(next, kept, reuse::nextNumber);
         lifted = Lifting.lift(after.dataflow());
 
-        Circuit meanwhile = bench.circuit().copy();
-        bench.steps().forEach((part, step) -> meanwhile.connect(part, step.during()));
+        Circuit meanwhile = reuse.circuit().copy();
+        reuse.steps().forEach((part, step) -> meanwhile.connect(part, step.during()));
         var wanted = new HashSet<>(kept);
-        bench.live().circuit().stores().forEach(store -> wanted.addAll(Part.of(store)));
+        reuse.live().circuit().stores().forEach(store -> wanted.addAll(Part.of(store)));
         Set<Part> running = meanwhile.upstreamOf(wanted);
-        steps = bench.steps().values().stream()
+        steps = reuse.steps().values().stream()
                 .filter(step -> running.contains(step.part()))
                 .toList();
         makeForksWait(meanwhile);
-        bench.live().circuit().stores().forEach(limits::admit);
+        reuse.live().circuit().stores().forEach(limits::admit);
         steps.forEach(step -> limits.admit(step.during()));
         limits.applyTo(meanwhile);
-        during = new Lowering(meanwhile, running, bench::nextNumber).dataflow();
+        during = new Lowering(meanwhile, running, reuse::nextNumber).dataflow();
     }
 
     /** The circuit after the swap, when forks stand alone. {@code needed} is what must exist whatever is rewired. */
-    private Circuit rewired(Set<Part> needed) {
-        Circuit live = bench.live().circuit();
-        Circuit next = bench.circuit().copy();
-        bench.rewirings().forEach((part, wires) -> {
-            boolean available = next.readBy(wires).stream().allMatch(read -> live.has(read) || needed.contains(read));
-            boolean sameInputs = inputs(wires).equals(inputs(live.wiresInto(part)));
-            if (available && (sameInputs || !next.dependsOn(wires, part.store()))) {
-                next.connect(part, wires);
+    private Circuit reconnected(Set<Part> needed) {
+        Circuit live = reuse.live().circuit();
+        Circuit next = reuse.circuit().copy();
+        reuse.rewirings().forEach((part, edges) -> {
+            boolean available = next.readBy(edges).stream().allMatch(read -> live.has(read) || needed.contains(read));
+            boolean sameInputs = inputs(edges).equals(inputs(live.edgesInto(part)));
+            if (available && (sameInputs || !next.dependsOn(edges, part.store()))) {
+                next.connect(part, edges);
             }
         });
-        for (Store store : bench.circuit().stores()) {
+        for (Store store : reuse.circuit().stores()) {
             if (store instanceof Store.Derived derived && derived.forkOf().isPresent()) {
                 next.put(Stores.like(derived, store.id(), List.of(), Optional.empty()));
             }
@@ -110,26 +110,26 @@ public final class Transition {
      * only if there is a fill, so where there is none, a fork is given one of no rows.
      */
     private void makeForksWait(Circuit meanwhile) {
-        if (steps.stream().flatMap(step -> step.during().stream()).anyMatch(Wire::fill)) {
+        if (steps.stream().flatMap(step -> step.during().stream()).anyMatch(Edge::fill)) {
             return;
         }
         steps.stream().filter(step -> step.method().forks()).findFirst().ifPresent(fork -> {
             List<Expression> nulls = fork.during().getFirst().columns().stream()
                     .<Expression>map(column -> new Expression.Constant(null, column.type()))
                     .toList();
-            var wires = new ArrayList<>(fork.during());
-            wires.add(new Wire(new Input.Unit(), Expression.FALSE, nulls, Expression.ONE, true));
-            meanwhile.connect(fork.part(), wires);
+            var edges = new ArrayList<>(fork.during());
+            edges.add(new Edge(new Input.Unit(), Expression.FALSE, nulls, Expression.ONE, true));
+            meanwhile.connect(fork.part(), edges);
         });
     }
 
     /** Whether the store is live, or a fork of a live one. */
     public boolean startsWithRows(StoreId store) {
-        return bench.startsWithRows(store);
+        return reuse.startsWithRows(store);
     }
 
-    private static List<List<StoreId>> inputs(List<Wire> wires) {
-        return wires.stream().map(wire -> wire.input().stores()).toList();
+    private static List<List<StoreId>> inputs(List<Edge> edges) {
+        return edges.stream().map(edge -> edge.input().stores()).toList();
     }
 
     public Dataflow during() {
@@ -140,19 +140,19 @@ public final class Transition {
         return after.dataflow();
     }
 
-    /** A reader's wire, over the dataflow after the swap. */
-    public Flow flow(Wire reader) {
+    /** A reader's edge, over the dataflow after the swap. */
+    public Flow flow(Edge reader) {
         return after.flow(reader);
     }
 
-    public List<Step> steps() {
+    public List<BuildStep> steps() {
         return steps;
     }
 
     /** Whether flows after the swap give just what the live flows do, from the same state. */
     public boolean readAlike(List<Flow> before, List<Flow> now) {
         return before.size() == now.size()
-                && Lifting.lift(before, bench.live().circuit()).equals(Lifting.lift(now, lifted));
+                && Lifting.lift(before, reuse.live().circuit()).equals(Lifting.lift(now, lifted));
     }
 
     /** Whether the readers still read each of these live stores, or a fork of it, if only through new indexes. */
@@ -163,16 +163,16 @@ public final class Transition {
     }
 
     private void addSources(StoreId store, Set<StoreId> found) {
-        if (found.add(bench.original(store)) && !startsWithRows(store) && lifted.store(store) instanceof Store.Index) {
-            lifted.wiresInto(Part.whole(store))
-                    .forEach(wire -> wire.input().stores().forEach(input -> addSources(input, found)));
+        if (found.add(reuse.original(store)) && !startsWithRows(store) && lifted.store(store) instanceof Store.Index) {
+            lifted.edgesInto(Part.whole(store))
+                    .forEach(edge -> edge.input().stores().forEach(input -> addSources(input, found)));
         }
     }
 
     /** The view that a derived store, of either version, is kept for. */
     public Optional<String> viewOf(StoreId store) {
         return Optional.ofNullable(
-                        bench.live().labels().getOrDefault(store, bench.labels().get(store)))
+                        reuse.live().labels().getOrDefault(store, reuse.labels().get(store)))
                 .map(Label::view);
     }
 
@@ -182,8 +182,8 @@ public final class Transition {
 
     /** The views for which the live version keeps a store that the new one does not need. */
     public Set<String> viewsLosingState() {
-        return bench.live().labelsInUse().stream()
-                .filter(label -> !used.contains(Part.first(bench.live().store(label))))
+        return reuse.live().labelsInUse().stream()
+                .filter(label -> !used.contains(Part.first(reuse.live().store(label))))
                 .map(Label::view)
                 .collect(Collectors.toSet());
     }
@@ -192,7 +192,7 @@ public final class Transition {
     public List<Label> labels() {
         return after().stores().stream()
                 .filter(Store.Derived.class::isInstance)
-                .flatMap(store -> bench.labels().get(store.id()).within(kept, store).stream())
+                .flatMap(store -> reuse.labels().get(store.id()).within(kept, store).stream())
                 .toList();
     }
 }

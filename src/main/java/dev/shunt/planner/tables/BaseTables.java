@@ -1,8 +1,8 @@
 package dev.shunt.planner.tables;
 
-import dev.shunt.admin.ChangeClass;
-import dev.shunt.admin.TableChange;
-import dev.shunt.admin.TableChange.Action;
+import dev.shunt.change.ChangeClass;
+import dev.shunt.change.TableChange;
+import dev.shunt.change.TableChange.Action;
 import dev.shunt.algebra.Graph;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;

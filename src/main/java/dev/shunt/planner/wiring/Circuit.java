@@ -12,15 +12,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Stores, whose own feeds are not looked at, and the wires into each of their parts. */
+/** Stores, whose own inputs are not looked at, and the edges into each of their parts. */
 public final class Circuit {
     private final Map<StoreId, Store> stores = new LinkedHashMap<>();
-    private final Map<Part, List<Wire>> wires = new HashMap<>();
+    private final Map<Part, List<Edge>> edges = new HashMap<>();
 
     public Circuit copy() {
         var copy = new Circuit();
         copy.stores.putAll(stores);
-        copy.wires.putAll(wires);
+        copy.edges.putAll(edges);
         return copy;
     }
 
@@ -28,8 +28,8 @@ public final class Circuit {
         stores.put(store.id(), store);
     }
 
-    public void connect(Part part, List<Wire> inputs) {
-        wires.put(part, inputs);
+    public void connect(Part part, List<Edge> inputs) {
+        edges.put(part, inputs);
     }
 
     public Collection<Store> stores() {
@@ -41,24 +41,24 @@ public final class Circuit {
     }
 
     public boolean has(Part part) {
-        return wires.containsKey(part);
+        return edges.containsKey(part);
     }
 
     public Store store(StoreId id) {
         return stores.get(id);
     }
 
-    public List<Wire> wiresInto(Part part) {
-        return wires.get(part);
+    public List<Edge> edgesInto(Part part) {
+        return edges.get(part);
     }
 
-    public Set<Part> readBy(List<Wire> readers) {
+    public Set<Part> readBy(List<Edge> readers) {
         var parts = new LinkedHashSet<Part>();
-        for (Wire wire : readers) {
-            wire.input().stores().forEach(id -> parts.add(Part.first(store(id))));
-            wire.reads().stream()
+        for (Edge edge : readers) {
+            edge.input().stores().forEach(id -> parts.add(Part.first(store(id))));
+            edge.reads().stream()
                     .map(read -> Port.at(read.index()))
-                    .forEach(port -> parts.add(Part.holding(store(wire.storeAt(port)), port.column())));
+                    .forEach(port -> parts.add(Part.holding(store(edge.storeAt(port)), port.column())));
         }
         return parts;
     }
@@ -66,13 +66,13 @@ public final class Circuit {
     /**
      * Whether the store feeds the readers by any of its parts, however indirectly, so that they cannot also feed it.
      */
-    public boolean dependsOn(List<Wire> readers, StoreId store) {
+    public boolean dependsOn(List<Edge> readers, StoreId store) {
         var seen = new HashSet<StoreId>();
         var open = new ArrayDeque<>(readers);
         while (!open.isEmpty()) {
             for (StoreId input : open.remove().input().stores()) {
                 if (seen.add(input)) {
-                    Part.of(store(input)).forEach(part -> open.addAll(wiresInto(part)));
+                    Part.of(store(input)).forEach(part -> open.addAll(edgesInto(part)));
                 }
             }
         }
@@ -84,7 +84,7 @@ public final class Circuit {
         var found = new LinkedHashSet<>(roots);
         var open = new ArrayDeque<>(found);
         while (!open.isEmpty()) {
-            for (Part part : readBy(wiresInto(open.remove()))) {
+            for (Part part : readBy(edgesInto(open.remove()))) {
                 if (found.add(part)) {
                     open.add(part);
                 }

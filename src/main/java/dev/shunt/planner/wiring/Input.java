@@ -6,7 +6,7 @@ import dev.shunt.expression.Expression;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
-/** Where a {@link Wire}'s rows come from. */
+/** Where an {@link Edge}'s rows come from. */
 public sealed interface Input {
     /** By {@link Port#side}. */
     List<StoreId> stores();
@@ -33,7 +33,7 @@ public sealed interface Input {
         }
     }
 
-    /** An inner join's condition is TRUE: all that it would say is in the wire's filter. */
+    /** An inner join's condition is TRUE: all that it would say is in the edge's filter. */
     record Join(JoinKind kind, int keyWidth, StoreId left, StoreId right, Expression condition) implements Input {
         @Override
         public List<StoreId> stores() {

@@ -2,7 +2,7 @@ package dev.shunt.planner.wiring;
 
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.StoreInput;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
@@ -21,8 +21,8 @@ public final class Lifting {
     }
 
     /** The circuit must be one that was lifted from the flows' own dataflow. */
-    public static List<Wire> lift(List<Flow> flows, Circuit circuit) {
-        return flows.stream().map(new Lifting(circuit)::wire).toList();
+    public static List<Edge> lift(List<Flow> flows, Circuit circuit) {
+        return flows.stream().map(new Lifting(circuit)::edge).toList();
     }
 
     public static Circuit lift(Dataflow dataflow) {
@@ -44,25 +44,25 @@ public final class Lifting {
         circuit.put(store);
         Part.of(store).forEach(part -> circuit.connect(part, new ArrayList<>()));
         if (store instanceof Store.Derived derived) {
-            derived.feeds().forEach(feed -> add(derived, feed));
+            derived.inputs().forEach(storeInput -> add(derived, storeInput));
         }
     }
 
-    private void add(Store.Derived store, Feed feed) {
-        Wire wire = wire(feed.flow());
+    private void add(Store.Derived store, StoreInput storeInput) {
+        Edge edge = edge(storeInput.flow());
         if (!(store instanceof Store.Groups groups)) {
-            circuit.wiresInto(Part.whole(store.id())).add(wire);
+            circuit.edgesInto(Part.whole(store.id())).add(edge);
             return;
         }
-        for (int i = 0; i < feed.accumulators().size(); i++) {
-            var columns = new ArrayList<>(wire.columns().subList(0, groups.keyWidth()));
-            columns.add(wire.columns().get(groups.keyWidth() + i));
-            circuit.wiresInto(new Part(store.id(), feed.accumulators().get(i))).add(wire.withColumns(columns));
+        for (int i = 0; i < storeInput.accumulators().size(); i++) {
+            var columns = new ArrayList<>(edge.columns().subList(0, groups.keyWidth()));
+            columns.add(edge.columns().get(groups.keyWidth() + i));
+            circuit.edgesInto(new Part(store.id(), storeInput.accumulators().get(i))).add(edge.withColumns(columns));
         }
     }
 
-    private Wire wire(Flow flow) {
-        var positional = new Wire(new Input.Unit(), flow.filter(), flow.columns(), flow.copies());
+    private Edge edge(Flow flow) {
+        var positional = new Edge(new Input.Unit(), flow.filter(), flow.columns(), flow.copies());
         return switch (flow.source()) {
             case Source.Unit _ -> positional;
             case Source.Stored(StoreId store) ->
@@ -74,19 +74,19 @@ public final class Lifting {
         };
     }
 
-    private Wire joined(Source.Joined join, Wire positional) {
+    private Edge joined(Source.Joined join, Edge positional) {
         var row = new ArrayList<>(ports(join.left(), Port.LEFT));
         row.addAll(ports(join.right(), Port.RIGHT));
-        Wire wire = positional.map(id -> id, each -> Expressions.remap(each, row::get));
+        Edge edge = positional.map(id -> id, each -> Expressions.remap(each, row::get));
         var filter = new ArrayList<>(
-                List.of(toPorts(join.left().filter(), join.left().store(), Port.LEFT), wire.filter()));
+                List.of(toPorts(join.left().filter(), join.left().store(), Port.LEFT), edge.filter()));
         var condition = new ArrayList<Expression>();
         List<Expression> matching = join.kind() == JoinKind.INNER ? filter : condition;
         matching.add(toPorts(join.right().filter(), join.right().store(), Port.RIGHT));
         matching.add(Expressions.remap(join.condition(), row::get));
         var input = new Input.Join(
                 join.kind(), join.keyWidth(), join.left().store(), join.right().store(), Expressions.and(condition));
-        return wire.withInput(input).withFilter(Expressions.and(filter));
+        return edge.withInput(input).withFilter(Expressions.and(filter));
     }
 
     private List<Integer> ports(Source.Side source, int side) {
@@ -111,7 +111,7 @@ public final class Lifting {
                                 .id();
             case Store.Ranking _
             when position
-                    == circuit.wiresInto(Part.whole(id)).getFirst().columns().size() -> Port.EXTRA;
+                    == circuit.edgesInto(Part.whole(id)).getFirst().columns().size() -> Port.EXTRA;
             case Store _ -> position;
         };
     }

@@ -1,7 +1,7 @@
 package dev.shunt.planner.wiring;
 
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.StoreInput;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
@@ -24,7 +24,7 @@ import java.util.function.IntSupplier;
 /** Writes some parts of a circuit as a dataflow. */
 public final class Lowering {
     /** One scan's worth of a group's accumulators. */
-    private record Bundle(Wire keys, List<Integer> accumulators, List<Expression> values) {}
+    private record Bundle(Edge keys, List<Integer> accumulators, List<Expression> values) {}
 
     private final Circuit circuit;
     private final Set<Part> parts;
@@ -32,7 +32,7 @@ public final class Lowering {
     private final Set<StoreId> visited = new HashSet<>();
     private final Map<StoreId, Store> lowered = new LinkedHashMap<>();
     private final Map<Source, Integer> fills = new HashMap<>();
-    /** The feeds over one join pass on the same columns, so that their sources are equal and the engine joins once. */
+    /** The inputs over one join pass on the same columns, so that their sources are equal and the engine joins once. */
     private final Map<SplitJoin.Pairing, Map<Integer, Type>> sharedColumns = new HashMap<>();
 
     /** {@code parts} must hold all that they read. Fills take their numbers from {@code numbers}. */
@@ -43,7 +43,7 @@ public final class Lowering {
         for (Store store : circuit.stores()) {
             Part.of(store).stream()
                     .filter(parts::contains)
-                    .forEach(part -> circuit.wiresInto(part).forEach(this::share));
+                    .forEach(part -> circuit.edgesInto(part).forEach(this::share));
         }
         circuit.stores().stream()
                 .filter(store -> parts.contains(Part.first(store)))
@@ -55,28 +55,28 @@ public final class Lowering {
     }
 
     /** For a reader of the dataflow. */
-    public Flow flow(Wire wire) {
-        return flow(wire, Map.of());
+    public Flow flow(Edge edge) {
+        return flow(edge, Map.of());
     }
 
-    private void share(Wire wire) {
-        if (wire.input() instanceof Input.Join join) {
-            SplitJoin split = SplitJoin.of(join, wire);
+    private void share(Edge edge) {
+        if (edge.input() instanceof Input.Join join) {
+            SplitJoin split = SplitJoin.of(join, edge);
             collect(split.above(), sharedColumns.computeIfAbsent(split.pairing(), _ -> new TreeMap<>()));
         }
     }
 
-    private Flow flow(Wire wire, Map<SplitJoin.Pairing, Map<Integer, Type>> shared) {
-        return switch (wire.input()) {
-            case Input.Unit _ -> new Flow(new Source.Unit(), wire.filter(), wire.columns(), wire.copies());
+    private Flow flow(Edge edge, Map<SplitJoin.Pairing, Map<Integer, Type>> shared) {
+        return switch (edge.input()) {
+            case Input.Unit _ -> new Flow(new Source.Unit(), edge.filter(), edge.columns(), edge.copies());
             case Input.Scan(StoreId store) -> {
-                Wire positional = wire.map(id -> id, each -> toPositions(each, store));
+                Edge positional = edge.map(id -> id, each -> toPositions(each, store));
                 yield new Flow(
                         new Source.Stored(store), positional.filter(), positional.columns(), positional.copies());
             }
             case Input.FedValues(StoreId store, int accumulator) -> {
                 int keyWidth = circuit.store(store).keyColumns().size();
-                Wire positional = wire.map(
+                Edge positional = edge.map(
                         id -> id,
                         each -> Expressions.remap(
                                 each, index -> Math.min(Port.at(index).column(), keyWidth)));
@@ -86,7 +86,7 @@ public final class Lowering {
                         positional.columns(),
                         positional.copies());
             }
-            case Input.Join join -> joined(SplitJoin.of(join, wire), shared);
+            case Input.Join join -> joined(SplitJoin.of(join, edge), shared);
         };
     }
 
@@ -100,7 +100,7 @@ public final class Lowering {
         Store store = circuit.store(id);
         List<Part> own = Part.of(store).stream().filter(parts::contains).toList();
         own.forEach(part ->
-                circuit.wiresInto(part).forEach(wire -> wire.input().stores().forEach(this::lower)));
+                circuit.edgesInto(part).forEach(edge -> edge.input().stores().forEach(this::lower)));
         if (store instanceof Store.Derived derived) {
             derived.forkOf().ifPresent(this::lower);
         }
@@ -113,8 +113,8 @@ public final class Lowering {
                         Stores.like(
                                 rows,
                                 id,
-                                circuit.wiresInto(Part.whole(id)).stream()
-                                        .map(wire -> feed(wire, List.of()))
+                                circuit.edgesInto(Part.whole(id)).stream()
+                                        .map(edge -> input(edge, List.of()))
                                         .toList(),
                                 rows.forkOf());
                 });
@@ -123,8 +123,8 @@ public final class Lowering {
     private Store groups(Store.Groups groups, List<Part> own) {
         var bundles = new ArrayList<Bundle>();
         for (Part part : own) {
-            for (Wire wire : circuit.wiresInto(part)) {
-                Wire keys = wire.withColumns(wire.columns().subList(0, groups.keyWidth()));
+            for (Edge edge : circuit.edgesInto(part)) {
+                Edge keys = edge.withColumns(edge.columns().subList(0, groups.keyWidth()));
                 Optional<Bundle> open = bundles.stream()
                         .filter(bundle -> bundle.keys.equals(keys) && !bundle.accumulators.contains(part.accumulator()))
                         .findFirst();
@@ -134,7 +134,7 @@ public final class Lowering {
                     bundles.add(bundle);
                 }
                 bundle.accumulators.add(part.accumulator());
-                bundle.values.add(wire.columns().getLast());
+                bundle.values.add(edge.columns().getLast());
             }
         }
         return new Store.Groups(
@@ -145,18 +145,18 @@ public final class Lowering {
                         .filter(each -> own.contains(new Part(groups.id(), each.id())))
                         .toList(),
                 bundles.stream()
-                        .map(bundle -> feed(
+                        .map(bundle -> input(
                                 bundle.keys.withColumns(List.copyOf(bundle.values)), List.copyOf(bundle.accumulators)))
                         .toList(),
                 groups.forkOf());
     }
 
-    private Feed feed(Wire wire, List<Integer> accumulators) {
-        Flow flow = flow(wire, sharedColumns);
-        OptionalInt fill = wire.fill()
+    private StoreInput input(Edge edge, List<Integer> accumulators) {
+        Flow flow = flow(edge, sharedColumns);
+        OptionalInt fill = edge.fill()
                 ? OptionalInt.of(fills.computeIfAbsent(flow.source(), _ -> numbers.getAsInt()))
                 : OptionalInt.empty();
-        return new Feed(flow, accumulators, fill);
+        return new StoreInput(flow, accumulators, fill);
     }
 
     private Flow joined(SplitJoin split, Map<SplitJoin.Pairing, Map<Integer, Type>> shared) {
@@ -167,14 +167,14 @@ public final class Lowering {
         var row = new ArrayList<Integer>();
         Source.Side left = side(join.left(), pairing.leftFilter(), Port.LEFT, passed, row);
         Source.Side right = side(join.right(), pairing.rightFilter(), Port.RIGHT, passed, row);
-        Wire above = split.above().map(id -> id, each -> Expressions.remap(each, row::indexOf));
+        Edge above = split.above().map(id -> id, each -> Expressions.remap(each, row::indexOf));
         var source = new Source.Joined(
                 join.kind(), join.keyWidth(), left, right, Expressions.remap(join.condition(), row::indexOf));
         return new Flow(source, above.filter(), above.columns(), above.copies());
     }
 
-    private static void collect(Wire wire, Map<Integer, Type> passed) {
-        wire.reads().forEach(column -> passed.putIfAbsent(column.index(), column.type()));
+    private static void collect(Edge edge, Map<Integer, Type> passed) {
+        edge.reads().forEach(column -> passed.putIfAbsent(column.index(), column.type()));
     }
 
     /** Adds the ports that the side passes on to {@code row}. */
@@ -202,7 +202,7 @@ public final class Lowering {
                 groups.keyWidth() + Part.of(groups).indexOf(Part.holding(groups, column));
             case Store.Ranking ranking
             when column == Port.EXTRA ->
-                ranking.feeds().getFirst().flow().columns().size();
+                ranking.inputs().getFirst().flow().columns().size();
             case Store _ -> column;
         };
     }

@@ -9,7 +9,7 @@ import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 
 /**
- * A column as a wire names it, packed into the index of an {@link Expression.Column}.
+ * A column as an edge names it, packed into the index of an {@link Expression.Column}.
  *
  * @param side {@link #LEFT}, which is also the side of a scan, or {@link #RIGHT}
  * @param column its position in the store, except that an accumulator's is the key's width plus its id

@@ -19,11 +19,11 @@ public final class RankLimits {
 
     private final Map<StoreId, Long> limits = new HashMap<>();
 
-    /** Makes room for the ranks that these wires pass. */
-    public void admit(List<Wire> readers) {
-        for (Wire wire : readers) {
-            if (wire.input() instanceof Input.Scan scan) {
-                long limit = Expressions.conjuncts(wire.filter()).stream()
+    /** Makes room for the ranks that these edges pass. */
+    public void admit(List<Edge> readers) {
+        for (Edge edge : readers) {
+            if (edge.input() instanceof Input.Scan scan) {
+                long limit = Expressions.conjuncts(edge.filter()).stream()
                         .mapToLong(RankLimits::bound)
                         .min()
                         .orElse(ALL);

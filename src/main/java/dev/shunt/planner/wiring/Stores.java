@@ -1,7 +1,7 @@
 package dev.shunt.planner.wiring;
 
 import dev.shunt.dataflow.Accumulator;
-import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.StoreInput;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import java.util.List;
@@ -12,26 +12,26 @@ import java.util.OptionalLong;
 public final class Stores {
     private Stores() {}
 
-    public static Store.Derived like(Store.Derived model, StoreId id, List<Feed> feeds, Optional<StoreId> forkOf) {
+    public static Store.Derived like(Store.Derived model, StoreId id, List<StoreInput> inputs, Optional<StoreId> forkOf) {
         return switch (model) {
             case Store.Groups groups ->
-                new Store.Groups(id, groups.keyWidth(), groups.partitionWidth(), groups.accumulators(), feeds, forkOf);
-            case Store.Index index -> new Store.Index(id, index.keyWidth(), index.partitionWidth(), feeds, forkOf);
+                new Store.Groups(id, groups.keyWidth(), groups.partitionWidth(), groups.accumulators(), inputs, forkOf);
+            case Store.Index index -> new Store.Index(id, index.keyWidth(), index.partitionWidth(), inputs, forkOf);
             case Store.Ranking ranking ->
                 new Store.Ranking(
-                        id, ranking.keyWidth(), ranking.kind(), ranking.order(), ranking.limit(), feeds, forkOf);
-            case Store.Check _ -> new Store.Check(id, feeds, forkOf);
+                        id, ranking.keyWidth(), ranking.kind(), ranking.order(), ranking.limit(), inputs, forkOf);
+            case Store.Check _ -> new Store.Check(id, inputs, forkOf);
         };
     }
 
     public static Store.Groups withAccumulators(Store.Groups model, List<Accumulator> accumulators) {
         return new Store.Groups(
-                model.id(), model.keyWidth(), model.partitionWidth(), accumulators, model.feeds(), model.forkOf());
+                model.id(), model.keyWidth(), model.partitionWidth(), accumulators, model.inputs(), model.forkOf());
     }
 
     static Store.Ranking withLimit(Store.Ranking model, OptionalLong limit) {
         return new Store.Ranking(
-                model.id(), model.keyWidth(), model.kind(), model.order(), limit, model.feeds(), model.forkOf());
+                model.id(), model.keyWidth(), model.kind(), model.order(), limit, model.inputs(), model.forkOf());
     }
 
     /** Whether one could be a fork of the other. */

@@ -21,19 +21,19 @@ public record Uniqueness(Circuit circuit) {
             case Store.Table table -> columns.containsAll(table.keyColumns());
             case Store.Groups groups -> columns.containsAll(groups.keyColumns());
             case Store.Index _ -> {
-                List<Wire> wires = circuit.wiresInto(Part.whole(id));
-                yield wires.size() == 1 && holds(wires.getFirst(), columns);
+                List<Edge> edges = circuit.edgesInto(Part.whole(id));
+                yield edges.size() == 1 && holds(edges.getFirst(), columns);
             }
             case Store.Ranking _, Store.Check _ -> false;
         };
     }
 
-    private boolean holds(Wire wire, Set<Integer> columns) {
-        if (!wire.copies().equals(Expression.ONE)) {
+    private boolean holds(Edge edge, Set<Integer> columns) {
+        if (!edge.copies().equals(Expression.ONE)) {
             return false;
         }
-        Set<Integer> left = passed(wire, columns, Port.LEFT);
-        return switch (wire.input()) {
+        Set<Integer> left = passed(edge, columns, Port.LEFT);
+        return switch (edge.input()) {
             case Input.Unit _ -> true;
             case Input.Scan scan -> holds(scan.store(), left);
             case Input.FedValues _ -> false;
@@ -42,7 +42,7 @@ public record Uniqueness(Circuit circuit) {
                     case SEMI, ANTI -> holds(join.left(), left);
                     case LEFT -> findsOne(join) && holds(join.left(), left);
                     case INNER -> {
-                        Set<Integer> right = passed(wire, columns, Port.RIGHT);
+                        Set<Integer> right = passed(edge, columns, Port.RIGHT);
                         yield holdsFromLeft(join, left, right) || holdsFromLeft(join.mirrored(), right, left);
                     }
                     case FULL -> false;
@@ -60,10 +60,10 @@ public record Uniqueness(Circuit circuit) {
         return findsOne(join) && holds(join.left(), known);
     }
 
-    /** The columns of one side that the wire gives unchanged in the given positions. */
-    private static Set<Integer> passed(Wire wire, Set<Integer> positions, int side) {
+    /** The columns of one side that the edge gives unchanged in the given positions. */
+    private static Set<Integer> passed(Edge edge, Set<Integer> positions, int side) {
         return positions.stream()
-                .map(wire.columns()::get)
+                .map(edge.columns()::get)
                 .filter(Expression.Column.class::isInstance)
                 .map(column -> Port.at(((Expression.Column) column).index()))
                 .filter(port -> port.side() == side)

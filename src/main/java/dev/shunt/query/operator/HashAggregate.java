@@ -32,7 +32,7 @@ public final class HashAggregate implements RowCursor {
 
     @Override
     public Object[] next() {
-        Cancellation.check();
+        Interrupts.check();
         if (finished == null) {
             finished = gather();
         }

@@ -105,7 +105,7 @@ public final class HashJoin implements RowCursor {
             hashSmallerInput();
         }
         while (leftovers == null) {
-            Cancellation.check();
+            Interrupts.check();
             Object[] result = candidates.hasNext() ? tryMatch(candidates.next()) : advanceStream();
             if (result != null) {
                 return result;

@@ -12,7 +12,7 @@ import java.util.Map;
  * comes with all its rows on the left.
  */
 public final class HashSetOperation implements RowCursor {
-    private static final class Tally {
+    private static final class Partial {
         long unusedOnRight;
         boolean seenOnLeft;
     }
@@ -21,7 +21,7 @@ public final class HashSetOperation implements RowCursor {
     private final RowCursor left;
     private final RowCursor right;
     private final MemoryAllowance.Account memory;
-    private final Map<List<Object>, Tally> tallies = new HashMap<>();
+    private final Map<List<Object>, Partial> partials = new HashMap<>();
     private boolean counted;
 
     public HashSetOperation(
@@ -37,7 +37,7 @@ public final class HashSetOperation implements RowCursor {
         if (!counted) {
             counted = true;
             for (Object[] row = right.next(); row != null; row = right.next()) {
-                tallyOf(row).unusedOnRight++;
+                partialOf(row).unusedOnRight++;
             }
         }
         for (Object[] row = left.next(); row != null; row = left.next()) {
@@ -57,20 +57,20 @@ public final class HashSetOperation implements RowCursor {
 
     private boolean passes(Object[] row) {
         boolean intersect = operation.operator() == SetOperator.INTERSECT;
-        Tally tally = intersect || operation.all() ? tallies.get(RowFunction.keyOf(row)) : tallyOf(row);
-        if (tally == null) {
+        Partial partial = intersect || operation.all() ? partials.get(RowFunction.keyOf(row)) : partialOf(row);
+        if (partial == null) {
             return !intersect;
         }
-        boolean repeated = tally.seenOnLeft && !operation.all();
-        tally.seenOnLeft = true;
-        boolean matched = tally.unusedOnRight-- > 0;
+        boolean repeated = partial.seenOnLeft && !operation.all();
+        partial.seenOnLeft = true;
+        boolean matched = partial.unusedOnRight-- > 0;
         return !repeated && matched == intersect;
     }
 
-    private Tally tallyOf(Object[] row) {
-        return tallies.computeIfAbsent(RowFunction.keyOf(row), _ -> {
+    private Partial partialOf(Object[] row) {
+        return partials.computeIfAbsent(RowFunction.keyOf(row), _ -> {
             memory.hold(row);
-            return new Tally();
+            return new Partial();
         });
     }
 }

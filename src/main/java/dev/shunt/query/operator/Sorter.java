@@ -39,7 +39,7 @@ public final class Sorter implements RowCursor {
     }
 
     Keyed nextKeyed() {
-        Cancellation.check();
+        Interrupts.check();
         if (sorted == null) {
             sorted = sort().iterator();
         }
@@ -88,7 +88,7 @@ public final class Sorter implements RowCursor {
 
     private void keepBest(List<Keyed> rows) {
         rows.sort((first, second) -> {
-            Cancellation.check();
+            Interrupts.check();
             return compare(first, second, order.size());
         });
         while (rows.size() > wanted) {

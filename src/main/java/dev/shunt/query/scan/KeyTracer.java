@@ -1,7 +1,7 @@
 package dev.shunt.query.scan;
 
 import dev.shunt.database.Snapshot;
-import dev.shunt.dataflow.Feed;
+import dev.shunt.dataflow.StoreInput;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
@@ -22,7 +22,7 @@ import java.util.Set;
  * Finds where a flow's rows are, also when the filter names a key that the flow's own store is not spread by.
  *
  * <p>A join is spread by its join key, so a lookup of an order in {@code orders JOIN customers} would ask every shard.
- * But an index holds exactly what its feeds give at the same point. So the lookup is passed upstream until it meets a
+ * But an index holds exactly what its inputs give at the same point. So the lookup is passed upstream until it meets a
  * store with that key, and the rows found there name the join key. That costs one shard for each join, and no state.
  */
 final class KeyTracer {
@@ -89,8 +89,8 @@ final class KeyTracer {
             return Optional.empty();
         }
         var keys = new LinkedHashSet<List<Object>>();
-        for (Feed feed : index.feeds()) {
-            Flow fed = feed.flow();
+        for (StoreInput input : index.inputs()) {
+            Flow fed = input.flow();
             Expression filter =
                     Expressions.and(List.of(fed.filter(), Expressions.substitute(condition, fed.columns())));
             var keysOnly = new Flow(fed.source(), filter, fed.columns().subList(0, keyWidth), Expression.ONE);

@@ -7,7 +7,7 @@ import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
-import dev.shunt.query.operator.Cancellation;
+import dev.shunt.query.operator.Interrupts;
 import dev.shunt.value.ChainedCursor;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
@@ -75,7 +75,7 @@ public final class ShardRead implements RowCursor {
 
     @Override
     public Object[] next() {
-        Cancellation.check();
+        Interrupts.check();
         if (rows == null) {
             List<Request> requests = flows.stream()
                     .flatMap(flow -> prefixes(flow).stream().map(prefix -> new Request(flow, prefix)))

@@ -1,6 +1,6 @@
 package dev.shunt.query.spill;
 
-import dev.shunt.query.operator.Cancellation;
+import dev.shunt.query.operator.Interrupts;
 import dev.shunt.query.operator.Cursors;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
@@ -115,7 +115,7 @@ final class Partitions implements AutoCloseable {
 
     /** Cancelling a query interrupts its thread, which closes the file. */
     private static SqlException failed(IOException cause) {
-        Cancellation.check();
+        Interrupts.check();
         return new SqlException(SqlState.DISK_FULL, "rows could not be set aside on this node's disk: " + cause);
     }
 }

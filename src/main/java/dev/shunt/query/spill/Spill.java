@@ -9,7 +9,7 @@ import java.util.List;
  * @param heldRows how many rows or keys one operator may hold
  */
 public record Spill(SpillSpace space, int heldRows) {
-    public RowCursor run(Keyed operator, List<RowCursor> inputs) {
+    public RowCursor run(KeyedOperator operator, List<RowCursor> inputs) {
         return new SpillingCursor(this, operator, inputs, 0);
     }
 }

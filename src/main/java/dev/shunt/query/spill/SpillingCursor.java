@@ -4,7 +4,7 @@ import dev.shunt.expression.Calls;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Function;
-import dev.shunt.query.operator.Cancellation;
+import dev.shunt.query.operator.Interrupts;
 import dev.shunt.query.operator.Cursors;
 import dev.shunt.value.ChainedCursor;
 import dev.shunt.value.RowCursor;
@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 /** Runs an operator over the rows that it may hold, and then over each part of the others, which may be split again. */
 final class SpillingCursor implements RowCursor {
     private final Spill spill;
-    private final Keyed keyed;
+    private final KeyedOperator keyed;
     private final List<RowCursor> inputs;
     private final int depth;
     private final List<Evaluator> hashes;
@@ -30,7 +30,7 @@ final class SpillingCursor implements RowCursor {
     private long rowsRead;
     private RowCursor result;
 
-    SpillingCursor(Spill spill, Keyed keyed, List<RowCursor> inputs, int depth) {
+    SpillingCursor(Spill spill, KeyedOperator keyed, List<RowCursor> inputs, int depth) {
         this.spill = spill;
         this.keyed = keyed;
         this.inputs = inputs;
@@ -122,13 +122,13 @@ final class SpillingCursor implements RowCursor {
             return Cursors.values(List.of());
         }
         List<RowCursor> parts = eachInput(input -> setAside.get(input).read(part));
-        return keyed.holds() == Keyed.Holds.ROWS && rows >= rowsRead - rowsRead / Partitions.COUNT
+        return keyed.holds() == KeyedOperator.Holds.ROWS && rows >= rowsRead - rowsRead / Partitions.COUNT
                 ? keyed.operator().apply(parts)
                 : new SpillingCursor(spill, keyed, parts, depth + 1);
     }
 
     private Object[] read(int input) {
-        Cancellation.check();
+        Interrupts.check();
         Object[] row = inputs.get(input).next();
         rowsRead += row == null ? 0 : 1;
         return row;

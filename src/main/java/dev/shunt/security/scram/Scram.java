@@ -24,11 +24,11 @@ public final class Scram {
     private static final Pattern CLIENT_FIRST = Pattern.compile("([^,]*,,)(n=[^,]*,r=([^,]+).*)");
     private static final Pattern CLIENT_FINAL = Pattern.compile("(.*),p=([A-Za-z0-9+/]{43}=)");
 
-    private final Verifier verifier;
+    private final ScramVerifier verifier;
     private final Optional<byte[]> certificateHash;
 
     /** {@code certificateHash} is RFC 5929's tls-server-end-point, if the connection is encrypted. */
-    public Scram(Verifier verifier, Optional<byte[]> certificateHash) {
+    public Scram(ScramVerifier verifier, Optional<byte[]> certificateHash) {
         this.verifier = verifier;
         this.certificateHash = certificateHash;
     }

@@ -1,6 +1,6 @@
 package dev.shunt.security.tls;
 
-import dev.shunt.security.scram.Verifier;
+import dev.shunt.security.scram.ScramVerifier;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -28,7 +28,7 @@ public final class Credentials {
     private final List<X509Certificate> authorities;
     private final List<X509Certificate> chain;
     private final PrivateKey key;
-    private final Verifier firstPassword;
+    private final ScramVerifier firstPassword;
     private final SSLContext serverContext;
     private final byte[] certificateHash;
 
@@ -36,7 +36,7 @@ public final class Credentials {
         authorities = PemFiles.readCertificates(folder.resolve(AUTHORITIES));
         chain = PemFiles.readCertificates(folder.resolve(CERTIFICATE));
         key = PemFiles.readKey(folder.resolve(KEY), chain.getFirst());
-        firstPassword = Verifier.of(PemFiles.readSecret(folder.resolve(FIRST_PASSWORD)));
+        firstPassword = ScramVerifier.of(PemFiles.readSecret(folder.resolve(FIRST_PASSWORD)));
         requireSignedAndCurrent(chain, authorities);
         serverContext = contextOf(key, chain);
         certificateHash = hashOf(chain.getFirst());
@@ -69,7 +69,7 @@ public final class Credentials {
     }
 
     /** The founder's, until it is changed with ALTER USER. */
-    public Verifier firstPassword() {
+    public ScramVerifier firstPassword() {
         return firstPassword;
     }
 

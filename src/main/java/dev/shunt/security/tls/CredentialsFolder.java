@@ -1,6 +1,6 @@
 package dev.shunt.security.tls;
 
-import dev.shunt.security.scram.Verifier;
+import dev.shunt.security.scram.ScramVerifier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,7 +70,7 @@ public record CredentialsFolder(Path path) {
                 PemFiles.writeSecret(passwordFile(), Base64.getUrlEncoder().encodeToString(random));
             }
             PemFiles.writeSecret(
-                    file, Verifier.of(PemFiles.readSecret(passwordFile())).text());
+                    file, ScramVerifier.of(PemFiles.readSecret(passwordFile())).text());
         }
         return PemFiles.readSecret(file);
     }

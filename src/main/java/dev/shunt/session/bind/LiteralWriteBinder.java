@@ -35,12 +35,12 @@ import java.util.stream.IntStream;
  */
 final class LiteralWriteBinder {
     private final Lexer lexer;
-    private final Operands operands;
+    private final LiteralOperands operands;
     private final TableDefinition table;
 
     private LiteralWriteBinder(Lexer lexer, Schema schema, List<Type> parameterTypes) {
         this.lexer = lexer;
-        this.operands = new Operands(lexer, parameterTypes);
+        this.operands = new LiteralOperands(lexer, parameterTypes);
         this.table = schema.table(lexer.tableName()).orElseThrow(lexer::unexpected);
     }
 

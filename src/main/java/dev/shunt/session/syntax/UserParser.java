@@ -2,7 +2,7 @@ package dev.shunt.session.syntax;
 
 import dev.shunt.security.Role;
 import dev.shunt.security.UserChange;
-import dev.shunt.security.scram.Verifier;
+import dev.shunt.security.scram.ScramVerifier;
 import dev.shunt.value.SqlState;
 import java.util.Optional;
 
@@ -10,7 +10,7 @@ import java.util.Optional;
 final class UserParser {
     private final Lexer lexer;
     private Optional<Role> role = Optional.empty();
-    private Optional<Verifier> verifier = Optional.empty();
+    private Optional<ScramVerifier> verifier = Optional.empty();
 
     UserParser(Lexer lexer) {
         this.lexer = lexer;
@@ -47,7 +47,7 @@ final class UserParser {
         lexer.accept("encrypted");
         lexer.accept("in");
         if (verifier.isEmpty() && lexer.accept("password") && lexer.atString()) {
-            verifier = Optional.of(Verifier.of(lexer.take()));
+            verifier = Optional.of(ScramVerifier.of(lexer.take()));
         } else if (role.isEmpty() && lexer.accept("role")) {
             role = Optional.of(Role.named(lexer.name())
                     .orElseThrow(() ->

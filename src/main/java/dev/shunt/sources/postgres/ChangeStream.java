@@ -119,9 +119,9 @@ final class ChangeStream {
                 changes.heardOf(stream.getLastReceiveLSN().asLong());
                 return false;
             }
-            Message message = Message.decode(bytes);
+            PgOutputMessage message = PgOutputMessage.decode(bytes);
             changes.apply(message);
-            if (message instanceof Message.Truncate(List<Long> oids)) {
+            if (message instanceof PgOutputMessage.Truncate(List<Long> oids)) {
                 position = gaps.truncated(position, oids, changes.transaction());
             }
             return true;

@@ -56,31 +56,31 @@ final class Changes {
         }
     }
 
-    void apply(Message message) {
+    void apply(PgOutputMessage message) {
         switch (message) {
-            case Message.Begin(long lsn, long id) -> {
+            case PgOutputMessage.Begin(long lsn, long id) -> {
                 transaction = id;
                 commitLsn = lsn;
                 changeNumber = 0;
                 inTransaction = true;
             }
-            case Message.Commit(long endLsn) -> {
+            case PgOutputMessage.Commit(long endLsn) -> {
                 sink.endTransaction();
                 inTransaction = false;
                 heardOf(endLsn);
             }
-            case Message.Relation relation ->
+            case PgOutputMessage.Relation relation ->
                 origins.stream()
                         .filter(origin -> origin.oid() == relation.oid())
                         .forEach(origin -> tables.put(relation.oid(), match(origin.target(), relation.columns())));
-            case Message.Insert(long oid, Tuple row) ->
+            case PgOutputMessage.Insert(long oid, Tuple row) ->
                 change(oid, "insert", row, table -> sink.add(table.target.upsert(table.layout.row(row))));
-            case Message.Update update -> change(update.oid(), "update", update.row(), table -> update(table, update));
-            case Message.Delete(long oid, Tuple old) ->
+            case PgOutputMessage.Update update -> change(update.oid(), "update", update.row(), table -> update(table, update));
+            case PgOutputMessage.Delete(long oid, Tuple old) ->
                 change(oid, "delete", old, table -> sink.add(table.target.delete(table.layout.key(old))));
-            case Message.Truncate(List<Long> oids) ->
+            case PgOutputMessage.Truncate(List<Long> oids) ->
                 oids.forEach(oid -> followed(oid).ifPresent(table -> sink.truncate(table.target)));
-            case Message.Aside _ -> {}
+            case PgOutputMessage.Aside _ -> {}
         }
     }
 
@@ -113,7 +113,7 @@ final class Changes {
         });
     }
 
-    private void update(Table table, Message.Update update) {
+    private void update(Table table, PgOutputMessage.Update update) {
         Tuple row = update.old().map(update.row()::completedFrom).orElse(update.row());
         Object[] oldKey = table.layout.key(update.old().orElse(row));
         RowChange arrival = table.target.upsert(table.layout.row(row, () -> sink.current(table.target, oldKey)));

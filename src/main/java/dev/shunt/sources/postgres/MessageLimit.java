@@ -1,6 +1,6 @@
 package dev.shunt.sources.postgres;
 
-import dev.shunt.admin.Units;
+import dev.shunt.change.Units;
 import dev.shunt.sources.sink.Halt;
 import java.io.FilterInputStream;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package dev.shunt.sources.sink;
 
 import dev.shunt.admin.Json;
-import dev.shunt.database.Bookmark;
+import dev.shunt.database.SourceOffset;
 import dev.shunt.database.Database;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.Write;
@@ -18,11 +18,11 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
- * The sources' records, each a bookmark under the source's name. Reads are of this node's ledger and may be stale,
+ * The sources' records, each a source offset under the source's name. Reads are of this node's ledger and may be stale,
  * which is harmless: a write that follows a stale read is refused.
  */
 public final class Register {
-    /** A forgotten source leaves an empty bookmark, so that its versions are never used twice. */
+    /** A forgotten source leaves an empty source offset, so that its versions are never used twice. */
     public record Entry(String name, long version, Optional<SourceRecord> record) {
         Entry next(Optional<SourceRecord> changed) {
             return new Entry(name, version + 1, changed);
@@ -30,32 +30,32 @@ public final class Register {
     }
 
     private final Database database;
-    private final Supplier<List<Bookmark>> bookmarks;
+    private final Supplier<List<SourceOffset>> sourceOffsets;
     /** Fair, or a command would seldom get in between a busy reader's commits. */
     private final Map<String, ReentrantLock> turns = new ConcurrentHashMap<>();
 
-    public Register(Database database, Supplier<List<Bookmark>> bookmarks) {
+    public Register(Database database, Supplier<List<SourceOffset>> sourceOffsets) {
         this.database = database;
-        this.bookmarks = bookmarks;
+        this.sourceOffsets = sourceOffsets;
     }
 
     public List<String> names() {
-        return bookmarks.get().stream()
-                .filter(bookmark -> !bookmark.text().isEmpty())
-                .map(Bookmark::name)
+        return sourceOffsets.get().stream()
+                .filter(sourceOffset -> !sourceOffset.text().isEmpty())
+                .map(SourceOffset::name)
                 .toList();
     }
 
     public long version(String name) {
-        return bookmark(name).version();
+        return sourceOffset(name).version();
     }
 
     public Entry read(String name) {
-        Bookmark bookmark = bookmark(name);
+        SourceOffset sourceOffset = sourceOffset(name);
         return new Entry(
                 name,
-                bookmark.version(),
-                Optional.of(bookmark.text())
+                sourceOffset.version(),
+                Optional.of(sourceOffset.text())
                         .filter(text -> !text.isEmpty())
                         .map(text -> Json.read(text, SourceRecord.class)));
     }
@@ -74,17 +74,17 @@ public final class Register {
 
     /** False, with nothing written, if the entry is not the next one or a table has been redefined. */
     boolean write(Entry entry, List<Catalog.Writable> tables, List<RowChange> changes) {
-        var bookmark = new Bookmark(
+        var sourceOffset = new SourceOffset(
                 entry.name, entry.version, entry.record.map(Json::write).orElse(""));
-        var write = new Write(tables, changes, List.of(), Optional.of(bookmark));
+        var write = new Write(tables, changes, List.of(), Optional.of(sourceOffset));
         return inTurn(entry.name, () -> database.commit(write)) instanceof Outcome.Committed;
     }
 
-    private Bookmark bookmark(String name) {
-        return bookmarks.get().stream()
-                .filter(bookmark -> bookmark.name().equals(name))
+    private SourceOffset sourceOffset(String name) {
+        return sourceOffsets.get().stream()
+                .filter(sourceOffset -> sourceOffset.name().equals(name))
                 .findFirst()
-                .orElseGet(() -> new Bookmark(name, 0, ""));
+                .orElseGet(() -> new SourceOffset(name, 0, ""));
     }
 
     private <T> T inTurn(String name, Supplier<T> action) {

@@ -26,7 +26,7 @@ public final class Sink implements AutoCloseable {
     private final Map<String, Target> targets = new LinkedHashMap<>();
     private final Optional<Rejects> rejects;
     private Register.Entry entry;
-    private Batch batch;
+    private PendingChanges batch;
     /** The tables as of the last commit, or null until they are needed. */
     private Snapshot committed;
 
@@ -35,7 +35,7 @@ public final class Sink implements AutoCloseable {
         this.register = register;
         this.entry = entry;
         this.observer = observer;
-        batch = new Batch(database.maxWriteBytes());
+        batch = new PendingChanges(database.maxWriteBytes());
         try (Snapshot snapshot = database.snapshot(CommitPoint.START)) {
             catalog = snapshot.catalog();
         }
@@ -160,7 +160,7 @@ public final class Sink implements AutoCloseable {
                                 batch.wholeRejects(),
                                 targets.values()),
                 changes);
-        batch = new Batch(database.maxWriteBytes());
+        batch = new PendingChanges(database.maxWriteBytes());
         close();
     }
 

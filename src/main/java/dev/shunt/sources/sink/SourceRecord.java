@@ -10,7 +10,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
- * All that the log knows of a source. The declaration shares a bookmark with the position, so changing it fences a
+ * All that the log knows of a source. The declaration shares a source offset with the position, so changing it fences a
  * reader that still works from the old one.
  *
  * @param revision counts the commands that have changed it

@@ -12,7 +12,7 @@ import dev.shunt.value.Type;
 import java.util.List;
 import java.util.Map;
 
-/** A value that needs an operator of its own. Its expressions are over the columns of its {@link Block}. */
+/** A value that needs an operator of its own. Its expressions are over the columns of its {@link SelectScope}. */
 sealed interface Deferred {
     Type type();
 

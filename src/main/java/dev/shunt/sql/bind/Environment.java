@@ -5,12 +5,12 @@ import java.util.Map;
 import java.util.Optional;
 
 /** What a query can name besides its own FROM clause. */
-public record Environment(Binding binding, Optional<Block> enclosing, Map<String, BoundQuery> commonTables) {
+public record Environment(Binding binding, Optional<SelectScope> enclosing, Map<String, BoundQuery> commonTables) {
     public static Environment of(Binding binding) {
         return new Environment(binding, Optional.empty(), Map.of());
     }
 
-    Environment within(Block block) {
+    Environment within(SelectScope block) {
         return new Environment(binding, Optional.of(block), commonTables);
     }
 

@@ -23,11 +23,11 @@ public final class FromBinder {
         this.environment = environment;
     }
 
-    public Source bind(List<From> items) {
+    public FromClause bind(List<From> items) {
         if (items.isEmpty()) {
-            return Source.NONE;
+            return FromClause.NONE;
         }
-        Source source = bind(items.getFirst(), environment);
+        FromClause source = bind(items.getFirst(), environment);
         for (From item : items.subList(1, items.size())) {
             source = join(source, new From.Join(0, From.Side.NEITHER, items.getFirst(), item, CROSS), environment);
         }
@@ -40,7 +40,7 @@ public final class FromBinder {
     }
 
     /** {@code lateral} also sees the items to the left. */
-    private Source bind(From item, Environment lateral) {
+    private FromClause bind(From item, Environment lateral) {
         return switch (item) {
             case From.Table table -> table(table);
             case From.Derived derived ->
@@ -50,7 +50,7 @@ public final class FromBinder {
                         List.of());
             case From.Join join -> join(bind(join.left(), lateral), join, lateral);
             case From.AliasedJoin(From join, From.Alias alias) -> {
-                Source inner = bind(join, lateral);
+                FromClause inner = bind(join, lateral);
                 List<Entry> entries = inner.names().columns();
                 var columns = new Relation.Project(
                         inner.relation(), entries.stream().map(Entry::value).toList());
@@ -60,13 +60,13 @@ public final class FromBinder {
         };
     }
 
-    private Source join(Source left, From.Join join, Environment lateral) {
-        var leftScope = new Block(lateral, left);
-        Source right = bind(join.right(), leftScope.forSubqueries());
+    private FromClause join(FromClause left, From.Join join, Environment lateral) {
+        var leftScope = new SelectScope(lateral, left);
+        FromClause right = bind(join.right(), leftScope.forSubqueries());
         return new JoinBinder(environment, join, left, right).bind(leftScope.meanings(right.relation()));
     }
 
-    private Source table(From.Table table) {
+    private FromClause table(From.Table table) {
         Name name = table.name();
         From.Alias alias = table.alias().orElse(new From.Alias(name, List.of()));
         if (!table.qualified() && environment.commonTables().containsKey(name.text())) {
@@ -82,10 +82,10 @@ public final class FromBinder {
         return aliased(new BoundQuery(name.offset(), scan, names), alias, key);
     }
 
-    private static Source aliased(BoundQuery query, From.Alias alias, List<Integer> key) {
+    private static FromClause aliased(BoundQuery query, From.Alias alias, List<Integer> key) {
         List<Expression> columns = Relations.columns(query.relation());
         List<Entry> entries = Namespace.entries(query.renamed(alias.columns()).names(), columns);
-        return new Source(
+        return new FromClause(
                 query.relation(),
                 Namespace.of(
                         alias.name(), entries, key.stream().map(columns::get).toList()));

@@ -11,16 +11,16 @@ import java.util.Set;
 
 /** Checks that what is used after GROUP BY has one value in each group. */
 final class Grouping {
-    private final Block block;
+    private final SelectScope block;
     private final Set<Expression> keys;
 
-    private Grouping(Block block, List<Expression> declared) {
+    private Grouping(SelectScope block, List<Expression> declared) {
         this.block = block;
         this.keys = new LinkedHashSet<>(declared);
     }
 
     /** The declared keys, then the used columns that a primary key among them determines. */
-    static List<Expression> keys(Block block, List<Expression> declared, List<Expression> used) {
+    static List<Expression> keys(SelectScope block, List<Expression> declared, List<Expression> used) {
         var grouping = new Grouping(block, declared);
         used.forEach(grouping::require);
         return List.copyOf(grouping.keys);

@@ -11,7 +11,7 @@ import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.Query;
 import dev.shunt.sql.syntax.SourceError;
-import dev.shunt.sql.syntax.Term;
+import dev.shunt.sql.syntax.Expr;
 import dev.shunt.sql.syntax.Window;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Timestamp;
@@ -24,17 +24,17 @@ import java.util.Optional;
 
 /** Binds calls of scalar, aggregate and window functions. */
 final class InvocationBinder {
-    private final Block block;
+    private final SelectScope block;
     private final Binding binding;
     private final TermBinder terms;
 
-    InvocationBinder(Block block, TermBinder terms) {
+    InvocationBinder(SelectScope block, TermBinder terms) {
         this.block = block;
         this.binding = block.binding();
         this.terms = terms;
     }
 
-    Expression bind(Term.Invocation call) {
+    Expression bind(Expr.Invocation call) {
         String name = call.name();
         if (FunctionNames.UNSUPPORTED_AGGREGATES.contains(name)) {
             throw SourceError.unsupported(call.offset(), "the aggregate function " + name + "()");
@@ -59,7 +59,7 @@ final class InvocationBinder {
         return result;
     }
 
-    private Expression scalar(Term.Invocation call) {
+    private Expression scalar(Expr.Invocation call) {
         String name = call.name();
         boolean clock = FunctionNames.CLOCKS.contains(name) && call.arguments().isEmpty();
         boolean varies = FunctionNames.VARYING.contains(name)
@@ -78,7 +78,7 @@ final class InvocationBinder {
         return binding.typed(call.offset(), () -> Calls.function(name, arguments));
     }
 
-    private Deferred rank(Term.Invocation call) {
+    private Deferred rank(Expr.Invocation call) {
         if (call.window().isEmpty()
                 || !call.arguments().isEmpty()
                 || call.distinct()
@@ -99,7 +99,7 @@ final class InvocationBinder {
         return new Deferred.Rank(kind, partition(window), order);
     }
 
-    private Deferred aggregate(AggregateCall.Kind kind, Term.Invocation call) {
+    private Deferred aggregate(AggregateCall.Kind kind, Expr.Invocation call) {
         if (call.window().isEmpty()) {
             AggregateCall bound = aggregateCall(kind, call, Clause.AGGREGATE);
             List<Expression> operands = Relations.operands(bound).toList();
@@ -120,15 +120,15 @@ final class InvocationBinder {
         return new Deferred.Total(aggregateCall(kind, call, Clause.WINDOW), partition(window));
     }
 
-    private AggregateCall aggregateCall(AggregateCall.Kind kind, Term.Invocation call, Clause clause) {
+    private AggregateCall aggregateCall(AggregateCall.Kind kind, Expr.Invocation call, Clause clause) {
         if (call.arguments().size() != 1) {
             throw new SourceError(
                     call.offset(), SqlState.UNDEFINED_FUNCTION, call.name() + "() takes exactly one argument");
         }
-        Term term = call.arguments().getFirst();
+        Expr term = call.arguments().getFirst();
         boolean countsRows = kind == AggregateCall.Kind.COUNT
                 && !call.distinct()
-                && term instanceof Term.Star star
+                && term instanceof Expr.Star star
                 && star.table().isEmpty();
         Expression given = countsRows ? Expression.ONE : terms.bind(term, clause);
         Expression argument = given.type().equals(Type.UNKNOWN)

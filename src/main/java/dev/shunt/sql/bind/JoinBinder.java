@@ -9,7 +9,7 @@ import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.sql.bind.Namespace.Entry;
 import dev.shunt.sql.decorrelate.Relations;
-import dev.shunt.sql.decorrelate.Rows;
+import dev.shunt.sql.decorrelate.RelationBuilder;
 import dev.shunt.sql.decorrelate.Subquery;
 import dev.shunt.sql.syntax.From;
 import dev.shunt.sql.syntax.From.Side;
@@ -40,7 +40,7 @@ final class JoinBinder {
 
     private final Namespace right;
 
-    JoinBinder(Environment environment, From.Join join, Source left, Source right) {
+    JoinBinder(Environment environment, From.Join join, FromClause left, FromClause right) {
         boolean exchanged = join.preserved() == Side.RIGHT;
         this.environment = environment;
         this.join = join;
@@ -51,7 +51,7 @@ final class JoinBinder {
     }
 
     /** {@code lateral} holds the right side's references to the left. */
-    Source bind(Map<Parameter, Expression> lateral) {
+    FromClause bind(Map<Parameter, Expression> lateral) {
         if (!lateral.isEmpty() && (join.preserved() == Side.RIGHT || join.preserved() == Side.BOTH)) {
             throw new SourceError(
                     join.offset(),
@@ -65,27 +65,27 @@ final class JoinBinder {
         };
     }
 
-    private Source on(From.On on, Map<Parameter, Expression> lateral) {
+    private FromClause on(From.On on, Map<Parameter, Expression> lateral) {
         Namespace names = left.plus(right);
-        var block = new Block(environment, new Source(joined(Expression.TRUE, lateral), names));
+        var block = new SelectScope(environment, new FromClause(joined(Expression.TRUE, lateral), names));
         Expression condition = new TermBinder(block).condition(Optional.of(on.condition()), Clause.JOIN);
         if (block.deferred().isEmpty()) {
-            return new Source(joined(condition, lateral), names);
+            return new FromClause(joined(condition, lateral), names);
         }
         if (kind() == JoinKind.INNER) {
             var pipeline = new Pipeline(block);
             pipeline.keep(condition);
-            return new Source(
+            return new FromClause(
                     Relations.firstColumns(pipeline.relation(), block.source().width()), names);
         }
         if (!lateral.isEmpty()) {
             throw SourceError.unsupported(join.offset(), "a subquery in the condition of a LEFT JOIN LATERAL");
         }
-        return new Source(outerJoinWithSubqueries(block, condition), names);
+        return new FromClause(outerJoinWithSubqueries(block, condition), names);
     }
 
     /** Each subquery becomes a column of the one side that it depends on. */
-    private Relation outerJoinWithSubqueries(Block block, Expression condition) {
+    private Relation outerJoinWithSubqueries(SelectScope block, Expression condition) {
         int boundary = Relations.width(first);
         var firstSide = new Pipeline(block, first, 0);
         var secondSide = new Pipeline(block, second, boundary);
@@ -102,7 +102,7 @@ final class JoinBinder {
                 Lists.concatenate(Relations.columns(first), Relations.shift(Relations.columns(second), grown)));
     }
 
-    private static boolean needsSecond(Block block, Expression leaf, int boundary) {
+    private static boolean needsSecond(SelectScope block, Expression leaf, int boundary) {
         BitSet used = sourceColumns(block, leaf);
         if (used.length() > boundary && used.nextSetBit(0) < boundary) {
             throw SourceError.unsupported(
@@ -111,7 +111,7 @@ final class JoinBinder {
         return used.length() > boundary;
     }
 
-    private static BitSet sourceColumns(Block block, Expression expression) {
+    private static BitSet sourceColumns(SelectScope block, Expression expression) {
         var used = new BitSet();
         Relations.leaves(expression)
                 .forEach(leaf -> block.deferred(leaf)
@@ -130,7 +130,7 @@ final class JoinBinder {
     }
 
     /** Each pair of matched columns becomes one, and these come first in {@code *}. */
-    private Source using(List<Name> names, Map<Parameter, Expression> lateral) {
+    private FromClause using(List<Name> names, Map<Parameter, Expression> lateral) {
         var columns = new ArrayList<Entry>();
         var equalities = new ArrayList<Expression>();
         var merged = new HashSet<String>();
@@ -148,7 +148,7 @@ final class JoinBinder {
         }
         Namespace both = left.plus(right);
         both.columns().stream().filter(entry -> !merged.contains(entry.name())).forEach(columns::add);
-        return new Source(
+        return new FromClause(
                 joined(Expressions.and(equalities), lateral), new Namespace(List.copyOf(columns), both.ranges()));
     }
 
@@ -177,7 +177,7 @@ final class JoinBinder {
         if (lateral.isEmpty()) {
             return new Relation.Join(kind(), first, second, condition);
         }
-        var rows = new Rows(first);
+        var rows = new RelationBuilder(first);
         new Subquery(rows, second, lateral).joinLaterally(kind(), condition);
         return rows.relation();
     }

@@ -3,7 +3,7 @@ package dev.shunt.sql.bind;
 import dev.shunt.expression.Expression;
 import dev.shunt.sql.bind.Namespace.Entry;
 import dev.shunt.sql.syntax.SourceError;
-import dev.shunt.sql.syntax.Term;
+import dev.shunt.sql.syntax.Expr;
 import dev.shunt.value.SqlState;
 import java.util.List;
 import java.util.Optional;
@@ -19,14 +19,14 @@ record Outputs(List<Entry> entries) {
     }
 
     /** Empty if the term is to be taken as an expression. */
-    Optional<Expression> find(Term term) {
+    Optional<Expression> find(Expr term) {
         return switch (term) {
-            case Term.Reference reference
+            case Expr.Reference reference
             when reference.table().isEmpty() ->
                 Namespace.find(entries.stream().distinct().toList(), reference.column(), term.offset());
-            case Term.Numeral(int offset, String digits)
+            case Expr.Numeral(int offset, String digits)
             when digits.matches("-?[0-9]{1,9}") -> Optional.of(at(Integer.parseInt(digits), offset));
-            case Term.Numeral _, Term.Text _, Term.Null _, Term.Truth _ ->
+            case Expr.Numeral _, Expr.Text _, Expr.Null _, Expr.Truth _ ->
                 throw SourceError.syntax(term.offset(), "non-integer constant in ORDER BY, GROUP BY or DISTINCT ON");
             default -> Optional.empty();
         };

@@ -9,7 +9,7 @@ import dev.shunt.expression.Expressions;
 import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.sql.syntax.Query;
 import dev.shunt.sql.syntax.SourceError;
-import dev.shunt.sql.syntax.Term;
+import dev.shunt.sql.syntax.Expr;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
 import java.util.List;
@@ -42,9 +42,9 @@ record Page(long skip, OptionalLong limit, boolean keepsOrder) {
     }
 
     /** Empty for NULL, and for a parameter whose value is not yet known. */
-    private static Optional<Long> count(Term term, Environment environment, SqlState ifNegative) {
+    private static Optional<Long> count(Expr term, Environment environment, SqlState ifNegative) {
         Binding binding = environment.binding();
-        Expression given = new TermBinder(new Block(environment, Source.NONE)).bind(term, Clause.LIMIT);
+        Expression given = new TermBinder(new SelectScope(environment, FromClause.NONE)).bind(term, Clause.LIMIT);
         Expression count = binding.typed(term.offset(), () -> Calls.assign(given, Type.BIGINT));
         if (Relations.leaves(count).anyMatch(Binding::isOuterReference)) {
             throw SourceError.unsupported(term.offset(), "a column in LIMIT or OFFSET");

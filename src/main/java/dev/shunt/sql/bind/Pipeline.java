@@ -11,7 +11,7 @@ import dev.shunt.expression.Expression.Parameter;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.sql.decorrelate.Relations;
-import dev.shunt.sql.decorrelate.Rows;
+import dev.shunt.sql.decorrelate.RelationBuilder;
 import dev.shunt.sql.decorrelate.Subquery;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
@@ -21,25 +21,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Stacks the operators of one {@link Block}. Every expression passed in is over that block's columns. */
+/** Stacks the operators of one {@link SelectScope}. Every expression passed in is over that block's columns. */
 public final class Pipeline {
-    private final Block block;
+    private final SelectScope block;
     private final int firstColumn;
 
     /** Values that the rows hold already, and where. */
     private final Map<Expression, Expression> computed = new HashMap<>();
 
-    private Rows rows;
+    private RelationBuilder rows;
 
-    public Pipeline(Block block) {
+    public Pipeline(SelectScope block) {
         this(block, block.source().relation(), 0);
     }
 
     /** Starts from a relation that holds only some of the block's columns, such as one side of a join. */
-    Pipeline(Block block, Relation start, int firstColumn) {
+    Pipeline(SelectScope block, Relation start, int firstColumn) {
         this.block = block;
         this.firstColumn = firstColumn;
-        this.rows = new Rows(start);
+        this.rows = new RelationBuilder(start);
     }
 
     public Relation relation() {
@@ -73,7 +73,7 @@ public final class Pipeline {
                 calls.add(Relations.rewrite(call, this::resolve));
             }
         }
-        rows = new Rows(new Relation.Aggregate(relation(), resolvedKeys, List.copyOf(calls)));
+        rows = new RelationBuilder(new Relation.Aggregate(relation(), resolvedKeys, List.copyOf(calls)));
         computed.clear();
         List<Expression> columns = Relations.columns(relation());
         for (int index = 0; index < outputs.size(); index++) {

@@ -8,7 +8,7 @@ import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.Ordering;
 import dev.shunt.sql.syntax.Query;
 import dev.shunt.sql.syntax.SourceError;
-import dev.shunt.sql.syntax.Term;
+import dev.shunt.sql.syntax.Expr;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
 import java.util.HashSet;
@@ -85,15 +85,15 @@ public final class QueryBinder {
         return new BoundQuery(query.offset(), page.apply(query.relation(), order), query.names());
     }
 
-    private static Expression output(Outputs outputs, Term term) {
+    private static Expression output(Outputs outputs, Expr term) {
         return outputs.find(term)
-                .orElseThrow(() -> term instanceof Term.Reference reference
+                .orElseThrow(() -> term instanceof Expr.Reference reference
                                 && reference.table().isEmpty()
                         ? new SourceError(
                                 term.offset(),
                                 SqlState.UNDEFINED_COLUMN,
                                 "column \"" + reference.column() + "\" does not exist"
-                                        + Spelling.hint(reference.column(), outputs.names()))
+                                        + Suggestions.hint(reference.column(), outputs.names()))
                         : SourceError.unsupported(
                                 term.offset(), "an expression in the ORDER BY of a set operation or of VALUES"));
     }

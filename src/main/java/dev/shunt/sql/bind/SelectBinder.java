@@ -7,7 +7,7 @@ import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.sql.syntax.Ordering;
 import dev.shunt.sql.syntax.Query;
 import dev.shunt.sql.syntax.SourceError;
-import dev.shunt.sql.syntax.Term;
+import dev.shunt.sql.syntax.Expr;
 import dev.shunt.value.SqlState;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -17,14 +17,14 @@ import java.util.Optional;
 /** Binds one SELECT with its ORDER BY and LIMIT. */
 final class SelectBinder {
     private final Query.Select select;
-    private final Block block;
+    private final SelectScope block;
     private final TermBinder terms;
     private final Outputs outputs;
     private final Pipeline pipeline;
 
     SelectBinder(Query.Select select, Environment environment) {
         this.select = select;
-        this.block = new Block(environment, new FromBinder(environment).bind(select.from()), select.windows());
+        this.block = new SelectScope(environment, new FromBinder(environment).bind(select.from()), select.windows());
         this.terms = new TermBinder(block);
         this.outputs = new Outputs(terms.items(select.items(), Clause.SELECT));
         this.pipeline = new Pipeline(block);
@@ -39,7 +39,7 @@ final class SelectBinder {
         List<Expression> distinctOn =
                 select.distinctOn().stream().map(this::sortKey).toList();
         List<Expression> keys = select.groupBy().stream()
-                .flatMap(term -> Comparisons.parts(term).stream())
+                .flatMap(term -> ComparisonBinder.parts(term).stream())
                 .map(this::groupKey)
                 .toList();
 
@@ -110,14 +110,14 @@ final class SelectBinder {
     }
 
     /** A bare name in ORDER BY means an output column if it can. */
-    private Expression sortKey(Term term) {
+    private Expression sortKey(Expr term) {
         Expression value = outputs.find(term).orElseGet(() -> terms.bind(term, Clause.ORDER_BY));
         return block.binding().settled(term.offset(), value);
     }
 
     /** A bare name in GROUP BY means an input column if it can. */
-    private Expression groupKey(Term term) {
-        boolean isInput = term instanceof Term.Reference reference
+    private Expression groupKey(Expr term) {
+        boolean isInput = term instanceof Expr.Reference reference
                 && reference.table().isEmpty()
                 && Namespace.find(block.source().names().columns(), reference.column(), term.offset())
                         .isPresent();

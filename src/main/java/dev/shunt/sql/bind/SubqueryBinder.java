@@ -8,7 +8,7 @@ import dev.shunt.expression.Expressions;
 import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.sql.syntax.Query;
 import dev.shunt.sql.syntax.SourceError;
-import dev.shunt.sql.syntax.Term;
+import dev.shunt.sql.syntax.Expr;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -16,16 +16,16 @@ import java.util.Optional;
 
 /** Binds the subqueries within a block's expressions. */
 final class SubqueryBinder {
-    private final Block block;
+    private final SelectScope block;
     private final TermBinder terms;
-    private final IdentityHashMap<Term.Scalar, String> columnNames = new IdentityHashMap<>();
+    private final IdentityHashMap<Expr.Scalar, String> columnNames = new IdentityHashMap<>();
 
-    SubqueryBinder(Block block, TermBinder terms) {
+    SubqueryBinder(SelectScope block, TermBinder terms) {
         this.block = block;
         this.terms = terms;
     }
 
-    Expression scalar(Term.Scalar scalar) {
+    Expression scalar(Expr.Scalar scalar) {
         BoundQuery query = bind(scalar.query());
         if (query.names().size() != 1) {
             throw SourceError.syntax(scalar.offset(), "subquery must return only one column");
@@ -35,15 +35,15 @@ final class SubqueryBinder {
     }
 
     /** Of a subquery that has been bound. */
-    String columnName(Term.Scalar scalar) {
+    String columnName(Expr.Scalar scalar) {
         return columnNames.get(scalar);
     }
 
-    Expression exists(Term.Exists exists) {
+    Expression exists(Expr.Exists exists) {
         Query query = exists.query();
         // The habitual LIMIT 1 cannot change whether there is a row.
         if (query.skip().isEmpty()
-                && query.limit().orElse(null) instanceof Term.Numeral count
+                && query.limit().orElse(null) instanceof Expr.Numeral count
                 && count.digits().matches("[1-9][0-9]{0,9}")) {
             query = new Query(query.with(), query.body(), query.order(), Optional.empty(), Optional.empty());
         }
@@ -54,8 +54,8 @@ final class SubqueryBinder {
         return block.defer(new Deferred.Exists(rows, block.meanings(rows)), exists.offset());
     }
 
-    Expression any(Term.Any any) {
-        List<Expression> values = terms.bind(Comparisons.parts(any.value()));
+    Expression any(Expr.Any any) {
+        List<Expression> values = terms.bind(ComparisonBinder.parts(any.value()));
         Relation query = bind(any.query()).relation();
         List<Expression> columns = Relations.columns(query);
         if (values.size() != columns.size()) {
@@ -74,7 +74,7 @@ final class SubqueryBinder {
         return block.defer(new Deferred.Any(query, test, meanings), any.offset());
     }
 
-    private Expression compare(Term.Any any, Expression value, Expression column) {
+    private Expression compare(Expr.Any any, Expression value, Expression column) {
         var typed = (Call) block.binding().typed(any.offset(), () -> Calls.operator(any.symbol(), value, column));
         Expression converted = typed.arguments().getFirst();
         Expression outer = Expressions.columns(converted).isEmpty() ? converted : block.export(converted);

@@ -5,7 +5,7 @@ import dev.shunt.expression.Expression;
 import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.sql.syntax.Query;
 import dev.shunt.sql.syntax.SourceError;
-import dev.shunt.sql.syntax.Term;
+import dev.shunt.sql.syntax.Expr;
 import dev.shunt.value.Type;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,14 +13,14 @@ import java.util.stream.IntStream;
 /** Binds one VALUES list. */
 public final class ValuesBinder {
     private final Query.Values values;
-    private final Block block;
+    private final SelectScope block;
     private final TermBinder terms;
 
     public ValuesBinder(Query.Values values, Environment environment) {
         this.values = values;
-        this.block = new Block(environment, Source.NONE);
+        this.block = new SelectScope(environment, FromClause.NONE);
         this.terms = new TermBinder(block);
-        for (Term.Row row : values.rows()) {
+        for (Expr.Row row : values.rows()) {
             if (row.parts().size() != width()) {
                 throw SourceError.syntax(row.offset(), "VALUES lists must all be the same length");
             }
@@ -31,7 +31,7 @@ public final class ValuesBinder {
         return values.rows().getFirst().parts().size();
     }
 
-    public Expression cell(Term term) {
+    public Expression cell(Expr term) {
         return terms.bind(term, Clause.VALUES);
     }
 
@@ -63,7 +63,7 @@ public final class ValuesBinder {
         return new BoundQuery(values.offset(), relation(rows, types), names);
     }
 
-    private List<Expression> converted(Term.Row row, List<Expression> cells, List<Type> types) {
+    private List<Expression> converted(Expr.Row row, List<Expression> cells, List<Type> types) {
         return IntStream.range(0, width())
                 .mapToObj(column -> block.binding()
                         .converted(row.parts().get(column).offset(), cells.get(column), types.get(column)))

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 
 /** The outer references of one subquery, and their values as expressions over the enclosing rows. */
 record Correlation(List<Parameter> references, List<Expression> values, Relation enclosing) {
-    static Correlation of(Relation subquery, Map<Parameter, Expression> meanings, Rows enclosing) {
+    static Correlation of(Relation subquery, Map<Parameter, Expression> meanings, RelationBuilder enclosing) {
         List<Parameter> references = Relations.parameters(subquery).stream()
                 .filter(meanings::containsKey)
                 .toList();
@@ -45,7 +45,7 @@ record Correlation(List<Parameter> references, List<Expression> values, Relation
     /** Conditions that pick the rows of the domain that belong to the enclosing row. */
     List<Expression> equalTo(List<Expression> domainColumns) {
         return IntStream.range(0, references.size())
-                .mapToObj(index -> Logic.test(Function.NOT_DISTINCT, domainColumns.get(index), references.get(index)))
+                .mapToObj(index -> TypedCalls.test(Function.NOT_DISTINCT, domainColumns.get(index), references.get(index)))
                 .toList();
     }
 

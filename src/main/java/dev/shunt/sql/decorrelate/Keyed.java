@@ -54,7 +54,7 @@ record Keyed(List<Key> keys, List<Expression> guards) {
     /** The conditions again, given where each key is found after the operator. */
     List<Expression> conditions(UnaryOperator<Expression> newPlace) {
         List<Expression> equalities = keys.stream()
-                .map(key -> Logic.test(key.equality(), newPlace.apply(key.inner()), key.outer()))
+                .map(key -> TypedCalls.test(key.equality(), newPlace.apply(key.inner()), key.outer()))
                 .toList();
         return Lists.concatenate(equalities, guards);
     }

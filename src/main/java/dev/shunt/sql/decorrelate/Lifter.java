@@ -69,7 +69,7 @@ final class Lifter {
     static List<Expression> countingZero(List<AggregateCall> calls, List<Expression> results) {
         return IntStream.range(0, calls.size())
                 .mapToObj(index -> calls.get(index).kind() == AggregateCall.Kind.COUNT
-                        ? Logic.coalesce(results.get(index), new Constant(0L, Type.BIGINT))
+                        ? TypedCalls.coalesce(results.get(index), new Constant(0L, Type.BIGINT))
                         : results.get(index))
                 .toList();
     }
@@ -137,9 +137,9 @@ final class Lifter {
         var domain = new ArrayList<>(correlation.domainAt(leftWidth));
         List<Expression> rightDomain = correlation.domainAt(width(left) + width(join.right()));
         for (int index = 0; rightVaries && index < domain.size(); index++) {
-            conditions.add(Logic.test(Function.NOT_DISTINCT, domain.get(index), rightDomain.get(index)));
+            conditions.add(TypedCalls.test(Function.NOT_DISTINCT, domain.get(index), rightDomain.get(index)));
             if (join.kind() == JoinKind.FULL) {
-                domain.set(index, Logic.coalesce(domain.get(index), rightDomain.get(index)));
+                domain.set(index, TypedCalls.coalesce(domain.get(index), rightDomain.get(index)));
             }
         }
         var joined = new Relation.Join(join.kind(), left, right, Expressions.and(conditions));
@@ -188,11 +188,11 @@ final class Lifter {
         Expression place = Relations.columns(ranked).getLast();
         var bounds = new ArrayList<Expression>();
         if (sort.offset() > 0) {
-            bounds.add(Logic.test(Function.GREATER, place, new Constant(sort.offset(), Type.BIGINT)));
+            bounds.add(TypedCalls.test(Function.GREATER, place, new Constant(sort.offset(), Type.BIGINT)));
         }
         sort.limit().ifPresent(limit -> {
             long last = sort.offset() + Math.min(limit, Long.MAX_VALUE - sort.offset());
-            bounds.add(Logic.test(Function.LESS_OR_EQUAL, place, new Constant(last, Type.BIGINT)));
+            bounds.add(TypedCalls.test(Function.LESS_OR_EQUAL, place, new Constant(last, Type.BIGINT)));
         });
         return Relations.firstColumns(Relations.filter(ranked, bounds), width(sort));
     }

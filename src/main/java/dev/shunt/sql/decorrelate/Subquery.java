@@ -24,12 +24,12 @@ import java.util.Optional;
 public final class Subquery {
     private static final Constant UNKNOWN_TRUTH = new Constant(null, Type.BOOLEAN);
 
-    private final Rows enclosing;
+    private final RelationBuilder enclosing;
     private final Relation query;
     private final Map<Parameter, Expression> meanings;
 
     /** {@code meanings} gives each outer reference as an expression over the enclosing rows. */
-    public Subquery(Rows enclosing, Relation query, Map<Parameter, Expression> meanings) {
+    public Subquery(RelationBuilder enclosing, Relation query, Map<Parameter, Expression> meanings) {
         this.enclosing = enclosing;
         this.query = query;
         this.meanings = meanings;
@@ -38,7 +38,7 @@ public final class Subquery {
     public Expression scalar() {
         Optional<SingleRow> single = attachSingleRow(query);
         if (single.isPresent()) {
-            return Logic.onlyIf(single.get().present(), single.get().columns().getFirst());
+            return TypedCalls.onlyIf(single.get().present(), single.get().columns().getFirst());
         }
         Expression value = Relations.columns(query).getFirst();
         List<Expression> countAndValue =
@@ -98,7 +98,7 @@ public final class Subquery {
     private Expression exists(Relation relation) {
         Expression found = attach(relation, call(Kind.BOOL_OR, Expression.TRUE, Type.BOOLEAN))
                 .getFirst();
-        return Logic.coalesce(found, Expression.FALSE);
+        return TypedCalls.coalesce(found, Expression.FALSE);
     }
 
     /** A value is below some row's if it is below the greatest, so an inequality needs no join on it. */
@@ -112,21 +112,21 @@ public final class Subquery {
             return Optional.empty();
         }
         Expression extreme = attach(query, extreme(below, call.argument(1))).getFirst();
-        Expression matches = Logic.test(comparison, overEnclosingRow(call.argument(0)), extreme);
-        return Optional.of(Logic.coalesce(matches, Expression.FALSE));
+        Expression matches = TypedCalls.test(comparison, overEnclosingRow(call.argument(0)), extreme);
+        return Optional.of(TypedCalls.coalesce(matches, Expression.FALSE));
     }
 
     /** Whether the test is NULL for some row. Asking this apart leaves NOT IN a join on plain equality. */
     private Expression undecided(Expression test) {
         if (!(test instanceof Call call) || !call.function().comparison()) {
-            return exists(new Relation.Filter(query, Logic.isNull(test)));
+            return exists(new Relation.Filter(query, TypedCalls.isNull(test)));
         }
         // As counts, so that where neither side can be NULL, all of this is seen to be FALSE.
-        var nulls = new AggregateCall(Kind.COUNT, Expression.ONE, false, Logic.isNull(call.argument(1)), Type.BIGINT);
+        var nulls = new AggregateCall(Kind.COUNT, Expression.ONE, false, TypedCalls.isNull(call.argument(1)), Type.BIGINT);
         List<Expression> some = attach(query, nulls, call(Kind.COUNT, Expression.ONE, Type.BIGINT)).stream()
-                .map(count -> Logic.test(Function.GREATER, count, new Constant(0L, Type.BIGINT)))
+                .map(count -> TypedCalls.test(Function.GREATER, count, new Constant(0L, Type.BIGINT)))
                 .toList();
-        Expression valueIsNull = Logic.isNull(overEnclosingRow(call.argument(0)));
+        Expression valueIsNull = TypedCalls.isNull(overEnclosingRow(call.argument(0)));
         return Expressions.or(List.of(some.getFirst(), Expressions.and(List.of(valueIsNull, some.getLast()))));
     }
 

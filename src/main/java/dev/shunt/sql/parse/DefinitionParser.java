@@ -4,7 +4,7 @@ import dev.shunt.sql.syntax.Definition;
 import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.Query;
 import dev.shunt.sql.syntax.SourceError;
-import dev.shunt.sql.syntax.Term;
+import dev.shunt.sql.syntax.Expr;
 import dev.shunt.sql.syntax.TypeName;
 import dev.shunt.value.SqlState;
 import java.util.ArrayList;
@@ -144,7 +144,7 @@ public final class DefinitionParser {
         TypeName type = TypeParser.type(tokens);
         boolean notNull = false;
         boolean nullable = false;
-        Optional<Term> defaultValue = Optional.empty();
+        Optional<Expr> defaultValue = Optional.empty();
         while (!tokens.sees(",") && !tokens.sees(")")) {
             tokens.after("constraint", tokens::name);
             refuseUnenforced();

@@ -3,7 +3,7 @@ package dev.shunt.sql.parse;
 import dev.shunt.sql.scan.TokenKind;
 import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.SourceError;
-import dev.shunt.sql.syntax.Term;
+import dev.shunt.sql.syntax.Expr;
 import dev.shunt.sql.syntax.Window;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +22,7 @@ final class InvocationParser {
     }
 
     /** Starts at the parenthesis after the name. */
-    Term invocation(Name name) {
+    Expr invocation(Name name) {
         return switch (name.text()) {
             case "extract" -> plain(name, tokens.parenthesized(this::extractArguments));
             case "position" -> plain(name, tokens.parenthesized(this::positionArguments));
@@ -33,20 +33,20 @@ final class InvocationParser {
         };
     }
 
-    private static Term plain(Name name, List<Term> arguments) {
-        return Term.Invocation.plain(name.offset(), name.text(), List.copyOf(arguments));
+    private static Expr plain(Name name, List<Expr> arguments) {
+        return Expr.Invocation.plain(name.offset(), name.text(), List.copyOf(arguments));
     }
 
-    private Term ordinary(Name name) {
+    private Expr ordinary(Name name) {
         tokens.expect("(");
         boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
-        List<Term> arguments = arguments();
+        List<Expr> arguments = arguments();
         if (tokens.sees("order", "by")) {
             throw SourceError.unsupported(tokens.offset(), "ORDER BY inside " + name.text() + "()");
         }
         tokens.expect(")");
         tokens.refuse("within", "group");
-        Optional<Term> filter = tokens.after(
+        Optional<Expr> filter = tokens.after(
                 "filter",
                 () -> tokens.parenthesized(() -> {
                     tokens.expect("where");
@@ -57,13 +57,13 @@ final class InvocationParser {
                 () -> tokens.sees("(")
                         ? queries.window()
                         : new Window(Optional.of(tokens.name()), List.of(), List.of()));
-        return new Term.Invocation(name.offset(), name.text(), arguments, distinct, filter, window);
+        return new Expr.Invocation(name.offset(), name.text(), arguments, distinct, filter, window);
     }
 
-    private List<Term> arguments() {
+    private List<Expr> arguments() {
         int offset = tokens.offset();
         if (tokens.accept("*")) {
-            return List.of(new Term.Star(offset, Optional.empty()));
+            return List.of(new Expr.Star(offset, Optional.empty()));
         }
         tokens.refuse("variadic");
         if (tokens.peek(1).is("=>")) {
@@ -72,41 +72,41 @@ final class InvocationParser {
         return tokens.sees(")") ? List.of() : tokens.list(terms::term);
     }
 
-    private List<Term> extractArguments() {
+    private List<Expr> extractArguments() {
         int offset = tokens.offset();
         String field = tokens.peek().isName()
                 ? tokens.name().text()
                 : tokens.next(TokenKind.STRING).text();
         tokens.expect("from");
-        return List.of(new Term.Text(offset, field), terms.term());
+        return List.of(new Expr.Text(offset, field), terms.term());
     }
 
-    private List<Term> positionArguments() {
-        Term needle = terms.tighterThan(Precedence.MEMBERSHIP);
+    private List<Expr> positionArguments() {
+        Expr needle = terms.tighterThan(Precedence.MEMBERSHIP);
         tokens.expect("in");
         return List.of(terms.tighterThan(Precedence.MEMBERSHIP), needle);
     }
 
-    private List<Term> substringArguments() {
+    private List<Expr> substringArguments() {
         var arguments = new ArrayList<>(tokens.list(terms::term));
         if (arguments.size() == 1) {
-            Optional<Term> early = tokens.after("for", terms::term);
-            Optional<Term> start = tokens.after("from", terms::term);
-            Optional<Term> length = early.or(() -> tokens.after("for", terms::term));
+            Optional<Expr> early = tokens.after("for", terms::term);
+            Optional<Expr> start = tokens.after("from", terms::term);
+            Optional<Expr> length = early.or(() -> tokens.after("for", terms::term));
             if (start.isPresent() || length.isPresent()) {
-                arguments.add(start.orElse(new Term.Numeral(tokens.offset(), "1")));
+                arguments.add(start.orElse(new Expr.Numeral(tokens.offset(), "1")));
             }
             length.ifPresent(arguments::add);
         }
         return arguments;
     }
 
-    private Term trim(int offset) {
+    private Expr trim(int offset) {
         String function = tokens.accept("leading") ? "ltrim" : tokens.accept("trailing") ? "rtrim" : "btrim";
         if (function.equals("btrim")) {
             tokens.accept("both");
         }
-        var arguments = new ArrayList<Term>(tokens.sees("from") ? List.of() : tokens.list(terms::term));
+        var arguments = new ArrayList<Expr>(tokens.sees("from") ? List.of() : tokens.list(terms::term));
         if (tokens.accept("from")) {
             arguments.addAll(0, tokens.list(terms::term));
         }

@@ -2,7 +2,7 @@ package dev.shunt.sql.parse;
 
 import dev.shunt.sql.scan.TokenKind;
 import dev.shunt.sql.syntax.SourceError;
-import dev.shunt.sql.syntax.Term;
+import dev.shunt.sql.syntax.Expr;
 import dev.shunt.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,11 +26,11 @@ final class OperandParser {
         this.invocations = new InvocationParser(tokens, terms, queries);
     }
 
-    Term operand() {
+    Expr operand() {
         int offset = tokens.offset();
         return switch (tokens.peek().kind()) {
-            case NUMBER -> new Term.Numeral(offset, tokens.next().text());
-            case STRING -> new Term.Text(offset, tokens.next().text());
+            case NUMBER -> new Expr.Numeral(offset, tokens.next().text());
+            case STRING -> new Expr.Text(offset, tokens.next().text());
             case PLACEHOLDER -> placeholder(tokens.next());
             case WORD -> startingWithWord(offset);
             case QUOTED_NAME -> named(offset);
@@ -39,32 +39,32 @@ final class OperandParser {
         };
     }
 
-    private static Term placeholder(Token token) {
+    private static Expr placeholder(Token token) {
         int number = token.text().length() > 5 ? 0 : Integer.parseInt(token.text());
         if (number < 1 || number > MAX_PARAMETERS) {
             throw SourceError.syntax(token.start(), "there is no parameter $" + token.text());
         }
-        return new Term.Placeholder(token.start(), number);
+        return new Expr.Placeholder(token.start(), number);
     }
 
-    private Term parenthesized(int offset) {
+    private Expr parenthesized(int offset) {
         if (tokens.seesQueryInParentheses()) {
-            return new Term.Scalar(offset, tokens.parenthesized(queries::query));
+            return new Expr.Scalar(offset, tokens.parenthesized(queries::query));
         }
-        List<Term> parts = tokens.parenthesizedList(terms::term);
-        return parts.size() == 1 ? parts.getFirst() : new Term.Row(offset, parts);
+        List<Expr> parts = tokens.parenthesizedList(terms::term);
+        return parts.size() == 1 ? parts.getFirst() : new Expr.Row(offset, parts);
     }
 
-    private Term startingWithWord(int offset) {
+    private Expr startingWithWord(int offset) {
         tokens.refuse("array");
         if (tokens.sees("true") || tokens.sees("false")) {
-            return new Term.Truth(offset, tokens.next().is("true"));
+            return new Expr.Truth(offset, tokens.next().is("true"));
         }
         if (tokens.accept("null")) {
-            return new Term.Null(offset);
+            return new Expr.Null(offset);
         }
         if (tokens.accept("default")) {
-            return new Term.Default(offset);
+            return new Expr.Default(offset);
         }
         if (tokens.accept("case")) {
             return conditional(offset);
@@ -74,22 +74,22 @@ final class OperandParser {
         }
         if (tokens.peek(1).is("(")) {
             if (tokens.accept("exists")) {
-                return new Term.Exists(offset, tokens.parenthesized(queries::query));
+                return new Expr.Exists(offset, tokens.parenthesized(queries::query));
             }
             if (tokens.accept("row")) {
-                return new Term.Row(offset, tokens.parenthesizedList(terms::term));
+                return new Expr.Row(offset, tokens.parenthesizedList(terms::term));
             }
             if (tokens.seesAny(RESERVED_FUNCTIONS)) {
                 return invocations.invocation(tokens.label());
             }
         }
         if (tokens.seesAny(Keywords.BARE_FUNCTIONS)) {
-            return Term.Invocation.plain(offset, tokens.next().text(), List.of());
+            return Expr.Invocation.plain(offset, tokens.next().text(), List.of());
         }
         return named(offset);
     }
 
-    private Term named(int offset) {
+    private Expr named(int offset) {
         if (TypeParser.seesTypedLiteral(tokens)) {
             return TypeParser.typedLiteral(tokens);
         }
@@ -104,38 +104,38 @@ final class OperandParser {
         }
         String first = tokens.name().text();
         if (!tokens.accept(".")) {
-            return new Term.Reference(offset, Optional.empty(), first);
+            return new Expr.Reference(offset, Optional.empty(), first);
         }
         if (tokens.accept("*")) {
-            return new Term.Star(offset, Optional.of(first));
+            return new Expr.Star(offset, Optional.of(first));
         }
         if (tokens.peek().kind() == TokenKind.WORD && tokens.peek(1).is("(")) {
             throw SourceError.unsupported(offset, "a function of schema \"" + first + "\"");
         }
-        return new Term.Reference(offset, Optional.of(first), tokens.label().text());
+        return new Expr.Reference(offset, Optional.of(first), tokens.label().text());
     }
 
-    private Term cast(int offset) {
-        Term value = terms.term();
+    private Expr cast(int offset) {
+        Expr value = terms.term();
         tokens.expect("as");
         TypeName type = TypeParser.type(tokens);
-        return new Term.Cast(offset, value, type);
+        return new Expr.Cast(offset, value, type);
     }
 
-    private Term conditional(int offset) {
-        Optional<Term> subject = tokens.sees("when") ? Optional.empty() : Optional.of(terms.term());
-        var conditions = new ArrayList<Term>();
-        var results = new ArrayList<Term>();
+    private Expr conditional(int offset) {
+        Optional<Expr> subject = tokens.sees("when") ? Optional.empty() : Optional.of(terms.term());
+        var conditions = new ArrayList<Expr>();
+        var results = new ArrayList<Expr>();
         do {
             int when = tokens.offset();
             tokens.expect("when");
-            Term test = terms.term();
-            conditions.add(subject.isEmpty() ? test : new Term.Operation(when, "=", List.of(subject.get(), test)));
+            Expr test = terms.term();
+            conditions.add(subject.isEmpty() ? test : new Expr.Operation(when, "=", List.of(subject.get(), test)));
             tokens.expect("then");
             results.add(terms.term());
         } while (tokens.sees("when"));
-        Term otherwise = tokens.after("else", terms::term).orElse(new Term.Null(offset));
+        Expr otherwise = tokens.after("else", terms::term).orElse(new Expr.Null(offset));
         tokens.expect("end");
-        return new Term.Case(offset, List.copyOf(conditions), List.copyOf(results), otherwise);
+        return new Expr.Case(offset, List.copyOf(conditions), List.copyOf(results), otherwise);
     }
 }

@@ -6,7 +6,7 @@ import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.Ordering;
 import dev.shunt.sql.syntax.Query;
 import dev.shunt.sql.syntax.SourceError;
-import dev.shunt.sql.syntax.Term;
+import dev.shunt.sql.syntax.Expr;
 import dev.shunt.sql.syntax.Window;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,9 +81,9 @@ final class QueryParser {
         Query inner = unions();
         int offset = tokens.offset();
         List<Ordering> order = orderBy();
-        Optional<Term> early = skip();
-        Optional<Term> limit = limit();
-        Optional<Term> skip = early.or(this::skip);
+        Optional<Expr> early = skip();
+        Optional<Expr> limit = limit();
+        Optional<Expr> skip = early.or(this::skip);
         if (tokens.sees("for")) {
             throw SourceError.unsupported(tokens.offset(), "row locking with FOR UPDATE or FOR SHARE");
         }
@@ -135,13 +135,13 @@ final class QueryParser {
         }
         if (tokens.accept("values")) {
             return Query.of(new Query.Values(
-                    offset, tokens.list(() -> new Term.Row(tokens.offset(), tokens.parenthesizedList(terms::term)))));
+                    offset, tokens.list(() -> new Expr.Row(tokens.offset(), tokens.parenthesizedList(terms::term)))));
         }
         return Query.of(tokens.accept("table") ? wholeTable(offset) : select(offset));
     }
 
     private Query.Select wholeTable(int offset) {
-        var everything = List.of(new Query.Item(new Term.Star(offset, Optional.empty()), Optional.empty()));
+        var everything = List.of(new Query.Item(new Expr.Star(offset, Optional.empty()), Optional.empty()));
         List<From> from = List.of(sources.table());
         return new Query.Select(
                 offset, false, List.of(), everything, from, Optional.empty(), List.of(), Optional.empty(), List.of());
@@ -149,7 +149,7 @@ final class QueryParser {
 
     private Query.Select select(int offset) {
         tokens.expect("select");
-        List<Term> distinctOn = tokens.accept("distinct", "on") ? tokens.parenthesizedList(terms::term) : List.of();
+        List<Expr> distinctOn = tokens.accept("distinct", "on") ? tokens.parenthesizedList(terms::term) : List.of();
         boolean distinct = distinctOn.isEmpty() && !tokens.accept("all") && tokens.accept("distinct");
         boolean noItems = !distinct && (tokens.atEnd() || tokens.seesAny(SELECT_LIST_ENDS));
         List<Query.Item> items = noItems ? List.of() : items();
@@ -157,9 +157,9 @@ final class QueryParser {
             throw SourceError.unsupported(tokens.offset(), "SELECT INTO");
         }
         List<From> from = sourcesAfter("from");
-        Optional<Term> where = tokens.after("where", terms::term);
-        List<Term> groupBy = tokens.accept("group", "by") ? tokens.list(this::groupKey) : List.of();
-        Optional<Term> having = tokens.after("having", terms::term);
+        Optional<Expr> where = tokens.after("where", terms::term);
+        List<Expr> groupBy = tokens.accept("group", "by") ? tokens.list(this::groupKey) : List.of();
+        Optional<Expr> having = tokens.after("having", terms::term);
         List<Query.NamedWindow> windows = tokens.accept("window") ? tokens.list(this::namedWindow) : List.of();
         return new Query.Select(offset, distinct, distinctOn, items, from, where, groupBy, having, windows);
     }
@@ -172,23 +172,23 @@ final class QueryParser {
         return tokens.list(() -> {
             int offset = tokens.offset();
             if (tokens.accept("*")) {
-                return new Query.Item(new Term.Star(offset, Optional.empty()), Optional.empty());
+                return new Query.Item(new Expr.Star(offset, Optional.empty()), Optional.empty());
             }
-            Term value = terms.term();
+            Expr value = terms.term();
             boolean labelled =
                     tokens.accept("as") || (tokens.peek().isName() && !tokens.seesAny(Keywords.LABELS_NEEDING_AS));
             return new Query.Item(value, labelled ? Optional.of(tokens.label().text()) : Optional.empty());
         });
     }
 
-    private Term groupKey() {
+    private Expr groupKey() {
         int offset = tokens.offset();
         tokens.refuse("grouping", "sets");
         if (tokens.peek(1).is("(")) {
             tokens.refuse("rollup");
             tokens.refuse("cube");
         }
-        return tokens.accept("(", ")") ? new Term.Row(offset, List.of()) : terms.term();
+        return tokens.accept("(", ")") ? new Expr.Row(offset, List.of()) : terms.term();
     }
 
     private Query.NamedWindow namedWindow() {
@@ -201,7 +201,7 @@ final class QueryParser {
         tokens.expect("(");
         boolean extending = tokens.peek().isName() && !tokens.sees("partition", "by") && !tokens.seesAny(FRAME_MODES);
         Optional<Name> base = extending ? Optional.of(tokens.name()) : Optional.empty();
-        List<Term> partition = tokens.accept("partition", "by") ? tokens.list(terms::term) : List.of();
+        List<Expr> partition = tokens.accept("partition", "by") ? tokens.list(terms::term) : List.of();
         List<Ordering> order = orderBy();
         if (tokens.seesAny(FRAME_MODES)) {
             throw SourceError.unsupported(tokens.offset(), "a window frame (ROWS, RANGE or GROUPS)");
@@ -215,7 +215,7 @@ final class QueryParser {
     }
 
     private Ordering ordering() {
-        Term value = terms.term();
+        Expr value = terms.term();
         if (tokens.sees("using")) {
             throw SourceError.unsupported(tokens.offset(), "ORDER BY with USING");
         }
@@ -224,15 +224,15 @@ final class QueryParser {
         return new Ordering(value, descending, nullsFirst);
     }
 
-    private Optional<Term> skip() {
-        Optional<Term> count = tokens.after("offset", terms::term);
+    private Optional<Expr> skip() {
+        Optional<Expr> count = tokens.after("offset", terms::term);
         if (count.isPresent() && !tokens.accept("rows")) {
             tokens.accept("row");
         }
         return count;
     }
 
-    private Optional<Term> limit() {
+    private Optional<Expr> limit() {
         int offset = tokens.offset();
         if (tokens.accept("limit", "all")) {
             return Optional.empty();
@@ -240,7 +240,7 @@ final class QueryParser {
         if (!tokens.accept("fetch", "first") && !tokens.accept("fetch", "next")) {
             return tokens.after("limit", terms::term);
         }
-        Term count = tokens.sees("row") || tokens.sees("rows") ? new Term.Numeral(offset, "1") : terms.term();
+        Expr count = tokens.sees("row") || tokens.sees("rows") ? new Expr.Numeral(offset, "1") : terms.term();
         if (!tokens.accept("rows")) {
             tokens.expect("row");
         }

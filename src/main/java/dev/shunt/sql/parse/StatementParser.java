@@ -6,7 +6,7 @@ import dev.shunt.sql.syntax.Query;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.sql.syntax.Statement;
 import dev.shunt.sql.syntax.Statement.Assignment;
-import dev.shunt.sql.syntax.Term;
+import dev.shunt.sql.syntax.Expr;
 import dev.shunt.value.SqlState;
 import java.util.List;
 import java.util.Optional;
@@ -122,8 +122,8 @@ public final class StatementParser {
         }
         List<Name> columns = tokens.optionalNames();
         tokens.expect("=");
-        Term source = terms.term();
-        if (!(source instanceof Term.Row(int offset, List<Term> values))) {
+        Expr source = terms.term();
+        if (!(source instanceof Expr.Row(int offset, List<Expr> values))) {
             throw SourceError.unsupported(source.offset(), "setting several columns from anything but a row of values");
         }
         if (values.size() != columns.size()) {
@@ -134,7 +134,7 @@ public final class StatementParser {
                 .toList();
     }
 
-    private Optional<Term> where() {
+    private Optional<Expr> where() {
         tokens.refuse("where", "current", "of");
         return tokens.after("where", terms::term);
     }

@@ -4,7 +4,7 @@ import dev.shunt.sql.scan.TokenKind;
 import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.Query;
 import dev.shunt.sql.syntax.SourceError;
-import dev.shunt.sql.syntax.Term;
+import dev.shunt.sql.syntax.Expr;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,14 +27,14 @@ final class TermParser {
         this.operands = new OperandParser(tokens, this, queries);
     }
 
-    Term term() {
+    Expr term() {
         return tighterThan(Precedence.NONE);
     }
 
     /** Stops before any operator of the given level or a looser one. */
-    Term tighterThan(Precedence bound) {
+    Expr tighterThan(Precedence bound) {
         return tokens.nested(() -> {
-            Term term = prefixed();
+            Expr term = prefixed();
             for (var level = Precedence.ofNext(tokens);
                     level.isPresent() && level.get().compareTo(bound) > 0;
                     level = Precedence.ofNext(tokens)) {
@@ -45,33 +45,33 @@ final class TermParser {
         });
     }
 
-    private Term prefixed() {
+    private Expr prefixed() {
         int offset = tokens.offset();
         if (tokens.accept("not")) {
-            return new Term.Not(offset, tighterThan(Precedence.NOT));
+            return new Expr.Not(offset, tighterThan(Precedence.NOT));
         }
         if (tokens.sees("-") || tokens.sees("+")) {
             String sign = tokens.next().text();
-            Term operand = tighterThan(Precedence.SIGN);
+            Expr operand = tighterThan(Precedence.SIGN);
             // The sign joins the numeral, as -2147483648 is an INT although 2147483648 is not.
-            if (sign.equals("-") && operand instanceof Term.Numeral numeral) {
+            if (sign.equals("-") && operand instanceof Expr.Numeral numeral) {
                 String digits = numeral.digits();
-                return new Term.Numeral(offset, digits.startsWith("-") ? digits.substring(1) : "-" + digits);
+                return new Expr.Numeral(offset, digits.startsWith("-") ? digits.substring(1) : "-" + digits);
             }
-            return new Term.Operation(offset, sign, List.of(operand));
+            return new Expr.Operation(offset, sign, List.of(operand));
         }
         if (tokens.peek().kind() == TokenKind.OPERATOR
                 && Precedence.ofNext(tokens).orElseThrow() == Precedence.OTHER) {
-            return new Term.Operation(offset, tokens.next().text(), List.of(tighterThan(Precedence.OTHER)));
+            return new Expr.Operation(offset, tokens.next().text(), List.of(tighterThan(Precedence.OTHER)));
         }
         return operands.operand();
     }
 
-    private Term extend(Term left, Precedence level) {
+    private Expr extend(Expr left, Precedence level) {
         int offset = tokens.offset();
         return switch (level) {
-            case OR -> new Term.Or(offset, chain(left, "or", level));
-            case AND -> new Term.And(offset, chain(left, "and", level));
+            case OR -> new Expr.Or(offset, chain(left, "or", level));
+            case AND -> new Expr.And(offset, chain(left, "and", level));
             case IS -> test(left, offset);
             case MEMBERSHIP -> membership(left, offset);
             case COMPARISON, OTHER, SUM, PRODUCT, POWER -> infix(left, level, offset);
@@ -81,7 +81,7 @@ final class TermParser {
         };
     }
 
-    private List<Term> chain(Term first, String connective, Precedence level) {
+    private List<Expr> chain(Expr first, String connective, Precedence level) {
         var terms = new ArrayList<>(List.of(first));
         while (tokens.accept(connective)) {
             terms.add(tighterThan(level));
@@ -89,19 +89,19 @@ final class TermParser {
         return List.copyOf(terms);
     }
 
-    private Term infix(Term left, Precedence level, int offset) {
+    private Expr infix(Expr left, Precedence level, int offset) {
         String symbol = tokens.next().text();
         if (tokens.seesAny(QUANTIFIERS)) {
             return quantified(left, symbol, offset);
         }
-        Term right = tighterThan(level);
+        Expr right = tighterThan(level);
         if (level == Precedence.COMPARISON && Precedence.ofNext(tokens).equals(Optional.of(level))) {
             throw tokens.unexpected();
         }
-        return new Term.Operation(offset, symbol, List.of(left, right));
+        return new Expr.Operation(offset, symbol, List.of(left, right));
     }
 
-    private Term quantified(Term left, String symbol, int offset) {
+    private Expr quantified(Expr left, String symbol, int offset) {
         boolean all = tokens.next().is("all");
         if (!OPPOSITES.containsKey(symbol)) {
             throw SourceError.unsupported(offset, "ANY or ALL with the operator " + symbol);
@@ -110,31 +110,31 @@ final class TermParser {
             throw SourceError.unsupported(offset, "ANY or ALL over an array");
         }
         Query query = tokens.parenthesized(queries::query);
-        return negatedIf(all, new Term.Any(offset, left, all ? OPPOSITES.get(symbol) : symbol, query));
+        return negatedIf(all, new Expr.Any(offset, left, all ? OPPOSITES.get(symbol) : symbol, query));
     }
 
-    private Term test(Term left, int offset) {
+    private Expr test(Expr left, int offset) {
         Token keyword = tokens.next();
         if (!keyword.is("is")) {
-            return new Term.IsNull(offset, left, keyword.is("notnull"));
+            return new Expr.IsNull(offset, left, keyword.is("notnull"));
         }
         boolean negated = tokens.accept("not");
         if (tokens.accept("null")) {
-            return new Term.IsNull(offset, left, negated);
+            return new Expr.IsNull(offset, left, negated);
         }
         if (tokens.accept("distinct", "from")) {
-            return negatedIf(!negated, new Term.NotDistinct(offset, left, tighterThan(Precedence.IS)));
+            return negatedIf(!negated, new Expr.NotDistinct(offset, left, tighterThan(Precedence.IS)));
         }
         if (tokens.sees("true") || tokens.sees("false")) {
             return negatedIf(
                     negated,
-                    new Term.IsTruth(offset, left, Optional.of(tokens.next().is("true"))));
+                    new Expr.IsTruth(offset, left, Optional.of(tokens.next().is("true"))));
         }
         tokens.expect("unknown");
-        return negatedIf(negated, new Term.IsTruth(offset, left, Optional.empty()));
+        return negatedIf(negated, new Expr.IsTruth(offset, left, Optional.empty()));
     }
 
-    private Term membership(Term left, int offset) {
+    private Expr membership(Expr left, int offset) {
         boolean negated = tokens.accept("not");
         tokens.refuse("similar", "to");
         tokens.refuse("overlaps");
@@ -145,27 +145,27 @@ final class TermParser {
             return negatedIf(negated, like(left, offset));
         }
         if (tokens.seesQueryInParentheses()) {
-            return negatedIf(negated, new Term.Any(offset, left, "=", tokens.parenthesized(queries::query)));
+            return negatedIf(negated, new Expr.Any(offset, left, "=", tokens.parenthesized(queries::query)));
         }
-        return negatedIf(negated, new Term.InList(offset, left, tokens.parenthesizedList(this::term)));
+        return negatedIf(negated, new Expr.InList(offset, left, tokens.parenthesizedList(this::term)));
     }
 
-    private Term between(Term value, int offset) {
+    private Expr between(Expr value, int offset) {
         boolean symmetric = !tokens.accept("asymmetric") && tokens.accept("symmetric");
-        Term first = tighterThan(Precedence.IS);
+        Expr first = tighterThan(Precedence.IS);
         tokens.expect("and");
-        Term second = tighterThan(Precedence.MEMBERSHIP);
-        Term ascending = within(value, first, second, offset);
-        return symmetric ? new Term.Or(offset, List.of(ascending, within(value, second, first, offset))) : ascending;
+        Expr second = tighterThan(Precedence.MEMBERSHIP);
+        Expr ascending = within(value, first, second, offset);
+        return symmetric ? new Expr.Or(offset, List.of(ascending, within(value, second, first, offset))) : ascending;
     }
 
-    private static Term within(Term value, Term low, Term high, int offset) {
-        Term above = new Term.Operation(offset, ">=", List.of(value, low));
-        Term below = new Term.Operation(offset, "<=", List.of(value, high));
-        return new Term.And(offset, List.of(above, below));
+    private static Expr within(Expr value, Expr low, Expr high, int offset) {
+        Expr above = new Expr.Operation(offset, ">=", List.of(value, low));
+        Expr below = new Expr.Operation(offset, "<=", List.of(value, high));
+        return new Expr.And(offset, List.of(above, below));
     }
 
-    private Term like(Term value, int offset) {
+    private Expr like(Expr value, int offset) {
         boolean ignoreCase = tokens.accept("ilike");
         if (!ignoreCase) {
             tokens.expect("like");
@@ -173,15 +173,15 @@ final class TermParser {
         if (tokens.seesAny(QUANTIFIERS)) {
             throw SourceError.unsupported(offset, "LIKE with ANY or ALL");
         }
-        Term pattern = tighterThan(Precedence.MEMBERSHIP);
+        Expr pattern = tighterThan(Precedence.MEMBERSHIP);
         if (tokens.accept("escape")) {
             pattern =
-                    Term.Invocation.plain(offset, "like_escape", List.of(pattern, tighterThan(Precedence.MEMBERSHIP)));
+                    Expr.Invocation.plain(offset, "like_escape", List.of(pattern, tighterThan(Precedence.MEMBERSHIP)));
         }
-        return new Term.Operation(offset, ignoreCase ? "~~*" : "~~", List.of(value, pattern));
+        return new Expr.Operation(offset, ignoreCase ? "~~*" : "~~", List.of(value, pattern));
     }
 
-    private Term collated(Term value) {
+    private Expr collated(Expr value) {
         tokens.refuse("at", "time", "zone");
         tokens.expect("collate");
         requirePlainCollation(tokens.name());
@@ -195,14 +195,14 @@ final class TermParser {
         }
     }
 
-    private Term cast(Term value, int offset) {
+    private Expr cast(Expr value, int offset) {
         if (!tokens.accept("::")) {
             throw SourceError.unsupported(offset, "an array subscript");
         }
-        return new Term.Cast(offset, value, TypeParser.type(tokens));
+        return new Expr.Cast(offset, value, TypeParser.type(tokens));
     }
 
-    private static Term negatedIf(boolean negated, Term term) {
-        return negated ? new Term.Not(term.offset(), term) : term;
+    private static Expr negatedIf(boolean negated, Expr term) {
+        return negated ? new Expr.Not(term.offset(), term) : term;
     }
 }

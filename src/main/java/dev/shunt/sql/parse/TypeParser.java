@@ -2,7 +2,7 @@ package dev.shunt.sql.parse;
 
 import dev.shunt.sql.scan.TokenKind;
 import dev.shunt.sql.syntax.SourceError;
-import dev.shunt.sql.syntax.Term;
+import dev.shunt.sql.syntax.Expr;
 import dev.shunt.sql.syntax.TypeName;
 import java.util.List;
 import java.util.Set;
@@ -87,7 +87,7 @@ final class TypeParser {
         };
     }
 
-    static Term typedLiteral(Tokens tokens) {
+    static Expr typedLiteral(Tokens tokens) {
         TypeName type = type(tokens);
         Token literal = tokens.next(TokenKind.STRING);
         String text = literal.text();
@@ -100,6 +100,6 @@ final class TypeParser {
             }
             text += " " + field;
         }
-        return new Term.Cast(literal.start(), new Term.Text(literal.start(), text), type);
+        return new Expr.Cast(literal.start(), new Expr.Text(literal.start(), text), type);
     }
 }

@@ -43,8 +43,8 @@ public final class TokenScanner {
     /** What the token stands for: a word in lower case, and no quotes or escapes. */
     public String value() {
         return switch (kind) {
-            case WORD -> Names.ofWord(text.substring(start, end));
-            case QUOTED_NAME -> Names.ofQuoted(text.substring(start + 1, end - 1));
+            case WORD -> Identifiers.ofWord(text.substring(start, end));
+            case QUOTED_NAME -> Identifiers.ofQuoted(text.substring(start + 1, end - 1));
             case STRING -> stringValue();
             case PLACEHOLDER -> text.substring(start + 1, end);
             case OPERATOR -> end - start == 2 && text.startsWith("!=", start) ? "<>" : text.substring(start, end);

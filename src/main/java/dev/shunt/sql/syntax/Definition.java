@@ -15,7 +15,7 @@ public sealed interface Definition {
             implements Definition {}
 
     record Column(
-            Name name, Optional<String> formerName, TypeName type, boolean notNull, Optional<Term> defaultValue) {}
+            Name name, Optional<String> formerName, TypeName type, boolean notNull, Optional<Expr> defaultValue) {}
 
     /** {@code inputs} holds each mention of a table or view. */
     record View(Name name, List<Name> columns, Query query, List<Name> inputs, String sql) implements Definition {}

@@ -26,7 +26,7 @@ public sealed interface From {
 
     sealed interface Match {}
 
-    record On(Term condition) implements Match {}
+    record On(Expr condition) implements Match {}
 
     /** A cross join uses no columns. */
     record Using(List<Name> columns) implements Match {}

@@ -1,3 +1,3 @@
 package dev.shunt.sql.syntax;
 
-public record Ordering(Term value, boolean descending, boolean nullsFirst) {}
+public record Ordering(Expr value, boolean descending, boolean nullsFirst) {}

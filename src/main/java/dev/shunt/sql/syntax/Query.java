@@ -4,7 +4,7 @@ import dev.shunt.algebra.SetOperator;
 import java.util.List;
 import java.util.Optional;
 
-public record Query(List<CommonTable> with, Body body, List<Ordering> order, Optional<Term> limit, Optional<Term> skip)
+public record Query(List<CommonTable> with, Body body, List<Ordering> order, Optional<Expr> limit, Optional<Expr> skip)
         implements Statement {
     public static Query of(Body body) {
         return new Query(List.of(), body, List.of(), Optional.empty(), Optional.empty());
@@ -12,7 +12,7 @@ public record Query(List<CommonTable> with, Body body, List<Ordering> order, Opt
 
     public record CommonTable(Name name, List<Name> columns, Query query) {}
 
-    public record Item(Term value, Optional<String> alias) {}
+    public record Item(Expr value, Optional<String> alias) {}
 
     public record NamedWindow(Name name, Window window) {}
 
@@ -24,16 +24,16 @@ public record Query(List<CommonTable> with, Body body, List<Ordering> order, Opt
     public record Select(
             int offset,
             boolean distinct,
-            List<Term> distinctOn,
+            List<Expr> distinctOn,
             List<Item> items,
             List<From> from,
-            Optional<Term> where,
-            List<Term> groupBy,
-            Optional<Term> having,
+            Optional<Expr> where,
+            List<Expr> groupBy,
+            Optional<Expr> having,
             List<NamedWindow> windows)
             implements Body {}
 
     public record Combination(int offset, SetOperator operator, boolean all, Query left, Query right) implements Body {}
 
-    public record Values(int offset, List<Term.Row> rows) implements Body {}
+    public record Values(int offset, List<Expr.Row> rows) implements Body {}
 }

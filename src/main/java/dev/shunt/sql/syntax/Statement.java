@@ -20,7 +20,7 @@ public sealed interface Statement permits Query, Statement.Insert, Statement.Upd
             From.Table target,
             List<Assignment> assignments,
             List<From> from,
-            Optional<Term> where,
+            Optional<Expr> where,
             List<Query.Item> returning)
             implements Statement {}
 
@@ -28,12 +28,12 @@ public sealed interface Statement permits Query, Statement.Insert, Statement.Upd
             List<Query.CommonTable> with,
             From.Table target,
             List<From> using,
-            Optional<Term> where,
+            Optional<Expr> where,
             List<Query.Item> returning)
             implements Statement {}
 
     /** Without assignments, this is DO NOTHING. */
-    record OnConflict(int offset, List<Name> key, List<Assignment> assignments, Optional<Term> where) {}
+    record OnConflict(int offset, List<Name> key, List<Assignment> assignments, Optional<Expr> where) {}
 
-    record Assignment(Name column, Term value) {}
+    record Assignment(Name column, Expr value) {}
 }

@@ -4,4 +4,4 @@ import java.util.List;
 import java.util.Optional;
 
 /** {@code base} is the named window that this one extends. */
-public record Window(Optional<Name> base, List<Term> partition, List<Ordering> order) {}
+public record Window(Optional<Name> base, List<Expr> partition, List<Ordering> order) {}

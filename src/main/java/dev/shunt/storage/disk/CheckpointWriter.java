@@ -18,7 +18,7 @@ public final class CheckpointWriter implements AutoCloseable {
         this.writer = new SstFileWriter(fileOptions, environment.options());
     }
 
-    public void begin(Manifest manifest) {
+    public void begin(CheckpointManifest manifest) {
         try {
             writer.open(file.toString());
             writer.put(DiskKeys.manifest(), manifest.encode());

@@ -32,8 +32,8 @@ public final class DiskVersion {
     private static final int BYTES_SWEPT_FOR_A_KEY = 300;
 
     private final RocksDB database;
-    private final Manifest manifest;
-    private final Failures failures;
+    private final CheckpointManifest manifest;
+    private final DiskFailures failures;
     private final Consumer<DiskVersion> onEnd;
     private final Snapshot snapshot;
     private final ReadOptions options;
@@ -45,7 +45,7 @@ public final class DiskVersion {
     private final AtomicInteger holders = new AtomicInteger(1);
     private volatile boolean ended;
 
-    DiskVersion(RocksDB database, Manifest manifest, Failures failures, Consumer<DiskVersion> onEnd) {
+    DiskVersion(RocksDB database, CheckpointManifest manifest, DiskFailures failures, Consumer<DiskVersion> onEnd) {
         this.database = database;
         this.manifest = manifest;
         this.failures = failures;
@@ -56,7 +56,7 @@ public final class DiskVersion {
         this.sweeps = new IteratorPool(() -> new BoundedIterator(database, options, /* fillsCache= */ false));
     }
 
-    public Manifest manifest() {
+    public CheckpointManifest manifest() {
         return manifest;
     }
 

@@ -33,7 +33,7 @@ final class Reclaimer implements AutoCloseable {
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final RocksDB database;
-    private final Failures failures;
+    private final DiskFailures failures;
     private final LongPredicate hasVersionBefore;
     private boolean deletionOwed = true;
     /** The last of a chain of threads, each of which first waits for the one before. Null if there never was one. */
@@ -41,14 +41,14 @@ final class Reclaimer implements AutoCloseable {
 
     private volatile boolean closed;
 
-    Reclaimer(RocksDB database, Failures failures, LongPredicate hasVersionBefore) {
+    Reclaimer(RocksDB database, DiskFailures failures, LongPredicate hasVersionBefore) {
         this.database = database;
         this.failures = failures;
         this.hasVersionBefore = hasVersionBefore;
     }
 
     /** A failure is only logged, because the next checkpoint tries again. */
-    void afterIngest(Manifest before, Manifest after) {
+    void afterIngest(CheckpointManifest before, CheckpointManifest after) {
         deletionOwed |= !after.ceilings().keySet().containsAll(before.ceilings().keySet());
         if (!deletionOwed) {
             return;
@@ -71,7 +71,7 @@ final class Reclaimer implements AutoCloseable {
         }
     }
 
-    private void deleteGaps(Manifest manifest) throws RocksDBException {
+    private void deleteGaps(CheckpointManifest manifest) throws RocksDBException {
         boolean deleted = false;
         try (RocksIterator iterator = database.newIterator();
                 WriteOptions unlogged = new WriteOptions().setDisableWAL(true)) {
@@ -91,7 +91,7 @@ final class Reclaimer implements AutoCloseable {
         }
     }
 
-    private boolean isWorthCompacting(Manifest manifest) throws RocksDBException {
+    private boolean isWorthCompacting(CheckpointManifest manifest) throws RocksDBException {
         long bytes = 0;
         for (Gap gap : gaps(manifest)) {
             try (Slice from = new Slice(DiskKeys.start(gap.from));
@@ -104,7 +104,7 @@ final class Reclaimer implements AutoCloseable {
     }
 
     /** Waits until no version can read the dropped layers, as a compaction would have to keep them until then. */
-    private void compact(Manifest manifest) {
+    private void compact(CheckpointManifest manifest) {
         while (!closed && hasVersionBefore.test(manifest.id().number())) {
             LockSupport.parkNanos(POLL_NANOS);
         }
@@ -119,11 +119,11 @@ final class Reclaimer implements AutoCloseable {
         }
     }
 
-    private static List<Gap> gaps(Manifest manifest) {
+    private static List<Gap> gaps(CheckpointManifest manifest) {
         List<Gap> gaps = new ArrayList<>();
         List<Integer> ends = new ArrayList<>(manifest.layout().layers());
         ends.add(manifest.layout().nextLayer());
-        int from = Layout.EMPTY.nextLayer();
+        int from = LayerChains.EMPTY.nextLayer();
         for (int end : ends) {
             if (from < end) {
                 gaps.add(new Gap(from, end));

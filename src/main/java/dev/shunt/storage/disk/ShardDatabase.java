@@ -16,12 +16,12 @@ import org.rocksdb.RocksDBException;
 /** One replica's RocksDB. One thread uses it at a time, while any may read its {@linkplain #version versions}. */
 public final class ShardDatabase implements AutoCloseable {
     private final RocksDB database;
-    private final Failures failures;
+    private final DiskFailures failures;
     private final Reclaimer reclaimer;
     private final Set<DiskVersion> versions = ConcurrentHashMap.newKeySet();
-    private Manifest manifest;
+    private CheckpointManifest manifest;
 
-    private ShardDatabase(RocksDB database, Failures failures, Manifest manifest) {
+    private ShardDatabase(RocksDB database, DiskFailures failures, CheckpointManifest manifest) {
         this.database = database;
         this.failures = failures;
         this.manifest = manifest;
@@ -39,7 +39,7 @@ public final class ShardDatabase implements AutoCloseable {
 
     /** {@code onDamage} hears of all damage, on whichever thread finds it, and must not block. */
     public static ShardDatabase open(RocksEnvironment environment, Path folder, Consumer<StorageException> onDamage) {
-        Failures failures = new Failures(folder, onDamage);
+        DiskFailures failures = new DiskFailures(folder, onDamage);
         RocksDB database;
         try {
             database = RocksDB.open(environment.options(), folder.toString());
@@ -57,9 +57,9 @@ public final class ShardDatabase implements AutoCloseable {
         }
     }
 
-    private static Manifest readManifest(RocksDB database) throws RocksDBException {
+    private static CheckpointManifest readManifest(RocksDB database) throws RocksDBException {
         byte[] bytes = database.get(DiskKeys.manifest());
-        return bytes == null ? Manifest.EMPTY : Manifest.decode(bytes);
+        return bytes == null ? CheckpointManifest.EMPTY : CheckpointManifest.decode(bytes);
     }
 
     public CheckpointId checkpoint() {
@@ -81,7 +81,7 @@ public final class ShardDatabase implements AutoCloseable {
         } catch (RocksDBException e) {
             throw failures.of("add " + file.getFileName() + " to", e);
         }
-        Manifest before = manifest;
+        CheckpointManifest before = manifest;
         try {
             manifest = readManifest(database);
         } catch (RocksDBException e) {

@@ -19,7 +19,7 @@ public final class ShardCache implements AutoCloseable {
 
     private static final int BYTES_FOR_EACH_ON_PROBATION = 8;
 
-    private final MemoryBudget.Pool pool;
+    private final ShardMemory.Pool pool;
     private final AtomicInteger caches;
     private final PageQueue proven = new PageQueue();
     private final PageQueue onProbation = new PageQueue();
@@ -27,7 +27,7 @@ public final class ShardCache implements AutoCloseable {
     private long bytes;
     private boolean closed;
 
-    ShardCache(MemoryBudget.Pool pool, AtomicInteger caches) {
+    ShardCache(ShardMemory.Pool pool, AtomicInteger caches) {
         this.pool = pool;
         this.caches = caches;
         caches.incrementAndGet();

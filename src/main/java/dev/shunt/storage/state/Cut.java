@@ -2,7 +2,7 @@ package dev.shunt.storage.state;
 
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.disk.CheckpointWriter;
-import dev.shunt.storage.disk.Manifest;
+import dev.shunt.storage.disk.CheckpointManifest;
 import dev.shunt.storage.disk.RocksEnvironment;
 import dev.shunt.storage.run.Cursor;
 import dev.shunt.storage.run.Run;
@@ -57,7 +57,7 @@ public final class Cut {
         return bytesBySpace;
     }
 
-    private Manifest manifest() {
+    private CheckpointManifest manifest() {
         Map<Integer, byte[]> ceilings = new HashMap<>();
         view.images().forEach((layer, image) -> {
             byte[] ceiling = image.savedThrough(view.epoch()).ceiling();
@@ -65,7 +65,7 @@ public final class Cut {
                 ceilings.put(layer, ceiling);
             }
         });
-        return new Manifest(id, view.layout(), ceilings);
+        return new CheckpointManifest(id, view.layout(), ceilings);
     }
 
     private static long writeLayer(CheckpointWriter writer, int layer, LayerImage overParent) {

@@ -4,7 +4,7 @@ import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.StateSnapshot;
 import dev.shunt.storage.StorageException;
 import dev.shunt.storage.disk.DiskVersion;
-import dev.shunt.storage.disk.Layout;
+import dev.shunt.storage.disk.LayerChains;
 import dev.shunt.storage.run.Run;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -78,7 +78,7 @@ final class History implements AutoCloseable {
         return view != null;
     }
 
-    synchronized StateSnapshot seal(Layout layout, Set<Integer> droppedLayers, Int2ObjectMap<Run> written) {
+    synchronized StateSnapshot seal(LayerChains layout, Set<Integer> droppedLayers, Int2ObjectMap<Run> written) {
         View last = view();
         Int2ObjectOpenHashMap<LayerImage> images = last.images();
         if (!written.isEmpty() || !droppedLayers.isEmpty()) {

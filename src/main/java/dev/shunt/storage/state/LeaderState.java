@@ -4,7 +4,7 @@ import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StateSnapshot;
 import dev.shunt.storage.disk.DiskVersion;
-import dev.shunt.storage.memory.MemoryBudget;
+import dev.shunt.storage.memory.ShardMemory;
 import dev.shunt.storage.memory.ShardCache;
 import dev.shunt.storage.run.KeyRange;
 import java.util.List;
@@ -22,7 +22,7 @@ public final class LeaderState implements ShardState {
     private final Spaces spaces;
 
     /** Takes over the caller's hold on the version. */
-    public LeaderState(DiskVersion disk, MemoryBudget budget) {
+    public LeaderState(DiskVersion disk, ShardMemory budget) {
         MirrorKeeper mirrors = new MirrorKeeper(budget.mirrors());
         history = new History(disk, new RunLedger(budget), mirrors);
         cache = budget.openShardCache();

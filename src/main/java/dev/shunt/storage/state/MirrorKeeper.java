@@ -1,7 +1,7 @@
 package dev.shunt.storage.state;
 
 import dev.shunt.storage.disk.DiskVersion;
-import dev.shunt.storage.memory.MemoryBudget;
+import dev.shunt.storage.memory.ShardMemory;
 import dev.shunt.storage.run.Cursor;
 import dev.shunt.storage.run.KeyRange;
 import dev.shunt.storage.run.Run;
@@ -36,12 +36,12 @@ final class MirrorKeeper {
     private static final int MOST_ENTRIES_LOADED_AT_ONCE = 500_000;
     private static final int FEWEST_ENTRIES_LOADED = 64;
 
-    private final MemoryBudget.Pool pool;
+    private final ShardMemory.Pool pool;
     private final Map<Integer, Demand> demands = new ConcurrentHashMap<>();
     private int loadAllowance;
     private long price;
 
-    MirrorKeeper(MemoryBudget.Pool pool) {
+    MirrorKeeper(ShardMemory.Pool pool) {
         this.pool = pool;
     }
 

@@ -1,6 +1,6 @@
 package dev.shunt.storage.state;
 
-import dev.shunt.storage.memory.MemoryBudget;
+import dev.shunt.storage.memory.ShardMemory;
 import dev.shunt.storage.run.Run;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -10,10 +10,10 @@ import java.util.concurrent.ConcurrentHashMap;
  * superseded they are let go, and the snapshots that still use it read the disk.
  */
 final class Mirrors {
-    private final MemoryBudget.Pool pool;
+    private final ShardMemory.Pool pool;
     private final Map<Integer, Run> runs = new ConcurrentHashMap<>();
 
-    Mirrors(MemoryBudget.Pool pool) {
+    Mirrors(ShardMemory.Pool pool) {
         this.pool = pool;
     }
 

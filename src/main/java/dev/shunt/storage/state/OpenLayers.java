@@ -1,7 +1,7 @@
 package dev.shunt.storage.state;
 
 import dev.shunt.storage.StateSnapshot;
-import dev.shunt.storage.disk.Layout;
+import dev.shunt.storage.disk.LayerChains;
 import dev.shunt.storage.memory.EntryTable;
 import dev.shunt.storage.memory.ShardCache;
 import dev.shunt.storage.run.Run;
@@ -62,7 +62,7 @@ final class OpenLayers {
         written.add(layer);
     }
 
-    StateSnapshot seal(Layout layout) {
+    StateSnapshot seal(LayerChains layout) {
         Int2ObjectMap<Run> runs = new Int2ObjectOpenHashMap<>(written.size());
         for (OpenLayer layer : written) {
             runs.put(layer.number(), layer.seal());

@@ -1,6 +1,6 @@
 package dev.shunt.storage.state;
 
-import dev.shunt.storage.memory.MemoryBudget;
+import dev.shunt.storage.memory.ShardMemory;
 import dev.shunt.storage.run.Run;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Map;
@@ -12,11 +12,11 @@ import java.util.TreeMap;
  * enough to have it, and passed on to the next older one in the same way when that closes.
  */
 final class RunLedger {
-    private final MemoryBudget budget;
+    private final ShardMemory budget;
     /** For each open snapshot's epoch, the bytes charged to it, by the epoch of the first snapshot that has them. */
     private final TreeMap<Long, Long2LongOpenHashMap> snapshots = new TreeMap<>();
 
-    RunLedger(MemoryBudget budget) {
+    RunLedger(ShardMemory budget) {
         this.budget = budget;
     }
 

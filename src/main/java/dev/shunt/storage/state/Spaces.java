@@ -1,6 +1,6 @@
 package dev.shunt.storage.state;
 
-import dev.shunt.storage.disk.Layout;
+import dev.shunt.storage.disk.LayerChains;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Collections;
@@ -18,11 +18,11 @@ final class Spaces {
     private final OpenLayers layers;
     private final Int2ObjectMap<Branch> branches = new Int2ObjectOpenHashMap<>();
     /** Null when it must be worked out again. */
-    private Layout layout;
+    private LayerChains layout;
 
     private boolean mayFold = true;
 
-    Spaces(OpenLayers layers, Layout layout) {
+    Spaces(OpenLayers layers, LayerChains layout) {
         this.layers = layers;
         this.layout = layout;
         Map<Integer, Branch> byLayer = new HashMap<>();
@@ -86,11 +86,11 @@ final class Spaces {
         mayFold = false;
     }
 
-    Layout layout() {
+    LayerChains layout() {
         if (layout == null) {
             Map<Integer, List<Integer>> chains = new HashMap<>();
             branches.forEach((space, branch) -> chains.put(space, branch.layerNumbers()));
-            layout = new Layout(chains, layers.nextNumber());
+            layout = new LayerChains(chains, layers.nextNumber());
         }
         return layout;
     }

@@ -25,7 +25,7 @@ public final class CatalogDialect {
                     .noneMatch(NAME.asMatchPredicate())) {
                 return Optional.empty();
             }
-            String rewritten = Piece.join(Operands.rewrite(pieces));
+            String rewritten = Piece.join(OperandRewriter.rewrite(pieces));
             return Optional.of(rewritten.equals(Piece.join(pieces)) ? query : rewritten);
         } catch (SourceError error) {
             throw new SqlException(error.state(), error.getMessage());

@@ -18,7 +18,7 @@ final class Functions {
     static Optional<Piece> call(String name, List<String> arguments) {
         return Optional.ofNullable(BODIES.getProperty(name + "/" + arguments.size()))
                 .map(body -> new Piece.Done(
-                        "(" + Piece.join(Operands.rewrite(substitute(Piece.parse(body), arguments))) + ")"));
+                        "(" + Piece.join(OperandRewriter.rewrite(substitute(Piece.parse(body), arguments))) + ")"));
     }
 
     static boolean exists(String name) {

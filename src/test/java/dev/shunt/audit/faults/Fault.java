@@ -29,7 +29,7 @@ public enum Fault {
     ALL_DISKS_FULL,
     /** Needs root. */
     ELECTION_ON_FULL_DISKS,
-    /** Needs a node without a seat. */
+    /** Needs a node that is not a voter. */
     GONE_FOR_GOOD,
     HOST_LOST;
 

@@ -58,17 +58,17 @@ record ProcessFaults(Stage stage, String name) {
         });
     }
 
-    /** The proof that seat and replicas were made again is that a second seat can then be lost. */
+    /** The proof that voter and replicas were made again is that a second voter can then be lost. */
     void loseForGood() {
         Fleet fleet = stage.fleet();
-        Set<Integer> seats = liveSeats();
-        int gone = stage.anyOf(seats);
+        Set<Integer> voters = liveVoters();
+        int gone = stage.anyOf(voters);
         stage.strike(name, Set.of(gone), () -> {
             fleet.kill(Set.of(gone));
             fleet.disk(gone).wipe();
-            if (Pause.until(REPLACEMENT_SECONDS, () -> isReplaced(gone, seats.size()))) {
-                seats.remove(gone);
-                loseAnother(stage.anyOf(seats));
+            if (Pause.until(REPLACEMENT_SECONDS, () -> isReplaced(gone, voters.size()))) {
+                voters.remove(gone);
+                loseAnother(stage.anyOf(voters));
             } else {
                 stage.recorder().complain("node " + gone + " was not replaced: " + stage.status());
             }
@@ -87,7 +87,7 @@ record ProcessFaults(Stage stage, String name) {
         stage.recorder().add(new Event.Fault(name, start, stage.recorder().now(), Set.of(node)));
     }
 
-    private boolean isReplaced(int gone, int seats) {
+    private boolean isReplaced(int gone, int voters) {
         Pause.seconds(1);
         int replicas = stage.status().stream()
                 .flatMap(status -> status.get("nodes").valueStream())
@@ -95,13 +95,13 @@ record ProcessFaults(Stage stage, String name) {
                 .mapToInt(node -> node.get("replicas").asInt()
                         - node.get("replicas_behind").asInt())
                 .sum();
-        Set<Integer> live = liveSeats();
+        Set<Integer> live = liveVoters();
         return !live.contains(gone)
-                && live.size() == seats
+                && live.size() == voters
                 && replicas >= REPLICAS * stage.fleet().shards();
     }
 
-    private Set<Integer> liveSeats() {
+    private Set<Integer> liveVoters() {
         return stage.nodesWhere(node -> isUp(node) && node.get("seat").asBoolean());
     }
 

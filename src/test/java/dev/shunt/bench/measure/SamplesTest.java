@@ -12,12 +12,12 @@ class SamplesTest {
     void percentilesCoverTheWaitsThatBeganInTheWindow() {
         var samples = new Samples();
         for (int seconds = 200; seconds > 0; seconds--) {
-            samples.add(new Window(SECOND, SECOND + seconds * SECOND));
+            samples.add(new TimeSpan(SECOND, SECOND + seconds * SECOND));
         }
-        samples.add(new Window(0, 999 * SECOND));
-        samples.add(new Window(2 * SECOND, 999 * SECOND));
+        samples.add(new TimeSpan(0, 999 * SECOND));
+        samples.add(new TimeSpan(2 * SECOND, 999 * SECOND));
 
-        assertThat(samples.within(new Window(SECOND, 2 * SECOND)))
+        assertThat(samples.within(new TimeSpan(SECOND, 2 * SECOND)))
                 .isEqualTo(new Latency(200, 100_000, 198_000, 200_000));
     }
 }

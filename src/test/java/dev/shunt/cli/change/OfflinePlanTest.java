@@ -2,10 +2,10 @@ package dev.shunt.cli.change;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.Impact;
+import dev.shunt.change.Impact;
 import dev.shunt.admin.Json;
-import dev.shunt.admin.Lineage.Origin;
-import dev.shunt.admin.PlanOptions;
+import dev.shunt.change.Lineage.Origin;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.admin.Protocol.Explanation;
 import dev.shunt.admin.Protocol.PlanReply;
 import dev.shunt.admin.Protocol.PlanRequest;

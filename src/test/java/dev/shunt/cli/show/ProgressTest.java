@@ -3,7 +3,7 @@ package dev.shunt.cli.show;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.Json;
-import dev.shunt.admin.Protocol.MigrationReport;
+import dev.shunt.change.MigrationReport;
 import org.junit.jupiter.api.Test;
 
 class ProgressTest {

@@ -25,7 +25,7 @@ class MetricsTest {
             {"serving": true, "fenced_steps": 3, "flow": {"committed_rows": 900}, "disks": [{"node": 0, "free_bytes": 5}],
              "status": {
                "lag_seconds": 0.25,
-               "nodes": [{"node": 0, "up": true, "standing": "member"}, {"node": 1, "standing": "member"}],
+               "nodes": [{"node": 0, "up": true, "membership_state": "member"}, {"node": 1, "membership_state": "member"}],
                "catching_up": {"views": ["stopped"]},
                "migration": {
                  "phase": "filling", "elapsed_millis": 40000, "estimate": {"upper_seconds": 30, "rows_read": 100},

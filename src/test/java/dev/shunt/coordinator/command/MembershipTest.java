@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunt.testing.Shapes;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
-import dev.shunt.topology.Standing;
+import dev.shunt.topology.MembershipState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,8 +38,8 @@ class MembershipTest {
         var joiner = new NodeId(1);
 
         assertThat(alone.isDurable(nodes("0"))).isTrue();
-        assertThat(alone.with(joiner, Standing.MEMBER).isDurable(nodes("0"))).isFalse();
-        assertThat(alone.with(joiner, Standing.MEMBER).firstSeats()).isEqualTo(nodes("0"));
+        assertThat(alone.with(joiner, MembershipState.MEMBER).isDurable(nodes("0"))).isFalse();
+        assertThat(alone.with(joiner, MembershipState.MEMBER).firstVoters()).isEqualTo(nodes("0"));
         assertThat(Membership.obstacleToDraining(alone, joiner, nodes("0"))).isEmpty();
         assertThat(Membership.obstacleToDraining(Shapes.withJoiner(Shapes.onHosts("aaa"), 'a'), FIRST, nodes("0123")))
                 .isPresent();

@@ -2,9 +2,9 @@ package dev.shunt.coordinator.epoch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.Budget;
-import dev.shunt.admin.Estimate;
-import dev.shunt.admin.Units;
+import dev.shunt.change.Budget;
+import dev.shunt.change.Estimate;
+import dev.shunt.change.Units;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.FillBudget;

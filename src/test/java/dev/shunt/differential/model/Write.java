@@ -18,7 +18,7 @@ public record Write(Table table, String sql) {
                 .toList();
     }
 
-    /** Deletes take back what earlier rows gave, which is when state that was kept wrongly shows. */
+    /** Deletes retract what earlier rows gave, which is when state that was kept wrongly shows. */
     public static List<Write> drawDeletes(Dice dice, Schema schema) {
         return schema.tables().stream().map(table -> delete(dice, table)).toList();
     }

@@ -62,9 +62,9 @@ class ProverTest {
                     .mapToObj(ProverTest::flag)
                     .toList()));
         }
-        for (int seat = 0; seat < 12 * 11; seat++) {
-            for (int rival = seat % 11; rival < seat; rival += 11) {
-                clauses.add(Expressions.not(Expressions.and(List.of(flag(seat), flag(rival)))));
+        for (int voter = 0; voter < 12 * 11; voter++) {
+            for (int rival = voter % 11; rival < voter; rival += 11) {
+                clauses.add(Expressions.not(Expressions.and(List.of(flag(voter), flag(rival)))));
             }
         }
         assertThat(Prover.disjoint(Expressions.and(clauses), Expression.TRUE)).isFalse();

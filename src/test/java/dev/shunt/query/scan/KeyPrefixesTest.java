@@ -3,7 +3,7 @@ package dev.shunt.query.scan;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.PlanOptions;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Store;

@@ -2,7 +2,7 @@ package dev.shunt.query.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.PlanOptions;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;

@@ -7,7 +7,7 @@ import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.World;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.ClusterShape;
-import dev.shunt.topology.Standing;
+import dev.shunt.topology.MembershipState;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +26,7 @@ final class CopyAudit implements Observer {
     @Override
     public void handling(NodeProcess receiver, Object request, CompletableFuture<?> reply) {
         if (request instanceof ToWorker.AwaitCheckpoint order
-                && shape.nodes(Standing.MEMBER).size() > 1) {
+                && shape.nodes(MembershipState.MEMBER).size() > 1) {
             var _ = reply.thenAccept(saved -> {
                 if (((ToWorker.Saved) saved).holders().values().stream().anyMatch(holders -> holders.size() < 2)) {
                     world.count("checkpoint: a shard has one copy");

@@ -1,9 +1,9 @@
 package dev.shunt.simulation.audit;
 
-import dev.shunt.admin.ChangeClass;
-import dev.shunt.admin.Protocol.MigrationReport;
-import dev.shunt.admin.Protocol.Phase;
-import dev.shunt.admin.TableChange;
+import dev.shunt.change.ChangeClass;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
+import dev.shunt.change.TableChange;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.Step;

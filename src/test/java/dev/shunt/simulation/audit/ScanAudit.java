@@ -116,7 +116,7 @@ public final class ScanAudit implements Observer {
         var fills = new TreeSet<Integer>();
         for (Store store : plan.transition().stores()) {
             if (store instanceof Store.Derived derived) {
-                derived.feeds().forEach(feed -> feed.fill().ifPresent(fills::add));
+                derived.inputs().forEach(input -> input.fill().ifPresent(fills::add));
             }
         }
         return fills;

@@ -9,7 +9,7 @@ import dev.shunt.gateway.EventDrivenGateway;
 import dev.shunt.load.Upload;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ChangeBlock;
-import dev.shunt.protocol.Manifest;
+import dev.shunt.protocol.LoadManifest;
 import dev.shunt.simulation.world.World;
 import dev.shunt.value.SqlException;
 import java.time.Duration;
@@ -22,7 +22,7 @@ import java.util.function.Function;
 /** Sends a few rows as a load of tiny slices, with pauses in which faults can strike, and sometimes walks away. */
 record Loading(World world, EventDrivenGateway gateway) {
     /** A load that fails before its commit is sent counts as lost. */
-    CompletableFuture<Outcome> send(List<ChangeBlock> blocks, Function<Manifest, CompletableFuture<Outcome>> commit) {
+    CompletableFuture<Outcome> send(List<ChangeBlock> blocks, Function<LoadManifest, CompletableFuture<Outcome>> commit) {
         var changes = new ArrayList<RowChange>();
         blocks.forEach(block -> block.forEach(changes::add));
         return gateway.withLoad(
@@ -51,7 +51,7 @@ record Loading(World world, EventDrivenGateway gateway) {
     }
 
     private CompletableFuture<Outcome> finish(
-            Upload upload, List<RowChange> changes, Function<Manifest, CompletableFuture<Outcome>> commit) {
+            Upload upload, List<RowChange> changes, Function<LoadManifest, CompletableFuture<Outcome>> commit) {
         return upload.finish(changes.stream().map(RowChange::table).distinct().toList())
                 .thenComposeAsync(commit, soon());
     }

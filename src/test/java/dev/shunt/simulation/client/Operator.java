@@ -2,12 +2,12 @@ package dev.shunt.simulation.client;
 
 import static java.time.Duration.ofMillis;
 
-import dev.shunt.admin.PlanOptions;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.admin.Protocol;
 import dev.shunt.admin.Protocol.ApplyReply;
 import dev.shunt.admin.Protocol.ApplyRequest;
 import dev.shunt.admin.Protocol.History;
-import dev.shunt.admin.Protocol.MigrationReport;
+import dev.shunt.change.MigrationReport;
 import dev.shunt.admin.Protocol.PlanRequest;
 import dev.shunt.admin.Protocol.Status;
 import dev.shunt.admin.Protocol.Watch;

@@ -15,7 +15,7 @@ import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.Weather;
 import dev.shunt.simulation.world.World;
 import dev.shunt.topology.NodeId;
-import dev.shunt.transport.Codec;
+import dev.shunt.codec.Codec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,7 +30,7 @@ import java.util.function.Supplier;
 
 /**
  * The truth about the log: what is committed and who leads. An entry commits while its leader reaches a majority of
- * the seats. When the lead passes, any first part of the entries under way may be kept.
+ * the voters. When the lead passes, any first part of the entries under way may be kept.
  */
 public final class LogGroup {
     private static final Duration TICK = ofMillis(200);
@@ -48,15 +48,15 @@ public final class LogGroup {
     private final List<Committed> committed = new ArrayList<>();
     private final List<Proposal> underWay = new ArrayList<>();
     private final Ledger witness = new Ledger(new Bystander());
-    private SortedSet<NodeId> seats;
+    private SortedSet<NodeId> voters;
     private Optional<SimulatedLog> leader = Optional.empty();
     private long term;
 
-    public LogGroup(World world, Network network, Supplier<Weather> weather, SortedSet<NodeId> seats) {
+    public LogGroup(World world, Network network, Supplier<Weather> weather, SortedSet<NodeId> voters) {
         this.world = world;
         this.network = network;
         this.weather = weather;
-        this.seats = seats;
+        this.voters = voters;
         world.after(TICK, this::tick);
     }
 
@@ -88,7 +88,7 @@ public final class LogGroup {
     public void elect(NodeId favourite, Duration ignorance) {
         leader.ifPresent(old -> old.lose(ignorance));
         leader = Optional.empty();
-        List<NodeId> candidates = seats.stream().filter(this::reachesMajority).toList();
+        List<NodeId> candidates = voters.stream().filter(this::reachesMajority).toList();
         if (candidates.isEmpty()) {
             return;
         }
@@ -138,26 +138,26 @@ public final class LogGroup {
         return weather.get();
     }
 
-    SortedSet<NodeId> seats() {
-        return new TreeSet<>(seats);
+    SortedSet<NodeId> voters() {
+        return new TreeSet<>(voters);
     }
 
-    SortedSet<NodeId> seatsReachedBy(NodeId node) {
-        var reached = seats();
-        reached.removeIf(seat -> !network.connects(node, seat));
+    SortedSet<NodeId> votersReachedBy(NodeId node) {
+        var reached = voters();
+        reached.removeIf(voter -> !network.connects(node, voter));
         return reached;
     }
 
-    boolean reseat(SimulatedLog author, SortedSet<NodeId> next) {
+    boolean changeVoters(SimulatedLog author, SortedSet<NodeId> next) {
         if (!leads(author)
                 || !reachesMajority(author.node())
-                || !next.stream().allMatch(seat -> network.connects(author.node(), seat))) {
+                || !next.stream().allMatch(voter -> network.connects(author.node(), voter))) {
             return false;
         }
-        world.count("log: seats moved", next);
-        seats = next;
-        if (!seats.contains(author.node())) {
-            world.after(Duration.ZERO, () -> elect(seats.first()));
+        world.count("log: voters moved", next);
+        voters = next;
+        if (!voters.contains(author.node())) {
+            world.after(Duration.ZERO, () -> elect(voters.first()));
         }
         return true;
     }
@@ -165,13 +165,13 @@ public final class LogGroup {
     private void tick() {
         world.after(TICK, this::tick);
         if (!canCommit() && world.chance(0.25)) {
-            elect(world.pick(List.copyOf(seats)));
+            elect(world.pick(List.copyOf(voters)));
         }
         while (canCommit() && !underWay.isEmpty()) {
             commitNext();
         }
         for (SimulatedLog member : members.values()) {
-            if (world.chance(0.02) && seats.contains(member.node()) && hearsLeader(member)) {
+            if (world.chance(0.02) && voters.contains(member.node()) && hearsLeader(member)) {
                 member.catchUp();
             }
         }
@@ -216,7 +216,7 @@ public final class LogGroup {
     }
 
     private boolean reachesMajority(NodeId node) {
-        return 2 * seatsReachedBy(node).size() > seats.size();
+        return 2 * votersReachedBy(node).size() > voters.size();
     }
 
     private static final class Bystander implements Ledger.Leadership {

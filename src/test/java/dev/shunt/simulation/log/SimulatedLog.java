@@ -75,23 +75,23 @@ final class SimulatedLog implements ReplicatedLog {
     }
 
     @Override
-    public SortedSet<NodeId> seats() {
-        return group.seats();
+    public SortedSet<NodeId> voters() {
+        return group.voters();
     }
 
     @Override
-    public boolean maySeat(NodeId node) {
+    public boolean mayVote(NodeId node) {
         return true;
     }
 
     @Override
-    public SortedSet<NodeId> seatsCaughtUp() {
-        return group.seatsReachedBy(node());
+    public SortedSet<NodeId> votersCaughtUp() {
+        return group.votersReachedBy(node());
     }
 
     @Override
-    public CompletableFuture<Void> reseat(SortedSet<NodeId> seats) {
-        return group.reseat(this, seats)
+    public CompletableFuture<Void> changeVoters(SortedSet<NodeId> voters) {
+        return group.changeVoters(this, voters)
                 ? CompletableFuture.completedFuture(null)
                 : CompletableFuture.failedFuture(unknown());
     }

@@ -8,7 +8,7 @@ import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.World;
 import dev.shunt.storage.StorageException;
 import dev.shunt.topology.NodeId;
-import dev.shunt.transport.Codec;
+import dev.shunt.codec.Codec;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.Transport;
 import dev.shunt.transport.TransportException;

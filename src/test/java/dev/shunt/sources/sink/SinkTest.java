@@ -18,7 +18,7 @@ class SinkTest {
     private static final String TABLE = "CREATE TABLE counts (id INT PRIMARY KEY, amount INT);";
 
     private final FakeDatabase database = new FakeDatabase(TABLE);
-    private final Register register = new Register(database, database::bookmarks);
+    private final Register register = new Register(database, database::sourceOffsets);
 
     @BeforeEach
     void declare() {

@@ -10,7 +10,7 @@ class ShardCacheTest {
     private static final int BUDGET_BYTES = 8 << 20;
     private static final byte[] VALUE = new byte[80];
 
-    private final MemoryBudget budget = new MemoryBudget(BUDGET_BYTES);
+    private final ShardMemory budget = new ShardMemory(BUDGET_BYTES);
     private final ShardCache cache = budget.openShardCache();
     private long epoch = 1;
 

@@ -58,7 +58,7 @@ function nodes({ status, vitals, self }) {
       return [
         [h('b', {}, node.node), node.node === self.node && h('span.quiet', {}, ' serves this page')],
         stateOf(node),
-        node.node === status.coordinator ? h('b', {}, 'coordinator') : node.seat ? 'seat in the log' : 'worker',
+        node.node === status.coordinator ? h('b', {}, 'coordinator') : node.voter ? 'voter' : 'worker',
         node.endpoint,
         node.host,
         node.shards_led,
@@ -69,9 +69,9 @@ function nodes({ status, vitals, self }) {
     }));
 }
 
-function stateOf({ up, standing, replicas_behind }) {
+function stateOf({ up, membership_state, replicas_behind }) {
   if (!up) return h('span.pill.bad', {}, 'down');
-  if (standing !== 'member') return h('span.pill.busy', {}, standing);
+  if (membership_state !== 'member') return h('span.pill.busy', {}, membership_state);
   return replicas_behind > 0 ? h('span.pill.warn', {}, 'copying') : h('span.pill.good', {}, 'up');
 }
 

@@ -1,9 +1,0 @@
-package dev.shunt.admin;
-
-/** How a table gets from its old definition to its new one, cheapest first. */
-public enum ChangeClass {
-    METADATA,
-    BACKFILL,
-    REBUILD,
-    GREEN
-}

@@ -1,0 +1,49 @@
+package dev.shunt.change;
+
+import java.util.Optional;
+
+/**
+ * What a plan may do.
+ *
+ * @param retainMillis how long the state of the version that it replaces is kept fresh, so that going back takes no work
+ * @param hold whether the new version is only built and kept fresh, until it is promoted or cancelled
+ */
+public record PlanOptions(
+        boolean fullRefresh,
+        boolean allowRebuild,
+        boolean allowDataLoss,
+        Optional<Budget> budget,
+        long retainMillis,
+        boolean hold) {
+    /** Swaps as soon as it can. */
+    public PlanOptions(
+            boolean fullRefresh,
+            boolean allowRebuild,
+            boolean allowDataLoss,
+            Optional<Budget> budget,
+            long retainMillis) {
+        this(fullRefresh, allowRebuild, allowDataLoss, budget, retainMillis, false);
+    }
+
+    /** Retains nothing. */
+    public PlanOptions(boolean fullRefresh, boolean allowRebuild, boolean allowDataLoss, Optional<Budget> budget) {
+        this(fullRefresh, allowRebuild, allowDataLoss, budget, 0);
+    }
+
+    public PlanOptions holding(boolean wanted) {
+        return new PlanOptions(fullRefresh, allowRebuild, allowDataLoss, budget, retainMillis, wanted);
+    }
+
+    /** A hold lasts for as long as a person takes, and is there to compare two fresh versions, so it stops no view. */
+    public PlanOptions allowingRebuild() {
+        return new PlanOptions(fullRefresh, true, allowDataLoss, budget, retainMillis, hold);
+    }
+
+    public boolean letsGoStale(String view) {
+        return !hold
+                && (allowRebuild
+                        || budget.flatMap(Budget::mayGoStale)
+                                .filter(views -> views.contains(view))
+                                .isPresent());
+    }
+}

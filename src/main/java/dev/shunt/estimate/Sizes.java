@@ -1,0 +1,5 @@
+package dev.shunt.estimate;
+
+import java.util.List;
+
+public record Sizes(List<Size> relations) {}

@@ -1,0 +1,133 @@
+package dev.shunt.log.disk;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.shunt.log.trust.LogPosition;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+
+/**
+ * What one of Ratis's log files holds: a header, then each entry's length, the entry and a checksum, then zeros. Ratis
+ * refuses to start on a half-written entry and cannot tell one from damage, so the files are read here first.
+ *
+ * @param end the last index according to the file's name; that of the open segment does not say
+ * @param entries those that can be read, from the start of the file
+ * @param soundBytes where they end
+ * @param voters the last of them that sets the voters
+ */
+record LogSegment(
+        Path path,
+        long start,
+        long end,
+        List<LogPosition> entries,
+        int soundBytes,
+        Optional<LogEntryProto> voters,
+        boolean damaged) {
+    static final String OPEN_PREFIX = "log_inprogress_";
+    private static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-(\\d+))");
+    private static final byte[] HEADER = "RaftLog1".getBytes(US_ASCII);
+
+    static List<LogSegment> readAll(Path folder) throws IOException {
+        var segments = new ArrayList<LogSegment>();
+        for (Path path : Durable.list(folder)) {
+            Matcher name = NAME.matcher(path.getFileName().toString());
+            if (name.matches()) {
+                segments.add(read(path, name));
+            }
+        }
+        segments.sort(Comparator.comparingLong(LogSegment::start));
+        return segments;
+    }
+
+    long next() {
+        return start + entries.size();
+    }
+
+    boolean heldEntriesAfter(long index) {
+        return damaged ? end > index : !entries.isEmpty() && next() - 1 > index;
+    }
+
+    /** Cuts off what a crash left half written, and flushes what it left in the page cache. */
+    void settle() throws IOException {
+        if (entries.isEmpty()) {
+            Files.delete(path);
+            return;
+        }
+        try (FileChannel channel = FileChannel.open(path, WRITE)) {
+            channel.truncate(soundBytes).force(true);
+        }
+    }
+
+    private static LogSegment read(Path path, Matcher name) throws IOException {
+        boolean open = name.group(1) != null;
+        long start = Long.parseLong(name.group(open ? 1 : 2));
+        long end = open ? Long.MAX_VALUE : Long.parseLong(name.group(3));
+        byte[] bytes = Files.readAllBytes(path);
+        var entries = new ArrayList<LogPosition>();
+        Optional<LogEntryProto> voters = Optional.empty();
+        int offset = HEADER.length;
+        boolean hasHeader = bytes.length >= offset && Arrays.equals(bytes, 0, offset, HEADER, 0, offset);
+        while (hasHeader && offset < bytes.length) {
+            Optional<LogEntryProto> entry = entryAt(bytes, offset);
+            if (entry.isEmpty() || entry.get().getIndex() != start + entries.size()) {
+                break;
+            }
+            entries.add(new LogPosition(entry.get().getTerm(), entry.get().getIndex()));
+            voters = entry.get().hasConfigurationEntry() ? entry : voters;
+            offset = (int) endOfEntryAt(bytes, offset);
+        }
+        boolean damaged = open
+                ? hasDataFrom(bytes, hasHeader ? endOfEntryAt(bytes, offset) : offset)
+                : start + entries.size() - 1 != end;
+        return new LogSegment(path, start, end, entries, offset, voters, damaged);
+    }
+
+    private static Optional<LogEntryProto> entryAt(byte[] bytes, int offset) throws IOException {
+        long end = endOfEntryAt(bytes, offset);
+        if (end == offset || end > bytes.length) {
+            return Optional.empty();
+        }
+        int length = (int) end - Integer.BYTES - offset;
+        var checksum = new CRC32C();
+        checksum.update(bytes, offset, length);
+        if ((int) checksum.getValue() != ByteBuffer.wrap(bytes).getInt(offset + length)) {
+            return Optional.empty();
+        }
+        CodedInputStream input = CodedInputStream.newInstance(bytes, offset, length);
+        input.readRawVarint32();
+        return Optional.of(LogEntryProto.parseFrom(input));
+    }
+
+    /** Where the entry claims to end, or {@code offset} if there is none. */
+    private static long endOfEntryAt(byte[] bytes, int offset) throws IOException {
+        CodedInputStream input = CodedInputStream.newInstance(bytes, offset, bytes.length - offset);
+        try {
+            long length = input.readRawVarint32();
+            return length <= 0 ? offset : offset + input.getTotalBytesRead() + length + Integer.BYTES;
+        } catch (InvalidProtocolBufferException _) {
+            return bytes.length - offset < Integer.BYTES ? bytes.length + 1L : offset;
+        }
+    }
+
+    /** A crash leaves only zeros behind the entry that it interrupted. */
+    private static boolean hasDataFrom(byte[] bytes, long offset) {
+        return offset < bytes.length
+                && IntStream.range((int) offset, bytes.length).anyMatch(i -> bytes[i] != 0);
+    }
+}

@@ -1,0 +1,28 @@
+package dev.shunt.log.raft;
+
+import dev.shunt.log.trust.LogPosition;
+import dev.shunt.log.trust.LogReport;
+import dev.shunt.transport.Endpoint;
+
+/** The log's messages. Plain bytes are Ratis's own protocol buffers. */
+public final class LogMessages {
+    public static final Endpoint<Void, LogReport> REPORT = new Endpoint<>("log.report", Void.class, LogReport.class);
+    public static final Endpoint<Void, Long> TERM = new Endpoint<>("log.term", Void.class, Long.class);
+    public static final Endpoint<byte[], byte[]> VOTE = new Endpoint<>("log.vote", byte[].class, byte[].class);
+    public static final Endpoint<byte[], Appended> APPEND = new Endpoint<>("log.append", byte[].class, Appended.class);
+
+    /** An append without entries, which does not wait behind one that is still being sent or flushed. */
+    public static final Endpoint<byte[], Void> KEEP_ALIVE = new Endpoint<>("log.keep-alive", byte[].class, Void.class);
+
+    /** The reply says whether the follower now has everything that the snapshot holds. */
+    public static final Endpoint<SnapshotPiece, Boolean> SNAPSHOT =
+            new Endpoint<>("log.snapshot", SnapshotPiece.class, Boolean.class);
+
+    private LogMessages() {}
+
+    /** Ratis's reply, and whether the follower may vote and stand without conditions. */
+    public record Appended(byte[] reply, boolean trusted) {}
+
+    /** Part of the file of the snapshot that ends at the entry {@code last}. */
+    public record SnapshotPiece(LogPosition last, long offset, byte[] bytes, boolean ends) {}
+}

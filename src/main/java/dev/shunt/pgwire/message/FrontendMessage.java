@@ -1,0 +1,68 @@
+package dev.shunt.pgwire.message;
+
+import dev.shunt.session.syntax.Text;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.nio.ByteBuffer;
+
+/** One message from a client, whose body is read from front to back. */
+public final class FrontendMessage {
+    private final char type;
+    private final ByteBuffer body;
+
+    FrontendMessage(char type, byte[] body) {
+        this.type = type;
+        this.body = ByteBuffer.wrap(body);
+    }
+
+    public char type() {
+        return type;
+    }
+
+    public char readLetter() {
+        return (char) require(1).get();
+    }
+
+    /** Two bytes without a sign, as counts and format codes are. */
+    public int readCount() {
+        return Short.toUnsignedInt(require(2).getShort());
+    }
+
+    public int readInt() {
+        return require(4).getInt();
+    }
+
+    public String readString() {
+        int start = body.position();
+        int end = start;
+        while (end < body.limit() && body.get(end) != 0) {
+            end++;
+        }
+        require(end + 1 - start).position(end + 1);
+        return Text.decode(body.array(), start, end);
+    }
+
+    /** A length and that many bytes, or null for NULL. */
+    public byte[] readValue() {
+        int length = readInt();
+        if (length == -1) {
+            return null;
+        }
+        require(length);
+        var value = new byte[length];
+        body.get(value);
+        return value;
+    }
+
+    /** What has not been read yet. */
+    public ByteBuffer rest() {
+        return body;
+    }
+
+    private ByteBuffer require(int length) {
+        if (length < 0 || length > body.remaining()) {
+            throw new SqlException(SqlState.PROTOCOL_VIOLATION, "invalid message format");
+        }
+        return body;
+    }
+}

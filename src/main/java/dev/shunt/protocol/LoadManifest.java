@@ -1,0 +1,20 @@
+package dev.shunt.protocol;
+
+import dev.shunt.dataflow.StoreId;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Stands in the log for the rows of a load.
+ *
+ * @param slices in order; an epoch takes whole slices, and no two files of one slice share a shard
+ */
+public record LoadManifest(long load, List<StoreId> tables, List<List<LoadFile>> slices) {
+    public Stream<LoadFile> files() {
+        return slices.stream().flatMap(List::stream);
+    }
+
+    public long rows() {
+        return files().mapToLong(LoadFile::rows).sum();
+    }
+}

@@ -1,0 +1,16 @@
+package dev.shunt.query.operator;
+
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+
+/** A query is cancelled by interrupting its thread, so every loop that can run long looks here. */
+public final class Interrupts {
+    private Interrupts() {}
+
+    /** Leaves the interrupt set, for whoever owns the thread. */
+    public static void check() {
+        if (Thread.currentThread().isInterrupted()) {
+            throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package dev.shunt.sql.decorrelate;
+
+import dev.shunt.algebra.AggregateCall;
+import dev.shunt.algebra.JoinKind;
+import dev.shunt.algebra.RankKind;
+import dev.shunt.algebra.Relation;
+import dev.shunt.algebra.SortKey;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
+import dev.shunt.expression.Function;
+import dev.shunt.value.Lists;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A relation being built. Columns are only ever added at its end, so expressions over it stay valid as it grows. */
+public final class RelationBuilder {
+    private Relation current;
+
+    /** The same rows as {@link #current}, before the latest columns were added. */
+    private Relation narrow;
+
+    public RelationBuilder(Relation start) {
+        replace(start);
+    }
+
+    public Relation relation() {
+        return current;
+    }
+
+    public int width() {
+        return Relations.width(current);
+    }
+
+    public void keep(List<Expression> conditions) {
+        replace(Relations.filter(current, conditions));
+    }
+
+    public Expression addRank(RankKind kind, List<Expression> partition, List<SortKey> order) {
+        current = new Relation.Rank(current, kind, partition, order);
+        return Relations.columns(current).getLast();
+    }
+
+    /** Adds an aggregate over all the rows of each row's partition. */
+    public Expression addTotal(AggregateCall call, List<Expression> partition) {
+        List<Expression> used =
+                Lists.concatenate(partition, Relations.operands(call).toList());
+        var totals = new Relation.Aggregate(enoughFor(used), partition, List.of(call));
+        List<Expression> added = Relations.shift(Relations.columns(totals), width());
+        List<Expression> samePartition = IntStream.range(0, partition.size())
+                .mapToObj(index -> TypedCalls.test(Function.NOT_DISTINCT, partition.get(index), added.get(index)))
+                .toList();
+        addColumns(JoinKind.INNER, totals, Expressions.and(samePartition));
+        return added.getLast();
+    }
+
+    /** The join must give exactly one row for each row here. */
+    void addColumns(JoinKind kind, Relation right, Expression condition) {
+        current = new Relation.Join(kind, current, right, condition);
+    }
+
+    void replace(Relation relation) {
+        current = relation;
+        narrow = relation;
+    }
+
+    /** These rows for a second reader. Leaving out the added columns keeps the plan from doubling with each one. */
+    Relation enoughFor(List<Expression> expressions) {
+        int available = Relations.width(narrow);
+        return expressions.stream().allMatch(value -> Expressions.columns(value).length() <= available)
+                ? narrow
+                : current;
+    }
+}

@@ -1,0 +1,71 @@
+package dev.shunt.sql.syntax;
+
+import java.util.List;
+import java.util.Optional;
+
+/** A scalar expression as written. */
+public sealed interface Expr {
+    int offset();
+
+    record Numeral(int offset, String digits) implements Expr {}
+
+    record Text(int offset, String value) implements Expr {}
+
+    record Truth(int offset, boolean value) implements Expr {}
+
+    record Null(int offset) implements Expr {}
+
+    /** {@code $1} has number 1. */
+    record Placeholder(int offset, int number) implements Expr {}
+
+    record Reference(int offset, Optional<String> table, String column) implements Expr {}
+
+    record Star(int offset, Optional<String> table) implements Expr {}
+
+    record Default(int offset) implements Expr {}
+
+    record Row(int offset, List<Expr> parts) implements Expr {}
+
+    /** A prefix or infix operator. LIKE is {@code ~~}, and ILIKE is {@code ~~*}. */
+    record Operation(int offset, String symbol, List<Expr> operands) implements Expr {}
+
+    record And(int offset, List<Expr> operands) implements Expr {}
+
+    record Or(int offset, List<Expr> operands) implements Expr {}
+
+    record Not(int offset, Expr operand) implements Expr {}
+
+    record IsNull(int offset, Expr operand, boolean negated) implements Expr {}
+
+    /** IS TRUE, IS FALSE, or with no value IS UNKNOWN. */
+    record IsTruth(int offset, Expr operand, Optional<Boolean> value) implements Expr {}
+
+    record NotDistinct(int offset, Expr left, Expr right) implements Expr {}
+
+    record InList(int offset, Expr value, List<Expr> list) implements Expr {}
+
+    record Case(int offset, List<Expr> conditions, List<Expr> results, Expr otherwise) implements Expr {}
+
+    record Cast(int offset, Expr operand, TypeName type) implements Expr {}
+
+    /** A scalar, aggregate or window function. The argument of {@code COUNT(*)} is a {@link Star}. */
+    record Invocation(
+            int offset,
+            String name,
+            List<Expr> arguments,
+            boolean distinct,
+            Optional<Expr> filter,
+            Optional<Window> window)
+            implements Expr {
+        public static Invocation plain(int offset, String name, List<Expr> arguments) {
+            return new Invocation(offset, name, arguments, false, Optional.empty(), Optional.empty());
+        }
+    }
+
+    record Scalar(int offset, Query query) implements Expr {}
+
+    record Exists(int offset, Query query) implements Expr {}
+
+    /** IN is {@code = ANY}, and ALL is the negation of ANY with the opposite comparison. */
+    record Any(int offset, Expr value, String symbol, Query query) implements Expr {}
+}
