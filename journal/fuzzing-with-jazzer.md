@@ -29,7 +29,7 @@ by hand for the same target. 22 of them hung for 25 s, or ran out of heap or sta
 Reading also found that a long `options` in the greeting overflowed the stack in a regular expression, outside any handler.
 Now the expression is possessive, and no failure of a connection's thread stops the node.
 
-The inputs are in `src/test/resources/fuzz/`. All but `node/header-claims-a-large-body` were written or shortened by hand.
+The inputs are in `server/src/test/resources/fuzz/`. All but `node/header-claims-a-large-body` were written or shortened by hand.
 
 **The harness's own mistakes.** It counted what Jazzer allocates to instrument a class, 3 GB once, so an input must now
 exceed its limit twice. And Jazzer's check on `Unsafe` failed as Netty loaded, so in the first run no frame was read at all.

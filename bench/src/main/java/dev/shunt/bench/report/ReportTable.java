@@ -1,0 +1,165 @@
+package dev.shunt.bench.report;
+
+import dev.shunt.bench.report.Report.Latency;
+import dev.shunt.bench.report.Report.Phase;
+import dev.shunt.bench.report.Report.Times;
+import dev.shunt.change.Units;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+
+/** A report as text for a terminal. */
+public final class ReportTable {
+    private static final String LABEL = "%-34s";
+
+    /** A shorter migration is mostly a matter of when the next epoch and checkpoint happen to fall. */
+    private static final double LONG_SECONDS = 3;
+
+    private final Report report;
+    private final StringBuilder text = new StringBuilder();
+
+    private ReportTable(Report report) {
+        this.report = report;
+    }
+
+    public static String of(Report report) {
+        var table = new ReportTable(report);
+        table.setup();
+        if (!report.changes().isEmpty()) {
+            table.times();
+        }
+        table.costs();
+        table.traffic();
+        report.usage().ifPresent(table::usage);
+        table.answers();
+        return table.text.toString().stripTrailing();
+    }
+
+    private void setup() {
+        Report.Setup setup = report.setup();
+        Report.Load load = report.load();
+        add(
+                "%s: %,d rows, %,d changes/s, %d nodes, seed %d%n",
+                setup.workload(), setup.rows(), setup.rate(), setup.nodes(), setup.seed());
+        if (load.seconds() > 0) {
+            add("Loaded in %.1f s (%,.0f rows/s). ", load.seconds(), load.rowsPerSecond());
+        }
+        add("Views built in %.1f s.%n", load.buildSeconds());
+    }
+
+    private void times() {
+        add("%n" + LABEL, "Time to live, s");
+        report.times().forEach(times -> add("%12s", times.system()));
+        add("%n");
+        for (int i = 0; i < report.changes().size(); i++) {
+            int change = i;
+            timesRow(report.changes().get(change), times -> times.seconds().get(change));
+        }
+        timesRow("Median", Times::median);
+        timesRow("Worst", Times::worst);
+        timesRow("Total", Times::total);
+    }
+
+    private void timesRow(String label, ToDoubleFunction<Times> seconds) {
+        add(LABEL, label);
+        report.times().forEach(times -> add("%12.2f", seconds.applyAsDouble(times)));
+        add("%n");
+    }
+
+    private void costs() {
+        add("%n" + LABEL + "%27s%33s%n", "", "seconds", "MB on the fullest node");
+        add(
+                LABEL + "%9s%9s%9s%11s%11s%11s%n",
+                "Estimate and outcome",
+                "expected",
+                "bound",
+                "took",
+                "bound",
+                "took",
+                "all files");
+        for (Cost cost : report.costs()) {
+            add(
+                    LABEL + "%9.2f%9.2f%9.2f%11s%11s%11s%s%n",
+                    cost.change(),
+                    cost.estimatedSeconds(),
+                    cost.boundSeconds(),
+                    cost.seconds(),
+                    megabytes(cost.boundDiskBytes()),
+                    megabytes(cost.diskBytes()),
+                    cost.folderGrowthBytes().map(ReportTable::megabytes).orElse(""),
+                    isMiss(cost) ? "  MISS" : "");
+        }
+        List<Cost> longOnes = report.costs().stream()
+                .filter(cost -> cost.seconds() > LONG_SECONDS)
+                .toList();
+        add(
+                "Of %d that took over %.0f s, %d were within a factor of 2. Bounds passed: %d in time, %d in disk.%n",
+                longOnes.size(),
+                LONG_SECONDS,
+                longOnes.stream().filter(Cost::isWithinFactorOfTwo).count(),
+                report.costs().stream().filter(Cost::passedTimeBound).count(),
+                report.costs().stream().filter(Cost::passedDiskBound).count());
+    }
+
+    private static boolean isMiss(Cost cost) {
+        return cost.passedTimeBound()
+                || cost.passedDiskBound()
+                || (cost.seconds() > LONG_SECONDS && !cost.isWithinFactorOfTwo());
+    }
+
+    private static String megabytes(long bytes) {
+        return format("%.1f", (double) bytes / (1 << 20));
+    }
+
+    private void traffic() {
+        add("%n");
+        trafficRow("Traffic", phase -> phase.equals(report.steady()) ? "steady" : "during the changes");
+        trafficRow("Seconds", phase -> format("%.0f", phase.seconds()));
+        trafficRow("Changes/s held", phase -> format("%,.0f", phase.changesPerSecond()));
+        trafficRow("Latency, ms", _ -> format("%8s%8s%8s", "p50", "p99", "worst"));
+        trafficRow("  Lag", phase -> percentiles(phase.lag()));
+        trafficRow("  Acknowledgement", phase -> percentiles(phase.acknowledgement()));
+        trafficRow("  Point read", phase -> percentiles(phase.pointRead()));
+        trafficRow("  Range read", phase -> percentiles(phase.rangeRead()));
+    }
+
+    private void trafficRow(String label, Function<Phase, String> cell) {
+        add("%-18s%26s", label, cell.apply(report.steady()));
+        add("%26s%n", report.changes().isEmpty() ? "" : cell.apply(report.changing()));
+    }
+
+    private void usage(Report.Usage usage) {
+        add(
+                "%nSteady CPU: %.1f cores for the nodes, %.1f for the benchmark itself.%n",
+                usage.nodeCores(), usage.driverCores());
+        add(
+                "Peak resident memory of a node: %s. Peak disk of all nodes: %s.%n",
+                Units.size(usage.peakResidentBytes()), Units.size(usage.peakDiskBytes()));
+    }
+
+    private void answers() {
+        Report.Answers answers = report.answers();
+        add(
+                "%nInvariants checked: %,d. Tables and views verified: %d. Failed reads: %,d. Wrong answers: %d.%n",
+                answers.invariantsChecked(),
+                answers.tablesVerified(),
+                answers.failedReads(),
+                answers.wrong().size());
+        answers.wrong().forEach(wrong -> add("WRONG: %s%n", wrong));
+    }
+
+    private static String percentiles(Latency latency) {
+        return latency.samples() == 0
+                ? "none"
+                : format("%8.1f%8.1f%8.0f", latency.p50Millis(), latency.p99Millis(), latency.worstMillis());
+    }
+
+    private void add(String pattern, Object... values) {
+        text.append(format(pattern, values));
+    }
+
+    private static String format(String pattern, Object... values) {
+        return String.format(Locale.ROOT, pattern, values);
+    }
+}

@@ -1,0 +1,59 @@
+package dev.shunt.cli.change;
+
+import dev.shunt.admin.Protocol.Explanation;
+import dev.shunt.admin.Protocol.PlanReply;
+import dev.shunt.admin.Protocol.PlanRequest;
+import dev.shunt.admin.Protocol.Problem;
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.impact.GraphComparison;
+import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.Plan;
+import dev.shunt.planner.Planner;
+import dev.shunt.planner.Refusal;
+import dev.shunt.value.SqlException;
+import java.util.List;
+import java.util.Optional;
+
+/** Plans as a cluster would to which the old definitions had just been applied. With no data, it estimates nothing. */
+final class OfflinePlanner {
+    private final Planner planner = new Planner();
+    private GraphVersion live = GraphVersion.EMPTY;
+    private int firstFreeNumber = 1;
+
+    /** Gives what is wrong with the definitions, if anything. */
+    Optional<Problem> assumeLive(List<SourceFile> sources) {
+        try {
+            Plan plan = planner.plan(
+                    live, sources, new PlanOptions(false, false, false, Optional.empty()), firstFreeNumber);
+            live = plan.next();
+            firstFreeNumber = plan.nextFreeNumber();
+            return Optional.empty();
+        } catch (SqlException | Refusal failure) {
+            return Optional.of(problemOf(failure));
+        }
+    }
+
+    Explanation explain(PlanRequest request) {
+        try {
+            Plan plan = planner.plan(live, request.sources(), request.options(), firstFreeNumber);
+            return new Explanation(
+                    new PlanReply(
+                            Optional.empty(),
+                            live.number(),
+                            plan.tables(),
+                            plan.untouchedOf(live),
+                            0,
+                            Optional.empty()),
+                    Optional.of(GraphComparison.of(live, plan)),
+                    Optional.empty());
+        } catch (SqlException | Refusal failure) {
+            return Explanation.withoutPlan(PlanReply.of(problemOf(failure), live.number()));
+        }
+    }
+
+    private static Problem problemOf(RuntimeException failure) {
+        return new Problem(
+                failure instanceof Refusal ? Problem.Kind.REFUSED : Problem.Kind.BAD_INPUT, failure.getMessage());
+    }
+}

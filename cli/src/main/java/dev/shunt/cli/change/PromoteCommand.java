@@ -1,0 +1,47 @@
+package dev.shunt.cli.change;
+
+import dev.shunt.admin.Protocol;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
+import dev.shunt.cli.common.ClusterOptions;
+import dev.shunt.cli.common.Exit;
+import dev.shunt.cli.show.Reports;
+import dev.shunt.client.AdminClient;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "promote", description = "Make the version that apply --hold has built the live one.")
+public final class PromoteCommand implements Callable<Integer> {
+    @Parameters(
+            arity = "0..1",
+            paramLabel = "MIGRATION",
+            description = "Its number, to be sure of promoting the one that you looked at. Default: the newest.")
+    private Optional<Long> migration = Optional.empty();
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Override
+    public Integer call() {
+        try (AdminClient client = cluster.connect()) {
+            // If an earlier run of this command was cut short, the newest has ended, and its outcome is the answer.
+            Optional<Long> chosen = migration.or(() -> client.history().migrations().reversed().stream()
+                    .findFirst()
+                    .map(MigrationReport::id));
+            if (chosen.isEmpty()) {
+                return cluster.fail(new Protocol.Problem(
+                        Protocol.Problem.Kind.REFUSED, "No version is held. Build one with shunt apply --hold."));
+            }
+            Protocol.ApplyReply reply = client.promote(chosen.get());
+            if (reply.problem().isPresent()) {
+                return cluster.fail(reply.problem().get());
+            }
+            MigrationReport outcome = reply.migration().orElseThrow();
+            cluster.result(outcome, () -> Reports.migration(outcome));
+            return outcome.phase() == Phase.DONE ? Exit.DONE : Exit.ROLLED_BACK;
+        }
+    }
+}

@@ -1,0 +1,112 @@
+package dev.shunt.cli.change;
+
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
+import dev.shunt.admin.Protocol;
+import dev.shunt.admin.SourceSpec;
+import dev.shunt.change.Budget;
+import dev.shunt.client.AdminClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A graph's {@code shunt.toml}. {@code sources} is absent if there is no such file, which leaves them as they are. */
+record ShuntToml(Budget budget, Optional<Map<String, SourceSpec>> sources) {
+    static final ShuntToml ABSENT = new ShuntToml(Budget.UNLIMITED, Optional.empty());
+
+    private static final String NAME = "shunt.toml";
+
+    /** From the file in the graph's folder, or else the one next to that folder. */
+    static ShuntToml beside(Path graph) throws IOException {
+        Optional<Path> file = Stream.of(graph.resolve(NAME), graph.resolve("..").resolve(NAME))
+                .filter(Files::isRegularFile)
+                .findFirst();
+        return file.isPresent() ? Reader.read(file.get()) : ABSENT;
+    }
+
+    /** A sentence for each change that {@link #declareSources} would make. */
+    List<String> planSources(AdminClient client) {
+        return declare(client, true);
+    }
+
+    /** Asks first, as only a change needs the right to make one. */
+    List<String> declareSources(AdminClient client) {
+        return planSources(client).isEmpty() ? List.of() : declare(client, false);
+    }
+
+    private List<String> declare(AdminClient client, boolean dryRun) {
+        return sources.isEmpty()
+                ? List.of()
+                : client.declareSources(new Protocol.DeclareSources(sources.get(), dryRun))
+                        .changes();
+    }
+
+    /** Loaded only if there is a file, as start-up is most of a command's time. */
+    private static final class Reader {
+        private static final TomlMapper MAPPER = TomlMapper.builder()
+                .addModule(new Jdk8Module())
+                .propertyNamingStrategy(PropertyNamingStrategies.KEBAB_CASE)
+                .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+                .build();
+
+        static ShuntToml read(Path file) throws IOException {
+            try {
+                var settings = (ObjectNode) MAPPER.readTree(file.toFile());
+                var sources = new TreeMap<String, SourceSpec>();
+                if (settings.has("sources") && !settings.get("sources").isObject()) {
+                    throw new IllegalArgumentException("each source is a table, [sources.NAME]");
+                }
+                for (Map.Entry<String, JsonNode> source :
+                        settings.path("sources").properties()) {
+                    sources.put(source.getKey(), source(source.getKey(), source.getValue()));
+                }
+                settings.remove("sources");
+                return new ShuntToml(
+                        MAPPER.treeToValue(settings, BudgetFile.class).budget(), Optional.of(sources));
+            } catch (JsonProcessingException e) {
+                JsonLocation place = e.getLocation();
+                throw new IOException(
+                        "%s may set window, max-disk, max-memory, cpu-share, may-go-stale and sources: %s%s"
+                                .formatted(
+                                        file,
+                                        e.getOriginalMessage(),
+                                        place != null && place.getLineNr() > 0 ? ", in line " + place.getLineNr() : ""),
+                        e);
+            } catch (IllegalArgumentException e) {
+                throw new IOException(file + ": " + e.getMessage(), e);
+            }
+        }
+
+        /** No value is repeated in the message, as it may be a password in the wrong place. */
+        private static SourceSpec source(String name, JsonNode settings) throws JsonProcessingException {
+            try {
+                return MAPPER.treeToValue(settings, SourceSpec.class);
+            } catch (ValueInstantiationException e) {
+                throw new IllegalArgumentException(
+                        "source %s: %s".formatted(name, e.getCause().getMessage()), e);
+            } catch (JsonMappingException e) {
+                String setting = e.getPath().stream()
+                        .map(JsonMappingException.Reference::getFieldName)
+                        .collect(Collectors.joining("."));
+                throw new IllegalArgumentException(
+                        "source %s: %s is not a setting, or cannot have that value; see docs/sources.md"
+                                .formatted(name, setting),
+                        e);
+            }
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package dev.shunt.cli.show;
+
+import dev.shunt.admin.Protocol.Explanation;
+import dev.shunt.admin.Protocol.PlanReply;
+import dev.shunt.change.ChangeClass;
+import dev.shunt.change.Estimate;
+import dev.shunt.change.Impact;
+import dev.shunt.change.TableChange;
+import dev.shunt.change.TableChange.Action;
+import dev.shunt.change.Units;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A plan sorted into what was edited and what follows from that, with its summary. */
+final class PlanDigest {
+    /** Beyond this, new definitions are a first import, and their SQL would bury the rest. */
+    private static final int MOST_NEW_DEFINITIONS_SHOWN = 8;
+
+    private final PlanReply plan;
+    private final Impact impact;
+    private final List<PlanItem> items;
+
+    PlanDigest(Explanation explanation) {
+        plan = explanation.plan();
+        impact = explanation.impact().orElseThrow();
+        items = plan.tables().stream().map(this::item).toList();
+    }
+
+    boolean isEmpty() {
+        return plan.tables().isEmpty();
+    }
+
+    List<PlanItem> edited() {
+        return items.stream().filter(item -> item.action() != Action.DOWNSTREAM).toList();
+    }
+
+    List<PlanItem> indirect() {
+        return items.stream().filter(item -> item.action() == Action.DOWNSTREAM).toList();
+    }
+
+    boolean showsSqlOf(PlanItem item) {
+        return switch (item.action()) {
+            case ALTER -> !item.diff().isEmpty();
+            case CREATE ->
+                items.stream().filter(each -> each.action() == Action.CREATE).count() <= MOST_NEW_DEFINITIONS_SHOWN;
+            case DROP, DOWNSTREAM -> false;
+        };
+    }
+
+    /** Such as "6 backfilled, 174 untouched, about 12 s; recomputing all 180 would take about 3 min." */
+    String summary() {
+        var parts = new ArrayList<String>();
+        plan.tables().stream()
+                .collect(Collectors.groupingBy(TableChange::changeClass, TreeMap::new, Collectors.counting()))
+                .forEach((changeClass, count) -> parts.add(count + " " + participle(changeClass)));
+        if (impact.untouched() > 0) {
+            parts.add(impact.untouched() + " untouched");
+        }
+        plan.estimate().ifPresent(estimate -> parts.add("about " + Words.duration(estimate.seconds())));
+        return String.join(", ", parts) + comparison() + ".";
+    }
+
+    /** What the change asks of the cluster. Empty if it touches no row. */
+    List<String> bounds() {
+        return plan.estimate().filter(estimate -> estimate.rowsRead() + estimate.rowsWritten() > 0).stream()
+                .flatMap(estimate -> Stream.concat(
+                        Stream.of(
+                                Words.format(
+                                        "At most %s, a failover included, and %s of disk and %s of memory on a node.",
+                                        Words.duration(estimate.upperSeconds()),
+                                        Units.size(estimate.diskBytes()),
+                                        Units.size(estimate.memoryBytes())),
+                                Words.format(
+                                        "Writes keep the cluster busy %.0f%% of the time now, and would keep it busy %.0f%% afterwards.",
+                                        100 * estimate.upkeep().loadBefore(),
+                                        100 * estimate.upkeep().loadAfter())),
+                        estimate.upkeep().hotRow().map(PlanDigest::warning).stream()))
+                .toList();
+    }
+
+    private static String warning(Estimate.HotRow row) {
+        return Words.format(
+                "Warning: a join for %s pairs one row with about %,d. A write to that row could hold back every view for %s, and take more memory than a node has. If it is ever written, aggregate before the join.",
+                row.view(), row.partners(), Words.duration(row.seconds()));
+    }
+
+    /** There is nothing to compare if the plan keeps nothing that a full refresh would not. */
+    private String comparison() {
+        boolean savesWork = impact.untouched() > 0
+                || items.stream()
+                        .filter(item -> item.action() == Action.ALTER)
+                        .anyMatch(item -> item.change().changeClass().compareTo(ChangeClass.REBUILD) < 0);
+        return impact.recomputeSeconds()
+                .filter(_ -> savesWork)
+                .map(seconds -> Words.format(
+                        "; recomputing %s would take about %s",
+                        impact.reach() == 1 ? "it" : "all " + impact.reach(), Words.duration(seconds)))
+                .orElse("");
+    }
+
+    private static String participle(ChangeClass changeClass) {
+        return switch (changeClass) {
+            case METADATA -> "metadata only";
+            case BACKFILL -> "backfilled";
+            case REBUILD -> "rebuilt";
+            case GREEN -> "built anew (green)";
+        };
+    }
+
+    private PlanItem item(TableChange change) {
+        return new PlanItem(
+                change,
+                impact.on(change.name()),
+                plan.estimate().map(Estimate::tables).orElse(List.of()).stream()
+                        .filter(table -> table.name().equals(change.name()))
+                        .findFirst());
+    }
+}

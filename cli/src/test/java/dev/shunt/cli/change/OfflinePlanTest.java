@@ -1,0 +1,143 @@
+package dev.shunt.cli.change;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.admin.Json;
+import dev.shunt.admin.Protocol.Explanation;
+import dev.shunt.admin.Protocol.PlanReply;
+import dev.shunt.admin.Protocol.PlanRequest;
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.Impact;
+import dev.shunt.change.Lineage.Origin;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.cli.show.ErrorText;
+import dev.shunt.cli.show.Palette;
+import dev.shunt.cli.show.PlanMarkdown;
+import dev.shunt.cli.show.PlanText;
+import dev.shunt.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** Plans without a cluster, and what is said of them. */
+class OfflinePlanTest {
+    private static final String GRAPH = """
+            CREATE TABLE t (id INT PRIMARY KEY, g INT, v INT);
+            CREATE MATERIALIZED VIEW hub AS
+            SELECT g, count(*) AS n, max(v) AS edge
+            FROM t
+            GROUP BY g;
+            CREATE MATERIALIZED VIEW shows AS SELECT g, edge AS top FROM hub;
+            CREATE MATERIALIZED VIEW filters AS SELECT g FROM hub WHERE edge > 0;
+            CREATE MATERIALIZED VIEW counts AS SELECT count(*) AS n FROM filters;
+            CREATE MATERIALIZED VIEW ignores AS SELECT g, n FROM hub;
+            """;
+
+    @Test
+    void aChangeIsFollowedThroughColumnsAndThenThroughRows() {
+        Impact impact = plan(GRAPH.replace("max(v)", "min(v)")).impact().orElseThrow();
+
+        assertThat(impact.effects())
+                .extracting(Impact.Effect::name)
+                .containsExactly("hub", "shows", "filters", "counts");
+        assertThat(impact.on("shows").columns().changed()).containsExactly("top");
+        assertThat(impact.on("filters").otherRows()).isTrue();
+        assertThat(impact.on("filters").through()).containsExactly(new Origin("hub", "edge"));
+        assertThat(impact.on("counts").throughRowsOf()).containsExactly("filters");
+        assertThat(impact.reach()).isEqualTo(5);
+        assertThat(impact.untouched()).isEqualTo(1);
+    }
+
+    @Test
+    void aRewordingReachesNothingBelowIt() {
+        assertThat(PlanText.of(plan(GRAPH.replace("FROM t\n", "FROM t AS source\n")), Palette.PLAIN))
+                .startsWith("""
+                        ~ hub  metadata
+                              CREATE MATERIALIZED VIEW hub AS
+                              SELECT g, count(*) AS n, max(v) AS edge
+                            - FROM t
+                            + FROM t AS source
+                              GROUP BY g
+                            result:      the same rows and values
+                        """)
+                .endsWith("\n\nPlan: 1 metadata only, 4 untouched.")
+                .doesNotContain("indirectly", "\033");
+    }
+
+    @Test
+    void larkspursFifthChangeReachesSixOfOneHundredAndEighty() throws IOException {
+        List<Workload.Change> changes =
+                Workload.read(Path.of("examples/larkspur"), 0, 1).changes();
+        Explanation plan = plan(changes.get(3).graph(), changes.get(4).graph());
+
+        assertThat(plan.impact().orElseThrow().effects()).hasSize(6);
+        assertThat(plan.impact().orElseThrow().reach()).isEqualTo(180);
+        assertThat(PlanText.of(plan, Palette.PLAIN))
+                .containsPattern("> depot_dwell_grades +through depot_dwell_monthly.long_dwell_count")
+                .endsWith("174 untouched.");
+    }
+
+    @Test
+    void aSplitThatThePlannerSeesThroughChangesNoRows() throws IOException {
+        List<Workload.Change> changes =
+                Workload.read(Path.of("examples/larkspur"), 0, 1).changes();
+
+        assertThat(PlanText.of(plan(changes.get(7).graph(), changes.get(8).graph()), Palette.PLAIN))
+                .contains("- open_invoices")
+                .doesNotContain("other rows", "indirectly");
+    }
+
+    @Test
+    void aRenamedTableIsComparedWithWhatItWas() {
+        Explanation plan =
+                plan(GRAPH.replace("TABLE t ", "TABLE u /* renamed from t */ ").replace("FROM t", "FROM u"));
+
+        assertThat(PlanText.of(plan, Palette.PLAIN))
+                .contains("- CREATE TABLE t ")
+                .doesNotContain("other rows", "> t");
+    }
+
+    @Test
+    void markdownKeepsItsTableAndFencesWhole() {
+        String markdown = PlanMarkdown.of(plan(GRAPH.replace("max(v) AS edge", "max(v) AS edge, '```' AS \"a|b\"")));
+
+        assertThat(markdown).startsWith("<!-- shunt plan -->").contains("gains a\\|b", "````diff\n@@");
+    }
+
+    @Test
+    void theJsonIsAlsoThatOfAPlainPlan() {
+        Explanation plan = plan(GRAPH.replace("max(v)", "min(v)"));
+
+        assertThat(Json.read(Json.write(plan), PlanReply.class)).isEqualTo(plan.plan());
+        assertThat(Json.read(Json.write(plan), Explanation.class)).isEqualTo(plan);
+    }
+
+    @Test
+    void theCaretStandsUnderTheWordAfterTabsAndWideCharacters() {
+        List<SourceFile> files = files(GRAPH + "CREATE MATERIALIZED VIEW x AS\r\n\tSELECT '😀', egde FROM hub\r\n");
+        String message =
+                plan(files(GRAPH), files).plan().problem().orElseThrow().message();
+
+        assertThat(ErrorText.of(message, Path.of("graph"), files, Palette.PLAIN))
+                .isEqualTo("""
+                graph/all.sql:11:14: column "egde" does not exist; did you mean "edge"?
+                   11 | \tSELECT '😀', egde FROM hub
+                      | \t            ^^^^""");
+    }
+
+    private static Explanation plan(String desired) {
+        return plan(files(GRAPH), files(desired));
+    }
+
+    private static Explanation plan(List<SourceFile> old, List<SourceFile> desired) {
+        var planner = new OfflinePlanner();
+        assertThat(planner.assumeLive(old)).isEmpty();
+        return planner.explain(new PlanRequest(desired, new PlanOptions(false, false, false, Optional.empty())));
+    }
+
+    private static List<SourceFile> files(String text) {
+        return List.of(new SourceFile("all.sql", text));
+    }
+}

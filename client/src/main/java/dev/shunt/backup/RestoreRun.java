@@ -1,0 +1,164 @@
+package dev.shunt.backup;
+
+import dev.shunt.admin.Backup;
+import dev.shunt.admin.Protocol;
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.client.AdminClient;
+import dev.shunt.security.UserChange;
+import dev.shunt.sql.WrittenDefinition;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Restores a backup into an empty cluster: the tables, their rows, then the views, the users and the sources. Until the
+ * end the graph has one more table, named after the backup. It shows that the restore is unfinished, and lets the same
+ * command carry on where any other cluster with tables is refused.
+ */
+public final class RestoreRun {
+    private static final PlanOptions OPTIONS = new PlanOptions(false, false, true, Optional.empty());
+
+    /** The cluster will not take the backup, or not as it stands. */
+    public static final class Refused extends IOException {
+        Refused(String why) {
+            super(why);
+        }
+    }
+
+    private final AdminClient cluster;
+    private final BackupFolder folder;
+    private final Manifest manifest;
+    private final Backup.Contents contents;
+    private final Consumer<String> commentary;
+    private final SourceFile marker;
+    private final LoadGate gate;
+    private final String author = System.getProperty("user.name");
+
+    /** Throws unless the backup is whole. */
+    public RestoreRun(AdminClient cluster, BackupFolder folder, Consumer<String> commentary) throws IOException {
+        this.cluster = cluster;
+        this.folder = folder;
+        this.commentary = commentary;
+        manifest = folder.check();
+        contents = manifest.contents();
+        String name = "shunt_restoring_" + manifest.id();
+        marker = new SourceFile(name + ".sql", "CREATE TABLE %s (unfinished BOOLEAN PRIMARY KEY);".formatted(name));
+        gate = LoadGate.of(manifest);
+    }
+
+    public Manifest restore(int jobsPerNode) throws IOException {
+        Protocol.Status status = cluster.status();
+        boolean resumes = cluster.liveSources().contains(marker);
+        if (!resumes
+                && (status.tables() + status.views() > 0 || !status.sources().isEmpty())) {
+            throw new Refused("The cluster is not empty, so nothing was restored. Start a new one for the backup.");
+        }
+        status.migration().filter(_ -> resumes).ifPresent(running -> cluster.follow(running, _ -> {}));
+        // Sources come last, and once they run the backup's rows would undo their changes.
+        if (status.sources().isEmpty()) {
+            // No migration fills a view over a row that fails it, so such a graph must be there before its rows.
+            apply(with(contents.hasFailingViews() ? contents.graph() : tablesOnly(), marker, gate.definition()));
+            load(status, jobsPerNode);
+            commentary.accept("Filling the views.");
+            // This also drops the gate, before a source or a client can write a newer row.
+            apply(with(contents.graph(), marker));
+            restoreUsers();
+        }
+        cluster.restoreSources(new Backup.RestoreSources(contents.sources(), contents.tables(), manifest.slots()))
+                .changes()
+                .forEach(commentary);
+        apply(contents.graph());
+        return manifest;
+    }
+
+    private List<SourceFile> tablesOnly() {
+        return List.of(new SourceFile(
+                "tables.sql",
+                WrittenDefinition.allIn(contents.graph()).stream()
+                        .filter(definition -> contents.tables().containsKey(definition.name()))
+                        .map(definition -> definition.sql() + ";\n")
+                        .collect(Collectors.joining())));
+    }
+
+    private static List<SourceFile> with(List<SourceFile> graph, SourceFile... more) {
+        return Stream.concat(graph.stream(), Stream.of(more)).toList();
+    }
+
+    private void apply(List<SourceFile> graph) throws Refused {
+        Protocol.ApplyReply reply = cluster.apply(Protocol.ApplyRequest.of(
+                new Protocol.PlanRequest(graph, OPTIONS), UUID.randomUUID().toString(), author));
+        Optional<String> trouble = reply.problem()
+                .map(Protocol.Problem::message)
+                .or(() -> reply.migration()
+                        .map(started -> cluster.follow(started, _ -> {}))
+                        .filter(ended -> ended.phase() != Phase.DONE)
+                        .map(MigrationReport::detail));
+        if (trouble.isPresent()) {
+            throw new Refused("The restore is unfinished, as its graph could not be applied: " + trouble.get());
+        }
+    }
+
+    private void load(Protocol.Status status, int jobsPerNode) throws IOException {
+        commentary.accept(String.format(Locale.ROOT, "Loading %,d rows.", manifest.rows()));
+        List<String> addresses = status.nodes().stream()
+                .filter(Protocol.NodeStatus::up)
+                .map(Protocol.NodeStatus::endpoint)
+                .toList();
+        var waiting = new ConcurrentLinkedQueue<>(manifest.pieces().stream()
+                .sorted(Comparator.comparingLong(Manifest.Piece::bytes).reversed())
+                .toList());
+        var counter = new RowCounter(commentary);
+        Jobs.runAll(addresses.stream()
+                .flatMap(address -> Collections.nCopies(jobsPerNode, address).stream())
+                .map(address -> new PieceLoader(cluster, address, folder, gate, waiting, counter))
+                .toList());
+        Jobs.runAll(List.<Callable<Void>>of(() -> {
+            compareCounts(addresses.getFirst());
+            return null;
+        }));
+    }
+
+    private void compareCounts(String address) throws SQLException, Refused {
+        try (Connection connection = cluster.open(address);
+                Statement statement = connection.createStatement()) {
+            statement.execute("FLUSH");
+            for (String table : contents.tables().keySet()) {
+                try (ResultSet count = statement.executeQuery("SELECT count(*) FROM " + Jobs.quote(table))) {
+                    count.next();
+                    if (count.getLong(1) != manifest.rowsOf(table)) {
+                        throw new Refused(
+                                "The restore is unfinished: %s has %d rows, and the backup %d. Has a client written to it?"
+                                        .formatted(table, count.getLong(1), manifest.rowsOf(table)));
+                    }
+                }
+            }
+        }
+    }
+
+    /** Users that the cluster has already stay as they are, so whoever restores is not locked out halfway. */
+    private void restoreUsers() {
+        Set<String> present = cluster.users().stream().map(Protocol.User::name).collect(Collectors.toSet());
+        contents.users().stream()
+                .filter(user -> !present.contains(user.name()))
+                .map(user ->
+                        new UserChange(UserChange.Kind.CREATE, user.name(), Optional.of(user.role()), user.verifier()))
+                .forEach(change -> cluster.changeUser(new Protocol.ChangeUser(author, change)));
+    }
+}

@@ -1,0 +1,330 @@
+package dev.shunt.client;
+
+import dev.shunt.admin.Backup;
+import dev.shunt.admin.Json;
+import dev.shunt.admin.Protocol;
+import dev.shunt.admin.Protocol.ApplyReply;
+import dev.shunt.admin.Protocol.PlanReply;
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.Lineage;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.inspect.Inspection;
+import dev.shunt.value.SqlState;
+import java.io.FileNotFoundException;
+import java.net.ConnectException;
+import java.security.GeneralSecurityException;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TimeZone;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.postgresql.Driver;
+
+/** Makes the requests of {@link Protocol}, moving on from nodes that are dead, frozen or cut off. */
+public final class AdminClient implements AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+    private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration QUICK = Duration.ofSeconds(4);
+    private static final Duration PLANNING = Duration.ofMinutes(2);
+    private static final Duration PAUSE_BETWEEN_ROUNDS = Duration.ofMillis(250);
+
+    private static final int ROUNDS_WORTH_A_WORD = 8;
+
+    private final ClusterUrl url;
+    private final Consumer<String> delays;
+    private int node;
+    private Connection connection;
+    private Optional<FutureTask<Connection>> dialling = Optional.empty();
+
+    public AdminClient(ClusterUrl url) {
+        this(url, _ -> {});
+    }
+
+    /** {@code delays} is told, once for each request, why that is still waiting after some seconds. */
+    public AdminClient(ClusterUrl url, Consumer<String> delays) {
+        this.url = url;
+        this.delays = delays;
+    }
+
+    /** Loads the JSON mapper and the driver on other cores, while the caller is still reading its arguments. */
+    public static void warmUp() {
+        Thread.ofPlatform()
+                .daemon()
+                .start(() -> Json.prepare(
+                        Protocol.ApplyRequest.class, ApplyReply.class, MigrationReport.class, Protocol.Watch.class));
+        Thread.ofPlatform().daemon().start(() -> {
+            Driver.isRegistered();
+            TimeZone.getDefault();
+            var _ = UUID.randomUUID();
+        });
+    }
+
+    /** Starts to connect on another thread, for a caller that has files to read first. */
+    public AdminClient dialAhead() {
+        var task = new FutureTask<>(() -> url.connect(0, LOGIN_TIMEOUT));
+        Thread.ofPlatform().daemon().start(task);
+        dialling = Optional.of(task);
+        return this;
+    }
+
+    public PlanReply plan(Protocol.PlanRequest request) {
+        return call(Protocol.PLAN, request, PlanReply.class, PLANNING);
+    }
+
+    public Protocol.Explanation explain(Protocol.PlanRequest request) {
+        return call(Protocol.EXPLAIN, request, Protocol.Explanation.class, PLANNING);
+    }
+
+    public Lineage lineage() {
+        return call(Protocol.LINEAGE, Map.of(), Lineage.class, PLANNING);
+    }
+
+    public List<SourceFile> liveSources() {
+        return call(Protocol.EXPORT, Map.of(), Protocol.Sources.class, QUICK)
+                .files()
+                .orElseThrow();
+    }
+
+    /** Asking first which migration it is to follow spares sending the definitions twice. */
+    public ApplyReply apply(Protocol.ApplyRequest request) {
+        return applyAfter(
+                request,
+                call(Protocol.LATEST, Map.of(), Protocol.Watch.class, QUICK).migration());
+    }
+
+    private ApplyReply applyAfter(Protocol.ApplyRequest request, long migration) {
+        ApplyReply reply = call(Protocol.APPLY, request.following(migration), ApplyReply.class, PLANNING);
+        return reply.mustFollow().map(last -> applyAfter(request, last)).orElse(reply);
+    }
+
+    /** Returns once the migration is live, held or rolled back. */
+    public MigrationReport follow(MigrationReport migration, Consumer<MigrationReport> progress) {
+        MigrationReport report = migration;
+        while (!report.phase().isAtRest()) {
+            progress.accept(report);
+            report = call(Protocol.WATCH, new Protocol.Watch(report.id()), MigrationReport.class, QUICK);
+        }
+        return report;
+    }
+
+    /** Returns once the migration has ended, one way or the other. */
+    public MigrationReport cancel(long migration) {
+        MigrationReport report =
+                follow(call(Protocol.CANCEL, new Protocol.Watch(migration), MigrationReport.class, QUICK), _ -> {});
+        return report.phase().hasEnded() ? report : cancel(migration);
+    }
+
+    /** Waits until the migration is held, and returns once it has ended or with the reason why it cannot go live. */
+    public ApplyReply promote(long migration) {
+        ApplyReply reply;
+        do {
+            reply = call(Protocol.PROMOTE, new Protocol.Watch(migration), ApplyReply.class, QUICK);
+        } while (reply.migration().filter(report -> !report.phase().hasEnded()).isPresent());
+        return reply;
+    }
+
+    public Inspection.Subjects subjects() {
+        return call(Protocol.SUBJECTS, Map.of(), Inspection.Subjects.class, PLANNING);
+    }
+
+    /** It waits for as long as the node answers logins. */
+    public Inspection.Finding inspect(String command, Inspection.Request request) {
+        return call(command, request, Inspection.Finding.class, Duration.ZERO);
+    }
+
+    /** Another client of this cluster, which tries the given address first. */
+    public AdminClient through(String address) {
+        return new AdminClient(url.startingWith(address));
+    }
+
+    public Protocol.Status status() {
+        return call(Protocol.STATUS, Map.of(), Protocol.Status.class, QUICK);
+    }
+
+    public Protocol.History history() {
+        return call(Protocol.HISTORY, Map.of(), Protocol.History.class, QUICK);
+    }
+
+    public Protocol.Sources priorSources() {
+        return call(Protocol.PRIOR, Map.of(), Protocol.Sources.class, QUICK);
+    }
+
+    public Protocol.SourceChanges declareSources(Protocol.DeclareSources request) {
+        String command = request.dryRun() ? Protocol.PLAN_SOURCES : Protocol.DECLARE_SOURCES;
+        return call(command, request, Protocol.SourceChanges.class, PLANNING);
+    }
+
+    public Protocol.SourceChanges resetSource(String name) {
+        return call(Protocol.RESET_SOURCE, new Protocol.ResetSource(name), Protocol.SourceChanges.class, PLANNING);
+    }
+
+    public Backup.Begun beginBackup(Backup.Begin request) {
+        return call(Protocol.BEGIN_BACKUP, request, Backup.Begun.class, PLANNING);
+    }
+
+    public Backup.Slots keepSlots(Backup.KeepSlots request) {
+        return call(Protocol.KEEP_SLOTS, request, Backup.Slots.class, PLANNING);
+    }
+
+    public Protocol.SourceChanges restoreSources(Backup.RestoreSources request) {
+        return call(Protocol.RESTORE_SOURCES, request, Protocol.SourceChanges.class, PLANNING);
+    }
+
+    public List<Protocol.User> users() {
+        return call(Protocol.USERS, Map.of(), Protocol.UserList.class, QUICK).users();
+    }
+
+    public void changeUser(Protocol.ChangeUser request) {
+        call(Protocol.CHANGE_USER, request, Protocol.Changed.class, QUICK);
+    }
+
+    /** A connection for SQL, to the given address or else the next that lets us in. It is the caller's to close. */
+    public Connection open(String address) throws SQLException {
+        ClusterUrl candidates = url.startingWith(address);
+        for (int index = 0; ; index++) {
+            try {
+                return candidates.connect(index, LOGIN_TIMEOUT);
+            } catch (SQLException failure) {
+                if (!isPassing(failure) || index == candidates.addresses().size() - 1) {
+                    throw failure;
+                }
+            }
+        }
+    }
+
+    public Protocol.AddReply addNode(Protocol.NewNode request) {
+        return call(Protocol.ADD_NODE, request, Protocol.AddReply.class, QUICK);
+    }
+
+    public Protocol.DrainReply drain(int number) {
+        return call(Protocol.DRAIN, new Protocol.Drain(number), Protocol.DrainReply.class, QUICK);
+    }
+
+    @Override
+    public void close() {
+        try {
+            if (connection != null) {
+                connection.abort(Runnable::run);
+            }
+        } catch (SQLException _) {
+            // It is being discarded anyway.
+        }
+        connection = null;
+    }
+
+    private <T> T call(String command, Object request, Class<T> reply, Duration timeout) {
+        String json = Json.write(request);
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        String trouble = "";
+        for (int tries = 1; ; tries++) {
+            try {
+                return Json.read(query(command, json, timeout), reply);
+            } catch (SQLException failure) {
+                if (!isPassing(failure)) {
+                    throw new IllegalStateException(failure.getMessage(), failure);
+                }
+                // A node that answered knows more than a connection that failed.
+                if (trouble.isEmpty() || SqlState.CLUSTER_UNAVAILABLE.code().equals(failure.getSQLState())) {
+                    trouble = failure.getCause() instanceof ConnectException
+                            ? "nothing listens there. Check --url, or start a cluster with shunt up."
+                            : String.valueOf(failure.getMessage());
+                }
+                close();
+                node = (node + 1) % url.addresses().size();
+                if (tries >= url.addresses().size() && System.nanoTime() - deadline > 0) {
+                    throw new Unreachable("Cannot reach the cluster at " + url + ": " + trouble);
+                }
+                if (tries == ROUNDS_WORTH_A_WORD * url.addresses().size()) {
+                    delays.accept("Waiting for the cluster at " + url + ": " + trouble);
+                }
+                if (tries % url.addresses().size() == 0) {
+                    LockSupport.parkNanos(PAUSE_BETWEEN_ROUNDS.toNanos());
+                }
+            }
+        }
+    }
+
+    private String query(String command, String json, Duration timeout) throws SQLException {
+        if (connection == null) {
+            connection = connect();
+        }
+        connection.setNetworkTimeout(Runnable::run, (int) timeout.toMillis());
+        Connection asked = connection;
+        int askedNode = node;
+        Thread watchdog = Thread.ofPlatform().daemon().start(() -> abortIfFrozen(asked, askedNode));
+        try (PreparedStatement statement = connection.prepareStatement("CALL shunt." + command + "(?)")) {
+            statement.setString(1, json);
+            try (ResultSet row = statement.executeQuery()) {
+                row.next();
+                return row.getString(1);
+            }
+        } finally {
+            watchdog.interrupt();
+        }
+    }
+
+    private Connection connect() throws SQLException {
+        if (dialling.isEmpty()) {
+            return url.connect(node, LOGIN_TIMEOUT);
+        }
+        FutureTask<Connection> dialled = dialling.get();
+        dialling = Optional.empty();
+        try {
+            return dialled.get();
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof SQLException failure ? failure : new SQLException(e.getCause());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** A long plan and a frozen node look alike from the one connection, but only the first lets a second log in. */
+    private void abortIfFrozen(Connection asked, int askedNode) {
+        try {
+            do {
+                Thread.sleep(LOGIN_TIMEOUT);
+            } while (letsIn(askedNode) || Thread.currentThread().isInterrupted());
+            asked.abort(Runnable::run);
+        } catch (InterruptedException | SQLException _) {
+            // The answer has come, or the connection is gone already.
+        }
+    }
+
+    private boolean letsIn(int askedNode) {
+        try (var _ = url.connect(askedNode, LOGIN_TIMEOUT)) {
+            return true;
+        }
+        // The driver reports an interrupted login as a RuntimeException.
+        catch (SQLException | RuntimeException _) {
+            return false;
+        }
+    }
+
+    /** Trouble with the connection, the node's resources or the cluster, and not with the request or the login. */
+    public static boolean isPassing(SQLException failure) {
+        String state = Objects.requireNonNullElse(failure.getSQLState(), "08");
+        return (state.startsWith("08") && !state.equals("08004") && !isDistrust(failure))
+                || state.startsWith("53")
+                || state.startsWith("57");
+    }
+
+    /** The driver reports a certificate that it does not accept as it does a broken connection. */
+    private static boolean isDistrust(SQLException failure) {
+        return String.valueOf(failure.getMessage()).contains("hostnameverifier")
+                || Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+                        .anyMatch(cause ->
+                                cause instanceof GeneralSecurityException || cause instanceof FileNotFoundException);
+    }
+}

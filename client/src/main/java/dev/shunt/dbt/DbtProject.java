@@ -1,0 +1,159 @@
+package dev.shunt.dbt;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.shunt.algebra.SourceFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** A compiled dbt project. Models and seeds become views, and sources name base tables. */
+public final class DbtProject {
+    public static final String PROJECT_FILE = "dbt_project.yml";
+
+    private final Path folder;
+    private final String name;
+    private final Map<String, ManifestNode> nodes = new TreeMap<>();
+
+    private DbtProject(Path folder, JsonNode manifest) {
+        this.folder = folder;
+        this.name = manifest.path("metadata").path("project_name").asText();
+        Stream.of("nodes", "sources")
+                .flatMap(section -> manifest.path(section).propertyStream())
+                .map(entry -> new ManifestNode(entry.getKey(), entry.getValue()))
+                .filter(ManifestNode::isEnabled)
+                .forEach(node -> nodes.put(node.id(), node));
+    }
+
+    /** Refuses a manifest that no longer says what the models' files do. */
+    public static DbtProject inFolder(Path folder) throws IOException {
+        Path manifest = folder.resolve("target").resolve("manifest.json");
+        if (!Files.exists(manifest)) {
+            throw new IOException(folder + " is a dbt project without target/manifest.json. Run dbt compile first.");
+        }
+        var project = new DbtProject(folder, read(manifest));
+        project.requireCurrent();
+        return project;
+    }
+
+    public static DbtProject ofManifest(Path manifest) throws IOException {
+        Path beside = manifest.resolveSibling("");
+        Path above = beside.resolve("..").normalize();
+        return new DbtProject(Files.exists(above.resolve(PROJECT_FILE)) ? above : beside, read(manifest));
+    }
+
+    /** Where the paths of {@link #graph} start from. */
+    public Path folder() {
+        return folder;
+    }
+
+    /** The whole desired graph, given the live one. */
+    public List<SourceFile> graph(List<SourceFile> live) throws IOException {
+        var tables = new SourceTables(live, ofType("source"));
+        requireInputs(tables);
+        requireDistinctNames(tables);
+        var files = new ArrayList<>(tables.files());
+        for (ManifestNode seed : ofType("seed")) {
+            files.add(Seeds.view(seed, fileOf(seed)));
+        }
+        var models = new Models(
+                nodes.values().stream().filter(ManifestNode::isRelation).toList());
+        ofType("model").stream()
+                .filter(ManifestNode::isRelation)
+                .map(models::view)
+                .forEach(files::add);
+        return files;
+    }
+
+    private static JsonNode read(Path file) throws IOException {
+        try {
+            JsonNode manifest = new ObjectMapper().readTree(file.toFile());
+            // catalog.json has nodes too, and read as a manifest it would drop every view.
+            if (manifest.path("nodes").valueStream().noneMatch(node -> node.has("resource_type"))) {
+                throw new IOException(file + " is not a dbt manifest, or has no models.");
+            }
+            return manifest;
+        } catch (JsonProcessingException e) {
+            throw new IOException(file + " is not JSON: " + e.getOriginalMessage(), e);
+        }
+    }
+
+    private List<ManifestNode> ofType(String type) {
+        return nodes.values().stream().filter(node -> node.type().equals(type)).toList();
+    }
+
+    private void requireCurrent() throws IOException {
+        for (ManifestNode model : ofType("model")) {
+            Path file = folder.resolve(model.path());
+            if (isOwn(model)
+                    && !(Files.exists(file)
+                            && linesOf(Files.readString(file)).equals(linesOf(model.text("raw_code"))))) {
+                throw new IOException(file + " has changed since the manifest was made. Run dbt compile first.");
+            }
+        }
+    }
+
+    private boolean isOwn(ManifestNode node) {
+        return node.text("package_name").equals(name);
+    }
+
+    private static List<String> linesOf(String text) {
+        return text.strip().lines().toList();
+    }
+
+    private void requireInputs(SourceTables tables) {
+        for (ManifestNode model : ofType("model")) {
+            for (ManifestNode input : model.inputs().stream()
+                    .filter(nodes::containsKey)
+                    .map(nodes::get)
+                    .toList()) {
+                if (input.type().equals("snapshot")) {
+                    throw new IllegalArgumentException(
+                            "%s reads %s. Snapshots are not supported: a view has no memory of earlier rows."
+                                    .formatted(model.label(), input.label()));
+                }
+                if (input.type().equals("source") && !tables.has(input.name())) {
+                    throw new IllegalArgumentException(
+                            "%s names the table %s, which does not exist. Apply its CREATE TABLE first, or give the source a primary_key in its meta and each column a data_type."
+                                    .formatted(input.label(), input.name()));
+                }
+            }
+        }
+    }
+
+    /** Two sources may name one table. Nothing else may share a name, as the schemas that kept them apart are gone. */
+    private void requireDistinctNames(SourceTables tables) {
+        var byName = new HashMap<String, ManifestNode>();
+        Stream.of("source", "seed", "model")
+                .flatMap(type -> ofType(type).stream())
+                .filter(node -> node.type().equals("source") ? tables.has(node.name()) : node.isRelation())
+                .forEach(node -> {
+                    ManifestNode other = byName.putIfAbsent(node.name(), node);
+                    if (other != null && !other.qualifiedName().equals(node.qualifiedName())) {
+                        throw new IllegalArgumentException(
+                                "%s and %s would both be called %s, as Shunt has one schema. Give one another alias or identifier."
+                                        .formatted(other.label(), node.label(), node.name()));
+                    }
+                });
+    }
+
+    /** {@code root_path} is a path on the machine that compiled the project, so it comes last. */
+    private Path fileOf(ManifestNode seed) throws IOException {
+        Path root = isOwn(seed) || name.isEmpty()
+                ? folder
+                : folder.resolve("dbt_packages").resolve(seed.text("package_name"));
+        return Stream.of(root, Path.of(seed.text("root_path")))
+                .map(start -> start.resolve(seed.path()))
+                .filter(Files::isRegularFile)
+                .findFirst()
+                .orElseThrow(() -> new IOException("The rows of " + seed.label()
+                        + " are not in the manifest, and there is no " + root.resolve(seed.path()) + "."));
+    }
+}

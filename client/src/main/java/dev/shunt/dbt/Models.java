@@ -1,0 +1,54 @@
+package dev.shunt.dbt;
+
+import dev.shunt.algebra.SourceFile;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Turns compiled models into views, whatever their materialization. */
+final class Models {
+    private static final String NAME = "(?:\"(?:[^\"]++|\"\")*+\"|[\\p{L}_][\\p{L}\\p{N}_$]*+)";
+
+    /** Strings and comments are matched only to be stepped over: macros do put relations' names into strings. */
+    private static final Pattern PIECE = Pattern.compile(
+            "'(?:[^']++|'')*+'|--[^\n]*+|/\\*.*?\\*/|" + NAME + "(?:\\." + NAME + ")*+", Pattern.DOTALL);
+
+    private final Map<String, String> shortNames = new HashMap<>();
+
+    Models(Collection<ManifestNode> relations) {
+        relations.forEach(node -> shortNames.put(node.qualifiedName(), ManifestNode.quoted(node.name())));
+    }
+
+    /** The statement begins on the query's first line, so that an error's line is that of the compiled file. */
+    SourceFile view(ManifestNode model) {
+        if (model.text("language").equals("python")) {
+            throw new IllegalArgumentException(model.label() + " is in Python. Only SQL models can become views.");
+        }
+        String code = model.text(model.json().has("compiled_sql") ? "compiled_sql" : "compiled_code");
+        if (code.isBlank()) {
+            throw new IllegalArgumentException(
+                    model.label() + " is not compiled in this manifest. Run dbt compile, without --select.");
+        }
+        if (PIECE.matcher(code).results().anyMatch(piece -> piece.group().equals(model.qualifiedName()))) {
+            throw new IllegalArgumentException(
+                    model.label()
+                            + " reads itself, as an incremental run does. Run dbt compile --full-refresh: Shunt keeps every view up to date by itself.");
+        }
+        String query = PIECE.matcher(code).replaceAll(piece -> Matcher.quoteReplacement(shorten(piece.group())));
+        return new SourceFile(
+                model.path(),
+                "CREATE MATERIALIZED VIEW " + ManifestNode.quoted(model.name()) + " AS " + query.stripTrailing()
+                        + "\n;\n");
+    }
+
+    /** A relation's name may have a column after it. */
+    private String shorten(String piece) {
+        int dot = piece.lastIndexOf('.');
+        if (!shortNames.containsKey(piece) && dot > 0 && shortNames.containsKey(piece.substring(0, dot))) {
+            return shortNames.get(piece.substring(0, dot)) + piece.substring(dot);
+        }
+        return shortNames.getOrDefault(piece, piece);
+    }
+}

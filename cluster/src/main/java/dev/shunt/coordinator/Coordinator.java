@@ -1,0 +1,150 @@
+package dev.shunt.coordinator;
+
+import dev.shunt.coordinator.command.Administration;
+import dev.shunt.coordinator.command.Membership;
+import dev.shunt.coordinator.command.Monitor;
+import dev.shunt.coordinator.epoch.Generations;
+import dev.shunt.coordinator.epoch.Pace;
+import dev.shunt.coordinator.migration.Admissions;
+import dev.shunt.coordinator.migration.Explanations;
+import dev.shunt.coordinator.migration.Migrations;
+import dev.shunt.coordinator.migration.RetentionTimer;
+import dev.shunt.coordinator.migration.Surveyor;
+import dev.shunt.coordinator.placement.Prober;
+import dev.shunt.coordinator.placement.ReplicaKeeper;
+import dev.shunt.coordinator.placement.VoterKeeper;
+import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.coordinator.term.Roster;
+import dev.shunt.coordinator.term.Surroundings;
+import dev.shunt.coordinator.traffic.Layouts;
+import dev.shunt.coordinator.traffic.LoadKeeper;
+import dev.shunt.coordinator.traffic.ReadPoints;
+import dev.shunt.coordinator.traffic.WriteIntake;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.protocol.ToCoordinator;
+import dev.shunt.protocol.WritePart;
+import dev.shunt.protocol.WriteResult;
+import dev.shunt.security.Users;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.util.concurrent.CompletableFuture;
+
+/** The coordinator of one term. After anything has happened, each of its parts gets to take its next step. */
+final class Coordinator {
+
+    private final LeaderTerm term;
+    private final Roster roster;
+    private final Prober prober;
+    private final ReplicaKeeper replicas;
+    private final VoterKeeper voters;
+    private final Membership membership;
+    private final Pace pace;
+    private final Generations generations;
+    private final WriteIntake writes;
+    private final LoadKeeper loads;
+    private final ReadPoints reads;
+    private final Layouts layouts;
+    private final Migrations migrations;
+    private final RetentionTimer retention;
+    private final Monitor monitor;
+    private final Administration administration;
+
+    Coordinator(long number, Surroundings surroundings) {
+        term = new LeaderTerm(number, surroundings, this::review);
+        roster = new Roster(term);
+        prober = new Prober(term, roster);
+        replicas = new ReplicaKeeper(term, roster);
+        pace = new Pace(surroundings.limits(), term.loop().now());
+        layouts = new Layouts(term, surroundings.background());
+        generations = new Generations(term, roster, pace);
+        writes = new WriteIntake(term, roster, pace, generations);
+        loads = new LoadKeeper(term, roster);
+        reads = new ReadPoints(term, generations);
+        var surveyor = new Surveyor(term, roster, pace.meter());
+        var admissions = new Admissions(term, surveyor, surroundings.planner(), surroundings.background());
+        migrations = new Migrations(term, admissions, generations);
+        retention = new RetentionTimer(term);
+        monitor = new Monitor(term, roster, generations, pace);
+        voters = new VoterKeeper(term, roster);
+        membership = new Membership(term, roster, replicas, generations);
+        administration = new Administration(
+                term,
+                migrations,
+                new Explanations(term, admissions, surveyor, surroundings.background()),
+                membership,
+                monitor);
+    }
+
+    void start() {
+        prober.review();
+        tick();
+    }
+
+    void stop() {
+        term.end();
+        term.sources().stop();
+        writes.refuseAll();
+        reads.refuseAll();
+        migrations.refuseAll();
+    }
+
+    CompletableFuture<WriteResult> write(WritePart part) {
+        return writes.submit(part);
+    }
+
+    CompletableFuture<ToCoordinator.Routes> route(ToCoordinator.FindRoutes request) {
+        return loads.route(request);
+    }
+
+    CompletableFuture<ToCoordinator.Frontier> frontier(ToCoordinator.FindFrontier request) {
+        return reads.find(request);
+    }
+
+    CompletableFuture<byte[]> layout(ToCoordinator.UpdateLayout request) {
+        return layouts.encoded(request);
+    }
+
+    public CompletableFuture<ToCoordinator.Sources> sources(long version) {
+        return CompletableFuture.completedFuture(
+                new ToCoordinator.Sources(layouts.graph(version).sources()));
+    }
+
+    CompletableFuture<ToCoordinator.SourceOffsets> sourceOffsetsAt(CommitPoint point) {
+        return CompletableFuture.completedFuture(term.ledger()
+                .sourceOffsetsAt(point)
+                .map(ToCoordinator.SourceOffsets::new)
+                .orElseThrow(
+                        () -> new SqlException(SqlState.SERIALIZATION_FAILURE, "a checkpoint has passed the point")));
+    }
+
+    CompletableFuture<Users> users() {
+        return CompletableFuture.completedFuture(term.state().users());
+    }
+
+    CompletableFuture<String> administer(ToCoordinator.Command command) {
+        return administration.run(command);
+    }
+
+    private void tick() {
+        if (!term.hasEnded()) {
+            term.wake();
+            term.sources().review();
+            term.loop().schedule(LeaderTerm.TICK, this::tick);
+        }
+    }
+
+    private void review() {
+        pace.meter().committed(term.loop().now(), term.ledger().committed());
+        prober.review();
+        replicas.review();
+        voters.review();
+        membership.review();
+        migrations.review();
+        retention.review();
+        monitor.review();
+        generations.review(reads.isWaitingForWrites());
+        writes.review();
+        loads.review();
+        reads.review();
+    }
+}

@@ -1,0 +1,102 @@
+package dev.shunt.coordinator;
+
+import dev.shunt.admin.SourceHost;
+import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.coordinator.term.Limits;
+import dev.shunt.coordinator.term.Surroundings;
+import dev.shunt.ledger.Ledger;
+import dev.shunt.log.ReplicatedLog;
+import dev.shunt.loop.EventLoop;
+import dev.shunt.planner.Planner;
+import dev.shunt.protocol.ToCoordinator;
+import dev.shunt.protocol.ToCoordinator.Answer;
+import dev.shunt.protocol.WriteResult;
+import dev.shunt.topology.ClusterShape;
+import dev.shunt.transport.Transport;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a {@link Coordinator} while this node leads the log, and hands it the gateways' requests. */
+public final class CoordinatorService implements Ledger.Leadership {
+    private static final Logger LOG = LoggerFactory.getLogger(CoordinatorService.class);
+
+    private final EventLoop loop;
+    private final Ledger ledger = new Ledger(this);
+    private Surroundings surroundings;
+    private Optional<Coordinator> coordinator = Optional.empty();
+
+    public CoordinatorService(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    /** The log needs this before it can be passed to {@link #attach}. */
+    public Ledger ledger() {
+        return ledger;
+    }
+
+    /** Call it before the log starts. Planning takes long, so it runs on {@code background}. */
+    public void attach(
+            ReplicatedLog log,
+            Transport transport,
+            ClusterShape shape,
+            Limits limits,
+            Executor background,
+            SourceHost sources) {
+        surroundings =
+                new Surroundings(loop, transport, log, ledger, shape, limits, new Planner(), background, sources);
+        transport.serve(
+                ToCoordinator.WRITE,
+                (_, part) -> loop.submit(() -> coordinator
+                        .map(current -> current.write(part))
+                        .orElseGet(() -> CompletableFuture.completedFuture(
+                                new WriteResult.NotTaken(WriteResult.Reason.NOT_COORDINATOR)))));
+        transport.serve(
+                ToCoordinator.ROUTES,
+                (_, request) -> loop.submit(() -> current().route(request)));
+        transport.serve(
+                ToCoordinator.FRONTIER,
+                (_, request) -> loop.submit(() -> current().frontier(request)));
+        transport.serve(
+                ToCoordinator.LAYOUT,
+                (_, request) -> loop.submit(() -> current().layout(request)));
+        transport.serve(
+                ToCoordinator.SOURCES,
+                (_, request) -> loop.submit(() -> current().sources(request.version())));
+        transport.serve(
+                ToCoordinator.SOURCE_OFFSETS,
+                (_, point) -> loop.submit(() -> current().sourceOffsetsAt(point)));
+        transport.serve(
+                ToCoordinator.USERS, (_, _) -> loop.submit(() -> current().users()));
+        transport.serve(
+                ToCoordinator.ADMINISTER,
+                (_, command) -> loop.submit(() -> current().administer(command)).thenApply(Answer::new));
+    }
+
+    @Override
+    public void elected(long term) {
+        loop.execute(() -> {
+            LOG.info("coordinating in term {}", term);
+            coordinator.ifPresent(Coordinator::stop);
+            coordinator = Optional.of(new Coordinator(term, surroundings));
+            coordinator.get().start();
+        });
+    }
+
+    @Override
+    public void deposed() {
+        loop.execute(() -> {
+            coordinator.ifPresent(former -> {
+                LOG.info("no longer coordinating");
+                former.stop();
+            });
+            coordinator = Optional.empty();
+        });
+    }
+
+    private Coordinator current() {
+        return coordinator.orElseThrow(LeaderTerm::notCoordinator);
+    }
+}

@@ -1,0 +1,86 @@
+package dev.shunt.coordinator.command;
+
+import dev.shunt.admin.Protocol.CatchingUp;
+import dev.shunt.admin.Protocol.NodeStatus;
+import dev.shunt.admin.Protocol.Status;
+import dev.shunt.coordinator.epoch.Generations;
+import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.coordinator.term.Roster;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.ledger.ClusterState;
+import dev.shunt.topology.MembershipState;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.Peer;
+import dev.shunt.topology.ShardId;
+import java.util.Collections;
+import java.util.List;
+
+/** Describes the cluster for {@code shunt status}. */
+final class StatusReporter {
+    private final LeaderTerm term;
+    private final Roster roster;
+    private final Generations generations;
+    private final LagMeter lag;
+
+    StatusReporter(LeaderTerm term, Roster roster, Generations generations, LagMeter lag) {
+        this.lag = lag;
+        this.term = term;
+        this.roster = roster;
+        this.generations = generations;
+    }
+
+    Status report() {
+        ClusterState state = term.state();
+        Catalog catalog = state.journal().live().catalog();
+        List<NodeStatus> nodes =
+                term.shape().peers().stream().map(peer -> describe(peer, state)).toList();
+        boolean healthy = roster.usable().containsAll(term.shape().nodes())
+                && term.shape().nodes().equals(term.shape().nodes(MembershipState.MEMBER))
+                && nodes.stream().allMatch(node -> node.replicasBehind() == 0)
+                && term.log().votersCaughtUp().size() == term.shape().voterCount()
+                && state.placement().replicas().stream()
+                        .allMatch(placed -> placed.size() == term.shape().replicaCount())
+                && generations.isServing()
+                && generations.isBalanced();
+        return new Status(
+                term.transport().self().number(),
+                term.number(),
+                healthy,
+                state.journal().live().number(),
+                catalog.tables().size(),
+                catalog.relations().size() - catalog.tables().size(),
+                term.ledger().committed().position(),
+                state.published().point().position(),
+                lag.seconds(),
+                state.generation().number(),
+                state.checkpoint().id().number(),
+                nodes,
+                generations.migration(state),
+                state.published()
+                        .freeze()
+                        .map(freeze -> new CatchingUp(
+                                freeze.views(),
+                                freeze.point().position(),
+                                freeze.secondsLeft(term.loop().wallMillis()))),
+                term.sources().status());
+    }
+
+    private NodeStatus describe(Peer peer, ClusterState state) {
+        NodeId node = peer.id();
+        List<ShardId> assigned = term.shape().shards().stream()
+                .filter(shard -> state.placement().of(shard).contains(node))
+                .toList();
+        return new NodeStatus(
+                node.number(),
+                peer.host(),
+                peer.endpoint(),
+                term.shape().membershipStateOf(node),
+                roster.reports().containsKey(node),
+                term.log().voters().contains(node),
+                Collections.frequency(state.generation().leaders(), node),
+                assigned.size(),
+                (int) assigned.stream()
+                        .filter(shard -> !roster.holds(node, shard))
+                        .count());
+    }
+}

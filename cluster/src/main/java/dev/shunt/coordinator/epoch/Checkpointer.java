@@ -1,0 +1,192 @@
+package dev.shunt.coordinator.epoch;
+
+import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.coordinator.term.Roster;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.ledger.Checkpoint;
+import dev.shunt.ledger.FillProgress;
+import dev.shunt.ledger.Step;
+import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.storage.CheckpointId;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.ShardId;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides when a generation takes a checkpoint, and records it once enough copies of every shard are flushed. */
+final class Checkpointer {
+    private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
+
+    /** A failover replays this much work and what is done during one save, and must leave room in the 10 s. */
+    private static final double SECONDS_AT_RISK = 1;
+
+    /** A replay is one long epoch, and an epoch of eight times the writes takes about four times as long. */
+    private static final double CONSOLIDATION = 1.5;
+
+    private static final Duration LONGEST_GAP = Duration.ofSeconds(5);
+    private static final Duration FRESH_FOR = Duration.ofMillis(200);
+    private static final Duration SHORT_WAIT = Duration.ofMillis(200);
+    private static final double PRESSURE_THAT_FORCES = 0.35;
+
+    private final LeaderTerm term;
+    private final Roster roster;
+    private final GenerationWorkers workers;
+    private boolean saving;
+    /** The time that a replay would take, to the power of {@link #CONSOLIDATION}. */
+    private double unsavedWork;
+
+    private int unsavedEpochs;
+    private Duration cutAt;
+    private Duration recordedAt;
+    private Duration workedAt = Duration.ZERO;
+    private double pressureAfterEpoch;
+    private Optional<FillProgress> progress = Optional.empty();
+    private Optional<Cut> lastCut = Optional.empty();
+
+    private record Cut(CheckpointId parent, Optional<FillProgress> progress) {}
+
+    Checkpointer(LeaderTerm term, Roster roster, GenerationWorkers workers) {
+        this.term = term;
+        this.roster = roster;
+        this.workers = workers;
+        cutAt = term.loop().now();
+        recordedAt = cutAt.minus(FRESH_FOR);
+    }
+
+    /** Fills wait until after a replay, so theirs is work that a failover loses but that would not hold up the frontier. */
+    void worked(Duration took, boolean forFills, double pressure) {
+        workedAt = term.loop().now();
+        double seconds = took.toNanos() / 1e9;
+        unsavedWork += forFills ? seconds / 3 : Math.pow(seconds, CONSOLIDATION);
+        unsavedEpochs++;
+        pressureAfterEpoch = pressure;
+    }
+
+    void progressed(FillProgress more) {
+        progress = Optional.of(progress.filter(more::isOfSameFills)
+                .map(earlier -> earlier.then(more))
+                .orElse(more));
+    }
+
+    /** What the fills have done beyond the checkpoint that is {@code recorded}, in the one being saved and since. */
+    Optional<FillProgress> progressSince(CheckpointId recorded) {
+        Optional<FillProgress> beingSaved =
+                lastCut.filter(cut -> cut.parent.equals(recorded)).flatMap(Cut::progress);
+        return progress.map(since -> beingSaved
+                        .filter(since::isOfSameFills)
+                        .map(earlier -> earlier.then(since))
+                        .orElse(since))
+                .or(() -> beingSaved);
+    }
+
+    /** The fullest node's share of the memory for unsaved changes. */
+    double pressure() {
+        // With nothing to save and nothing being saved, waiting would free nothing.
+        return unsavedEpochs == 0 && !saving ? 0 : Math.max(pressureAfterEpoch, roster.unsavedPressure());
+    }
+
+    boolean isFresh() {
+        return !saving && (unsavedEpochs == 0 || term.loop().since(recordedAt).compareTo(FRESH_FOR) < 0);
+    }
+
+    /** A swap needs the next checkpoint, which could not be cut during an epoch that started before this one is recorded. */
+    boolean isWorthWaitingFor() {
+        return saving
+                && progress.filter(FillProgress::finished).isPresent()
+                && term.loop().since(workedAt).compareTo(SHORT_WAIT) < 0;
+    }
+
+    boolean isDue() {
+        if (saving || unsavedEpochs == 0) {
+            return false;
+        }
+        boolean wanted = progress.filter(FillProgress::finished).isPresent()
+                || unsavedWork >= Math.pow(SECONDS_AT_RISK, CONSOLIDATION)
+                || pressure() >= PRESSURE_THAT_FORCES
+                || 3 * term.ledger().heldBytes() >= term.limits().backlogBytes()
+                || term.loop().since(cutAt).compareTo(LONGEST_GAP) >= 0;
+        return wanted && canBeDurable();
+    }
+
+    /** Runs {@code resume} when the shards have been cut, and the next epoch may start. */
+    void cut(EpochId after, CommitPoint point, Runnable resume) {
+        CheckpointId parent = term.state().checkpoint().id();
+        // The ledger may already be in a successor's generation, whose files must not be forged.
+        var id = new CheckpointId(after.generation(), parent.number() + 1);
+        Optional<FillProgress> filled = progress;
+        lastCut = Optional.of(new Cut(parent, filled));
+        saving = true;
+        cutAt = term.loop().now();
+        unsavedWork = 0;
+        unsavedEpochs = 0;
+        progress = Optional.empty();
+        SortedSet<NodeId> usable = roster.usable();
+        workers.order(
+                ToWorker.CUT,
+                (node, fence) -> new ToWorker.CutCheckpoint(fence, after, parent, id, followers(node, usable)),
+                _ -> {
+                    resume.run();
+                    workers.order(
+                            ToWorker.SAVED,
+                            (_, fence) -> new ToWorker.AwaitCheckpoint(fence, id),
+                            replies -> record(new Checkpoint(id, point), filled, ToWorker.Saved.together(replies)));
+                });
+    }
+
+    private void record(Checkpoint checkpoint, Optional<FillProgress> filled, ToWorker.Saved saved) {
+        Map<ShardId, SortedSet<NodeId>> holders = saved.holders();
+        // The log is trimmed behind a checkpoint, so from then on these copies are all there is.
+        if (holders.size() < term.shape().shardCount()
+                || !holders.values().stream().allMatch(term.shape()::isDurable)) {
+            workers.fail("too few copies of a checkpoint were flushed");
+            return;
+        }
+        var step = new Step.RecordCheckpoint(
+                checkpoint,
+                filled.map(fills -> fills.savedIn(saved.migrationBytesByNode())),
+                term.loop().wallMillis());
+        workers.record(step, () -> {
+            LOG.debug("{} took {} ms", checkpoint, term.loop().since(cutAt).toMillis());
+            roster.saved(checkpoint.id(), holders);
+            saving = false;
+            pressureAfterEpoch = 0;
+            recordedAt = term.loop().now();
+        });
+    }
+
+    private boolean canBeDurable() {
+        SortedSet<NodeId> usable = roster.usable();
+        return term.shape().shards().stream()
+                .allMatch(shard -> term.shape().isDurable(roster.holders(shard, copies(shard, usable))));
+    }
+
+    private Map<ShardId, SortedSet<NodeId>> followers(NodeId leader, SortedSet<NodeId> usable) {
+        var followers = new TreeMap<ShardId, SortedSet<NodeId>>();
+        for (ShardId shard : term.shape().shards()) {
+            if (workers.generation().leaders().get(shard.number()).equals(leader)) {
+                followers.put(shard, copies(shard, usable));
+                followers.get(shard).remove(leader);
+            }
+        }
+        return followers;
+    }
+
+    /** A replica that is being moved stays up to date in its old place until the new ones have caught up. */
+    private SortedSet<NodeId> copies(ShardId shard, SortedSet<NodeId> usable) {
+        var copies = new TreeSet<>(term.state().placement().of(shard));
+        copies.retainAll(usable);
+        if (roster.holders(shard, copies).size() < term.shape().replicaCount()
+                && !term.state().checkpoint().id().equals(CheckpointId.ORIGIN)) {
+            copies.addAll(roster.holders(shard, usable));
+        }
+        copies.add(workers.generation().leaders().get(shard.number()));
+        return copies;
+    }
+}

@@ -1,0 +1,322 @@
+package dev.shunt.coordinator.epoch;
+
+import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.coordinator.term.Roster;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Freeze;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.FillBudget;
+import dev.shunt.dataflow.RowFailure;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.EpochOutcome;
+import dev.shunt.estimate.Countdown;
+import dev.shunt.ledger.Checkpoint;
+import dev.shunt.ledger.FillProgress;
+import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.Ledger;
+import dev.shunt.ledger.Migration;
+import dev.shunt.ledger.Step;
+import dev.shunt.ledger.Stretch;
+import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.Publication;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.protocol.ToWorker.EpochReport;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Cuts the log into epochs for one generation, has the crew compute each, and publishes those that reads may see. */
+final class EpochDriver {
+    private static final Logger LOG = LoggerFactory.getLogger(EpochDriver.class);
+
+    /** Longer epochs consolidate more, so unless somebody is waiting they start no more often than this. */
+    private static final Duration INTERVAL = Duration.ofMillis(250);
+
+    private static final long MAX_EPOCH_BYTES = 32 << 20;
+    private static final double PRESSURE_THAT_STOPS_FILLS = 0.7;
+
+    private final LeaderTerm term;
+    private final GenerationWorkers workers;
+    private final Pace pace;
+    private final Checkpointer checkpoints;
+    private EpochId epoch;
+    private CommitPoint point;
+    private Optional<Stage> stage = Optional.empty();
+    private Optional<FillPace> fills = Optional.empty();
+    private Optional<Countdown> countdown = Optional.empty();
+    private Optional<Dataflow> unsent = Optional.empty();
+    private Duration writesTakenAt;
+    private boolean busy = true;
+    private boolean scansEnded;
+    /** The scans have ended, and what they found has been judged. */
+    private boolean filled;
+
+    /** The end of the log when the stage was entered. Rows that were written by then count as old rows. */
+    private CommitPoint judgedFrom = CommitPoint.START;
+
+    private boolean caughtUp;
+
+    /** The held migration that the last epoch could serve. */
+    private Optional<Long> served = Optional.empty();
+
+    /** Which dataflow is in force: that of a version, or the transition of a migration from it or back to it. */
+    private record Stage(long version, boolean retainsPrior, Optional<Long> migration, boolean undoing) {
+        static Stage of(Journal journal) {
+            return new Stage(
+                    journal.live().number(),
+                    journal.live().retainsPrior(),
+                    journal.filling().map(running -> running.migration().id()),
+                    journal.filling().filter(Journal.Running::isUndoing).isPresent());
+        }
+    }
+
+    EpochDriver(LeaderTerm term, Roster roster, GenerationWorkers workers, Pace pace, Checkpoint from) {
+        this.term = term;
+        this.workers = workers;
+        this.pace = pace;
+        checkpoints = new Checkpointer(term, roster, workers);
+        epoch = new EpochId(workers.generation().number(), 0);
+        point = from.point();
+        writesTakenAt = term.loop().now();
+    }
+
+    GenerationWorkers workers() {
+        return workers;
+    }
+
+    void ready() {
+        busy = false;
+    }
+
+    /** Whether a new generation would have next to nothing to replay. */
+    boolean isAtCheckpoint() {
+        return caughtUp && checkpoints.isFresh();
+    }
+
+    Optional<FillProgress> progressSince(Checkpoint recorded) {
+        return checkpoints.progressSince(recorded.id());
+    }
+
+    void review(boolean urgent) {
+        if (busy) {
+            return;
+        }
+        if (epoch.number() > 0 && checkpoints.isDue()) {
+            busy = true;
+            checkpoints.cut(epoch, point, this::ready);
+            return;
+        }
+        if (checkpoints.pressure() >= 1 || checkpoints.isWorthWaitingFor()) {
+            return;
+        }
+        workOfUpTo(0).ifPresent(idle -> {
+            enter(idle.journal());
+            nextPiece().ifPresentOrElse(piece -> run(idle, piece, true), () -> reviewWrites(urgent));
+        });
+    }
+
+    private Optional<FillBudget> nextPiece() {
+        FillPace.Waiting waiting = FillPace.Waiting.NOTHING;
+        if (hasWrites()) {
+            waiting = term.ledger().rowsAfter(point) >= pace.epochRows()
+                    ? FillPace.Waiting.BACKLOG
+                    : FillPace.Waiting.WRITES;
+        }
+        return wantsToFill() && !scansEnded
+                ? fills.orElseThrow().take(term.loop().now(), waiting)
+                : Optional.empty();
+    }
+
+    private void reviewWrites(boolean urgent) {
+        Journal journal = term.state().journal();
+        boolean redefined =
+                unsent.isPresent() || !stage.equals(Optional.of(Stage.of(journal))) || !served.equals(heldBy(journal));
+        boolean due = urgent
+                || !caughtUp
+                || (wantsToFill() && fills.orElseThrow().isReady(term.loop().now()))
+                || term.loop().since(writesTakenAt).compareTo(INTERVAL) >= 0
+                || term.ledger().unpublishedRows() >= pace.epochRows();
+        if (redefined || (hasWrites() && due)) {
+            writesTakenAt = term.loop().now();
+            workOfUpTo(caughtUp ? pace.epochRows() : term.limits().epochRows()).ifPresent(work -> {
+                enter(work.journal());
+                run(work, wantsToFill() ? fills.orElseThrow().besideWrites() : FillBudget.of(0), false);
+            });
+        }
+    }
+
+    private boolean hasWrites() {
+        return !point.covers(term.ledger().committed());
+    }
+
+    private Optional<Ledger.Work> workOfUpTo(long rows) {
+        Optional<Ledger.Work> work = term.ledger().workAfter(point, rows, MAX_EPOCH_BYTES);
+        if (work.isEmpty()) {
+            workers.fail("the log has been trimmed past it");
+        }
+        return work;
+    }
+
+    /** Migration work waits during recovery, and while memory is short. */
+    private boolean wantsToFill() {
+        return fills.isPresent() && !filled && caughtUp && checkpoints.pressure() < PRESSURE_THAT_STOPS_FILLS;
+    }
+
+    private void run(Ledger.Work work, FillBudget piece, boolean forFills) {
+        busy = true;
+        Duration startedAt = term.loop().now();
+        epoch = epoch.next();
+        Optional<Dataflow> dataflow = unsent;
+        unsent = Optional.empty();
+        served = heldBy(work.journal());
+        Consumer<List<EpochReport>> done = reports -> {
+            Duration took = term.loop().since(startedAt);
+            LOG.debug(
+                    "{}: {} writes, {} rows changed, fill {}, {} ms",
+                    epoch,
+                    work.writes().rows(),
+                    reports.stream()
+                            .mapToLong(report -> report.outcome().rowsChanged())
+                            .sum(),
+                    piece.rows(),
+                    took.toMillis());
+            measure(took, work.writes().rows(), forFills, reports);
+            finish(work, reports);
+        };
+        workers.prepare(
+                () -> EpochInput.of(
+                        dataflow, work.writes(), workers.generation().leaders()),
+                input -> workers.order(
+                        ToWorker.RUN,
+                        (node, fence) -> new ToWorker.RunEpoch(
+                                fence,
+                                epoch,
+                                input.dataflow(),
+                                input.writes().get(node),
+                                work.writes().endsTransaction(),
+                                piece),
+                        done));
+    }
+
+    /** Turns to the journal's dataflow, which the next epoch brings to the workers. */
+    private void enter(Journal journal) {
+        Optional<Stage> next = Optional.of(Stage.of(journal));
+        if (next.equals(stage)) {
+            return;
+        }
+        stage = next;
+        unsent = Optional.of(journal.dataflow());
+        filled = false;
+        scansEnded = false;
+        boolean judged = journal.filling()
+                .filter(running -> running.migration().addsChecks())
+                .isPresent();
+        judgedFrom = judged ? term.ledger().committed() : CommitPoint.START;
+        fills = journal.filling()
+                .map(running -> pace.begin(running.migration(), term.loop().now()));
+        countdown = journal.filling().flatMap(Journal.Running::countdown);
+    }
+
+    private void finish(Ledger.Work work, List<EpochReport> reports) {
+        Stretch writes = work.writes();
+        point = writes.end();
+        busy = false;
+        List<EpochOutcome> outcomes = reports.stream().map(EpochReport::outcome).toList();
+        List<RowFailure> failures = oneForEachCheck(outcomes);
+        boolean publishable = writes.endsTransaction() && reachesFrontier(work.journal());
+        work.journal().filling().ifPresent(running -> trackFills(running, reports, publishable, failures));
+        if (publishable) {
+            caughtUp = true;
+            var publication = new Publication(
+                    epoch,
+                    point,
+                    work.journal().live().number(),
+                    failures,
+                    work.journal().freeze().map(this::revised),
+                    served,
+                    work.journal()
+                            .filling()
+                            .filter(running -> filled && !running.isUndoing())
+                            .map(running -> running.migration().id()));
+            workers.record(new Step.Publish(publication, term.loop().wallMillis()), () -> {});
+        }
+    }
+
+    /** A replay that has come to the point of a freeze is still short of a frontier that has the freeze. */
+    private boolean reachesFrontier(Journal journal) {
+        Publication frontier = term.state().published();
+        boolean shortOfFreeze = frontier.freeze().isPresent()
+                && journal.freeze().isEmpty()
+                && journal.live().number() == frontier.version();
+        return point.covers(frontier.point()) && !shortOfFreeze;
+    }
+
+    private Freeze revised(Freeze freeze) {
+        return freeze.dueAt(countdown.orElseThrow().dueAtMillis(term.loop().wallMillis()));
+    }
+
+    private void measure(Duration took, long rowsWritten, boolean forFills, List<EpochReport> reports) {
+        checkpoints.worked(
+                took,
+                forFills,
+                reports.stream().mapToDouble(EpochReport::unsavedPressure).max().orElse(0));
+        if (forFills) {
+            Set<Integer> scans = reports.stream()
+                    .flatMap(report -> report.outcome().rowsScannedByFill().keySet().stream())
+                    .collect(Collectors.toSet());
+            fills.orElseThrow().scanned(took, scans);
+        } else {
+            pace.observe(took, rowsWritten);
+            fills.ifPresent(turns -> turns.wrote(took, term.loop().now()));
+        }
+        if (caughtUp && fills.isEmpty()) {
+            pace.meter()
+                    .countEpoch(
+                            term.loop().now(),
+                            took,
+                            reports.stream().map(EpochReport::rowsWritten).toList());
+        } else {
+            pace.meter().skipEpoch(term.loop().now());
+        }
+    }
+
+    /** Checks are judged only once all is filled and at the end of a transaction, as rows fail in passing before. */
+    private void trackFills(
+            Journal.Running running, List<EpochReport> reports, boolean publishable, List<RowFailure> failures) {
+        Migration migration = running.migration();
+        scansEnded = reports.stream().map(EpochReport::outcome).allMatch(EpochOutcome::filled);
+        boolean justFilled = !filled && scansEnded && publishable && point.covers(judgedFrom);
+        filled |= justFilled;
+        // What was judged once is not judged again after a failover, or that alone could end a hold.
+        Optional<String> obstacle =
+                justFilled && !running.progress().finished() ? migration.obstacle(failures) : Optional.empty();
+        obstacle.ifPresent(reason -> workers.attempt(
+                new Step.RollBack(migration.id(), reason, term.loop().wallMillis())));
+        for (EpochReport report : reports) {
+            Map<Integer, Long> scanned = report.outcome().rowsScannedByFill();
+            Map<Integer, Long> written = report.rowsWrittenFor(
+                    running.plan().work().values().stream().flatMap(work -> work.stores().stream()));
+            countdown.ifPresent(left -> left.count(scanned, written));
+            checkpoints.progressed(new FillProgress(
+                    migration.id(), running.isUndoing(), justFilled && obstacle.isEmpty(), scanned, written, Map.of()));
+        }
+    }
+
+    private static Optional<Long> heldBy(Journal journal) {
+        return journal.held().map(Migration::id);
+    }
+
+    private static List<RowFailure> oneForEachCheck(List<EpochOutcome> outcomes) {
+        var failures = new LinkedHashMap<StoreId, RowFailure>();
+        outcomes.forEach(
+                outcome -> outcome.failures().forEach(failure -> failures.putIfAbsent(failure.check(), failure)));
+        return List.copyOf(failures.values());
+    }
+}

@@ -1,0 +1,99 @@
+package dev.shunt.coordinator.epoch;
+
+import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.coordinator.term.Roster;
+import dev.shunt.ledger.Generation;
+import dev.shunt.ledger.Step;
+import dev.shunt.loop.Futures;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.topology.NodeId;
+import dev.shunt.transport.Endpoint;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The processes that run one generation. Any failure ends it, and whatever it had under way is then ignored. */
+final class GenerationWorkers {
+    private final LeaderTerm term;
+    private final Roster roster;
+    private final Generation generation;
+    private final SortedMap<NodeId, ToWorker.Fence> fences = new TreeMap<>();
+    private Optional<String> failure = Optional.empty();
+
+    GenerationWorkers(LeaderTerm term, Roster roster, Generation generation) {
+        this.term = term;
+        this.roster = roster;
+        this.generation = generation;
+        generation.members().forEach(node -> fences.put(node, roster.fence(node)));
+    }
+
+    Generation generation() {
+        return generation;
+    }
+
+    /** Why the generation cannot go on, if it cannot. */
+    Optional<String> trouble() {
+        SortedSet<NodeId> usable = roster.usable();
+        fences.forEach((node, fence) -> {
+            if (!usable.contains(node)) {
+                fail(node + " is down or cut off");
+            } else if (!roster.fence(node).equals(fence)) {
+                fail(node + " has restarted");
+            } else if (roster.reports().get(node).brokenGeneration() == generation.number()) {
+                fail(node + " has lost a connection or a replica");
+            }
+        });
+        return failure;
+    }
+
+    void fail(String reason) {
+        failure = failure.or(() -> Optional.of(reason));
+    }
+
+    /** Gives each member an order, and goes on once all have answered. */
+    <Q, R> void order(Endpoint<Q, R> endpoint, BiFunction<NodeId, ToWorker.Fence, Q> request, Consumer<List<R>> then) {
+        var calls = new ArrayList<CompletableFuture<R>>();
+        fences.forEach((node, fence) -> calls.add(term.transport().call(node, endpoint, request.apply(node, fence))));
+        proceed(Futures.all(calls), endpoint.name(), then);
+    }
+
+    /** Does slow work off the loop, which also answers reads and writes. */
+    <T> void prepare(Supplier<T> work, Consumer<T> then) {
+        proceed(term.inBackground(work), "preparing an order", then);
+    }
+
+    /** Appends a step, and goes on only if it took effect. */
+    void record(Step step, Runnable then) {
+        String name = step.getClass().getSimpleName();
+        proceed(term.append(step), name, verdict -> {
+            if (verdict.applied()) {
+                then.run();
+            } else {
+                fail(name + " was void");
+            }
+        });
+    }
+
+    /** Appends a step that may find its work already done. Only an unknown outcome ends the generation. */
+    void attempt(Step step) {
+        proceed(term.append(step), step.getClass().getSimpleName(), _ -> {});
+    }
+
+    private <T> void proceed(CompletableFuture<T> future, String what, Consumer<T> then) {
+        term.await(
+                future,
+                result -> {
+                    if (failure.isEmpty() && !term.hasEnded()) {
+                        then.accept(result);
+                    }
+                },
+                cause -> fail(what + " failed: " + cause));
+    }
+}

@@ -1,0 +1,129 @@
+package dev.shunt.coordinator.epoch;
+
+import dev.shunt.change.MigrationReport;
+import dev.shunt.coordinator.placement.PlacementPolicy;
+import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.coordinator.term.Roster;
+import dev.shunt.ledger.Checkpoint;
+import dev.shunt.ledger.ClusterState;
+import dev.shunt.ledger.FillProgress;
+import dev.shunt.ledger.Generation;
+import dev.shunt.ledger.Step;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.ShardId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/** Keeps one generation running: when it breaks, or leaders could be spread better, starts the next. */
+public final class Generations {
+    private static final Logger LOG = LoggerFactory.getLogger(Generations.class);
+
+    /** Long enough for the next round of reports to show what went wrong. */
+    private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+
+    private final LeaderTerm term;
+    private final Roster roster;
+    private final Pace pace;
+    private Optional<EpochDriver> running = Optional.empty();
+    private boolean starting;
+
+    public Generations(LeaderTerm term, Roster roster, Pace pace) {
+        this.term = term;
+        this.roster = roster;
+        this.pace = pace;
+    }
+
+    /** Whether the published state is that of the running generation, so that reads will find it. */
+    public boolean isServing() {
+        return running.filter(driver -> driver.workers().generation().number()
+                        == term.state().published().epoch().generation())
+                .isPresent();
+    }
+
+    public boolean isBalanced() {
+        return running.isPresent()
+                && bestLeaders()
+                        .equals(Optional.of(running.get().workers().generation().leaders()));
+    }
+
+    /** The running migration, with what this generation has done for it since the last checkpoint. */
+    public Optional<MigrationReport> migration(ClusterState state) {
+        Optional<FillProgress> unsaved = running.flatMap(driver -> driver.progressSince(state.checkpoint()));
+        return state.journal()
+                .running()
+                .map(current -> current.report(term.loop().wallMillis(), unsaved));
+    }
+
+    public void review(boolean urgent) {
+        running.flatMap(driver -> driver.workers().trouble()).ifPresent(this::abandon);
+        if (running.isPresent() && running.get().isAtCheckpoint() && allReplicasCaughtUp() && !isBalanced()) {
+            abandon("its leaders are no longer the best placed");
+        }
+        if (running.isPresent()) {
+            running.get().review(urgent);
+        } else if (!starting && roster.isSettled() && roster.isCurrent()) {
+            bestLeaders().ifPresent(this::start);
+        }
+    }
+
+    private void abandon(String reason) {
+        GenerationWorkers workers = running.orElseThrow().workers();
+        LOG.atLevel(workers.trouble().isPresent() ? Level.WARN : Level.INFO)
+                .log("abandoning generation {}: {}", workers.generation().number(), reason);
+        workers.fail(reason);
+        running = Optional.empty();
+        starting = true;
+        term.loop().schedule(RETRY_DELAY, () -> starting = false);
+    }
+
+    private void start(List<NodeId> leaders) {
+        ClusterState state = term.state();
+        var workers = new GenerationWorkers(
+                term, roster, new Generation(state.generation().number() + 1, leaders));
+        Checkpoint from = state.checkpoint();
+        LOG.info(
+                "starting generation {} on {} nodes, from checkpoint {} at point {}",
+                workers.generation().number(),
+                workers.generation().members().size(),
+                from.id().number(),
+                from.point().position());
+        var driver = new EpochDriver(term, roster, workers, pace, from);
+        running = Optional.of(driver);
+        workers.record(
+                new Step.StartGeneration(workers.generation(), from.id()),
+                () -> workers.order(
+                        ToWorker.START,
+                        (_, fence) -> new ToWorker.StartGeneration(
+                                fence, workers.generation().number(), leaders, from.id()),
+                        _ -> driver.ready()));
+    }
+
+    /** Empty while some shard has no usable replica: then the cluster waits, as it must not go on without the data. */
+    private Optional<List<NodeId>> bestLeaders() {
+        SortedSet<NodeId> usable = roster.usable();
+        var candidates = new ArrayList<List<NodeId>>();
+        for (ShardId shard : term.shape().shards()) {
+            List<NodeId> placed = term.state().placement().of(shard);
+            List<NodeId> holders = roster.holders(
+                    shard, placed.stream().filter(usable::contains).toList());
+            candidates.add(holders.isEmpty() && !placed.isEmpty() ? roster.holders(shard, usable) : holders);
+        }
+        return candidates.stream().anyMatch(List::isEmpty)
+                ? Optional.empty()
+                : Optional.of(PlacementPolicy.leaders(candidates));
+    }
+
+    private boolean allReplicasCaughtUp() {
+        SortedSet<NodeId> usable = roster.usable();
+        return term.shape().shards().stream()
+                .allMatch(shard -> term.state().placement().of(shard).stream()
+                        .allMatch(node -> usable.contains(node) && roster.holds(node, shard)));
+    }
+}

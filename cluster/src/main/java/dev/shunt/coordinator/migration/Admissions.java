@@ -1,0 +1,258 @@
+package dev.shunt.coordinator.migration;
+
+import dev.shunt.admin.Protocol.PlanRequest;
+import dev.shunt.admin.Protocol.Problem;
+import dev.shunt.change.Budget;
+import dev.shunt.change.Estimate;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.coordinator.epoch.TrafficMeter;
+import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.estimate.CostModel;
+import dev.shunt.estimate.Forecast;
+import dev.shunt.estimate.Judge;
+import dev.shunt.estimate.Observations;
+import dev.shunt.estimate.Remedies;
+import dev.shunt.estimate.Scope;
+import dev.shunt.estimate.Speed;
+import dev.shunt.estimate.sample.Depth;
+import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.Migration;
+import dev.shunt.planner.Plan;
+import dev.shunt.planner.Planner;
+import dev.shunt.planner.Rebuild;
+import dev.shunt.planner.Refusal;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Plans a change, estimates it and judges it. A change that touches no row is only planned. One without a budget gets a
+ * glance, or the estimate of its preview. A refusal always rests on a close look at the cluster as it is then.
+ */
+public final class Admissions {
+    private static final Logger LOG = LoggerFactory.getLogger(Admissions.class);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+    private static final Duration PATIENCE_FOR_SAMPLES = Duration.ofSeconds(20);
+
+    /** Long enough for the {@link TrafficMeter} to have forgotten a burst. */
+    private static final Duration SECOND_LOOK = Duration.ofSeconds(3);
+
+    private static final double SECONDS_WORTH_A_CLOSE_LOOK = 15;
+    private static final Duration PREVIEW_HOLDS_FOR = Duration.ofSeconds(30);
+
+    private final LeaderTerm term;
+    private final Surveyor surveyor;
+    private final Planner planner;
+    private final Executor background;
+    private volatile Optional<Preview> lastPreview = Optional.empty();
+
+    /** All that a plan depends on. Whatever alters the live version also alters one of the numbers. */
+    private record Question(long version, long lastMigration, int firstFreeNumber, PlanRequest request) {
+        static Question of(Journal journal, PlanRequest request) {
+            return new Question(journal.live().number(), journal.lastMigration(), journal.firstFreeNumber(), request);
+        }
+    }
+
+    private record Preview(Question question, Duration at, Admission.Admitted answer) {}
+
+    private enum Look {
+        GLANCE,
+        CLOSE
+    }
+
+    private record Candidate(Plan plan, Scope scope, Budget budget, Speed speed) {}
+
+    private record Ruling(Forecast forecast, List<Judge.Objection> objections, List<String> remedies) {}
+
+    public Admissions(LeaderTerm term, Surveyor surveyor, Planner planner, Executor background) {
+        this.term = term;
+        this.surveyor = surveyor;
+        this.planner = planner;
+        this.background = background;
+    }
+
+    CompletableFuture<Admission> preview(Journal journal, PlanRequest request) {
+        return judge(journal, request, Look.CLOSE).thenApply(admission -> {
+            if (admission instanceof Admission.Admitted admitted
+                    && journal.running().isEmpty()) {
+                lastPreview = Optional.of(
+                        new Preview(Question.of(journal, request), term.loop().now(), admitted));
+            }
+            return admission;
+        });
+    }
+
+    CompletableFuture<Admission> admit(Journal journal, PlanRequest request) {
+        Optional<Preview> previewed = lastPreview;
+        lastPreview = Optional.empty();
+        if (!budgetOf(request).isUnlimited()) {
+            return judge(journal, request, Look.CLOSE);
+        }
+        return previewed
+                .filter(preview -> term.loop().since(preview.at).compareTo(PREVIEW_HOLDS_FOR) < 0
+                        && preview.question.equals(Question.of(journal, request))
+                        && Judge.objections(preview.answer.forecast(), Budget.UNLIMITED, surveyor.freeDiskBytes())
+                                .isEmpty())
+                .map(preview -> CompletableFuture.<Admission>completedFuture(preview.answer))
+                .orElseGet(() -> judge(journal, request, Look.GLANCE));
+    }
+
+    /** What the same change would take as a full refresh, for comparison. Empty if that cannot be planned. */
+    CompletableFuture<Optional<Double>> secondsToRecompute(Journal journal, PlanRequest request) {
+        var options = new PlanOptions(true, false, true, Optional.empty());
+        return CompletableFuture.supplyAsync(
+                        () -> planner.plan(journal.live(), request.sources(), options, journal.firstFreeNumber()),
+                        background)
+                .thenCompose(plan -> Migration.needsFilling(plan)
+                        ? rule(candidate(journal, plan, Budget.UNLIMITED), Look.GLANCE, Duration.ZERO)
+                                .thenApply(ruling ->
+                                        Optional.of(ruling.forecast.estimate().seconds()))
+                        : CompletableFuture.completedFuture(Optional.<Double>empty()))
+                .exceptionally(failure -> {
+                    LOG.debug("could not estimate a full refresh", failure);
+                    return Optional.empty();
+                });
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The inner future is composed, not dropped.
+    private CompletableFuture<Admission> judge(Journal journal, PlanRequest request, Look look) {
+        return CompletableFuture.supplyAsync(() -> plan(journal, request, look), background)
+                .thenCompose(admission -> admission);
+    }
+
+    private CompletableFuture<Admission> plan(Journal journal, PlanRequest request, Look look) {
+        Plan plan;
+        try {
+            plan = planner.plan(journal.live(), request.sources(), request.options(), journal.firstFreeNumber());
+        } catch (SqlException badInput) {
+            return CompletableFuture.completedFuture(refused(Problem.Kind.BAD_INPUT, badInput.getMessage()));
+        } catch (Refusal refusal) {
+            return CompletableFuture.completedFuture(refused(Problem.Kind.REFUSED, refusal.getMessage()));
+        }
+        if (!Migration.needsFilling(plan)) {
+            Estimate estimate = plan.tables().isEmpty() ? Estimate.OF_NOTHING : Estimate.OF_METADATA;
+            return CompletableFuture.completedFuture(new Admission.Admitted(plan, Forecast.of(estimate)));
+        }
+        Candidate candidate = candidate(journal, plan, budgetOf(request));
+        return rule(candidate, look, Duration.ZERO)
+                .thenCompose(first -> confirm(candidate, look, first))
+                .thenCompose(ruling -> ruling.objections.isEmpty()
+                        ? CompletableFuture.completedFuture(new Admission.Admitted(plan, ruling.forecast))
+                        : rebuildRemedy(journal, request, plan).thenApply(rebuild -> refused(ruling, rebuild)));
+    }
+
+    /** Present if letting every view go stale gives another plan, and that one would be admitted. */
+    private CompletableFuture<Optional<String>> rebuildRemedy(Journal journal, PlanRequest request, Plan refused) {
+        Plan plan = request.options().allowRebuild()
+                ? refused
+                : planner.plan(
+                        journal.live(),
+                        request.sources(),
+                        request.options().allowingRebuild(),
+                        journal.firstFreeNumber());
+        Optional<List<String>> stale = plan.rebuild().map(Rebuild::views);
+        if (stale.equals(refused.rebuild().map(Rebuild::views))) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return rule(candidate(journal, plan, budgetOf(request)), Look.CLOSE, Duration.ZERO)
+                .thenApply(ruling -> stale.filter(_ -> ruling.objections.isEmpty())
+                        .map(views ->
+                                "--allow-rebuild, which lets these go stale meanwhile: " + String.join(", ", views)));
+    }
+
+    private static Candidate candidate(Journal journal, Plan plan, Budget budget) {
+        return new Candidate(
+                plan,
+                new Scope(journal.live().dataflow(), plan.transition()),
+                budget,
+                Speed.learntFrom(
+                        journal.history().stream().map(Journal.Ended::report).toList()));
+    }
+
+    private CompletableFuture<Ruling> confirm(Candidate candidate, Look look, Ruling first) {
+        if (first.objections.stream().anyMatch(Judge.Objection::dueToTraffic)) {
+            return rule(candidate, Look.CLOSE, SECOND_LOOK);
+        }
+        boolean harmless =
+                first.objections.isEmpty() && first.forecast.estimate().seconds() < SECONDS_WORTH_A_CLOSE_LOOK;
+        return harmless || look == Look.CLOSE
+                ? CompletableFuture.completedFuture(first)
+                : rule(candidate, Look.CLOSE, Duration.ZERO);
+    }
+
+    /** A budget is judged only on samples of all shards, so it waits out a failover. */
+    private CompletableFuture<Ruling> rule(Candidate candidate, Look look, Duration delay) {
+        return rule(candidate, look, delay, term.loop().now().plus(delay).plus(PATIENCE_FOR_SAMPLES));
+    }
+
+    private CompletableFuture<Ruling> rule(Candidate candidate, Look look, Duration delay, Duration deadline) {
+        int shards = term.shape().shardCount();
+        Depth depth = look == Look.CLOSE ? candidate.scope.closeLook(shards) : candidate.scope.glance(shards);
+        List<StoreId> stores = candidate.scope.sampled();
+        Duration start = term.loop().now().plus(delay);
+        var due = new CompletableFuture<Void>();
+        term.loop().schedule(delay, () -> due.complete(null));
+        return due.thenComposeAsync(
+                        _ -> {
+                            if (term.hasEnded()) {
+                                throw LeaderTerm.notCoordinator();
+                            }
+                            if (start.compareTo(deadline) > 0) {
+                                throw new SqlException(
+                                        SqlState.CLUSTER_UNAVAILABLE,
+                                        "some shards give no samples, so the budget cannot be judged; see the coordinator's log");
+                            }
+                            return surveyor.survey(stores, depth);
+                        },
+                        term.loop())
+                .thenComposeAsync(
+                        survey -> survey.complete() || candidate.budget.isUnlimited()
+                                ? CompletableFuture.completedFuture(rule(candidate, survey.observations()))
+                                : rule(candidate, look, RETRY_DELAY, deadline),
+                        background)
+                .whenComplete((_, _) -> LOG.debug(
+                        "estimated from {} stores at {} in {} ms",
+                        stores.size(),
+                        depth,
+                        term.loop().since(start).toMillis()));
+    }
+
+    private static Ruling rule(Candidate candidate, Observations observed) {
+        try {
+            var model = new CostModel(candidate.plan, candidate.scope, observed, candidate.speed, candidate.budget);
+            Forecast forecast = model.forecast();
+            List<Judge.Objection> objections = Judge.objections(forecast, candidate.budget, observed.freeDiskBytes());
+            return new Ruling(
+                    forecast, objections, objections.isEmpty() ? List.of() : Remedies.of(model, candidate.budget));
+        } catch (RuntimeException failure) {
+            // Expressions are run on made-up rows here. If that fails, it must not bar a change that has no budget.
+            if (!candidate.budget.isUnlimited()) {
+                throw failure;
+            }
+            LOG.warn("could not estimate a migration", failure);
+            return new Ruling(Forecast.blind(candidate.speed), List.of(), List.of());
+        }
+    }
+
+    static Budget budgetOf(PlanRequest request) {
+        return request.options().budget().orElse(Budget.UNLIMITED);
+    }
+
+    private static Admission refused(Ruling ruling, Optional<String> rebuild) {
+        List<String> remedies =
+                Stream.concat(ruling.remedies.stream(), rebuild.stream()).toList();
+        return refused(Problem.Kind.REFUSED, Judge.explain(ruling.objections, remedies));
+    }
+
+    private static Admission refused(Problem.Kind kind, String message) {
+        return new Admission.Refused(new Problem(kind, message));
+    }
+}

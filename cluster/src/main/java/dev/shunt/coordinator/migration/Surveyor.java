@@ -1,0 +1,84 @@
+package dev.shunt.coordinator.migration;
+
+import dev.shunt.coordinator.epoch.TrafficMeter;
+import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.coordinator.term.Roster;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.estimate.Observations;
+import dev.shunt.estimate.sample.Depth;
+import dev.shunt.estimate.sample.EntryRun;
+import dev.shunt.loop.Futures;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.ShardId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gathers what an estimate needs to know of the cluster. */
+public final class Surveyor {
+    private static final Logger LOG = LoggerFactory.getLogger(Surveyor.class);
+
+    private final LeaderTerm term;
+    private final Roster roster;
+    private final TrafficMeter meter;
+
+    /** {@code complete} if every shard was sampled. Otherwise those that were stand for the others. */
+    record Survey(Observations observations, boolean complete) {}
+
+    public Surveyor(LeaderTerm term, Roster roster, TrafficMeter meter) {
+        this.term = term;
+        this.roster = roster;
+        this.meter = meter;
+    }
+
+    /** Call it on the loop. It does not fail. */
+    CompletableFuture<Survey> survey(List<StoreId> stores, Depth depth) {
+        var request = new ToWorker.TakeSamples(stores, depth);
+        var calls = new ArrayList<CompletableFuture<ToWorker.Samples>>();
+        for (NodeId node : term.state().generation().members()) {
+            if (!stores.isEmpty() && roster.reports().containsKey(node)) {
+                calls.add(term.transport().call(node, ToWorker.SAMPLE, request).exceptionally(failure -> {
+                    LOG.warn(
+                            "{} gave no samples: {}",
+                            node,
+                            Futures.cause(failure).getMessage());
+                    return new ToWorker.Samples(Map.of());
+                }));
+            }
+        }
+        return Futures.all(calls).thenApplyAsync(replies -> combine(stores, replies), term.loop());
+    }
+
+    /** On the node that has least. */
+    long freeDiskBytes() {
+        return roster.reports().values().stream()
+                .mapToLong(report -> report.pressure().freeDiskBytes())
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    private Survey combine(List<StoreId> stores, List<ToWorker.Samples> replies) {
+        var shards = new TreeMap<ShardId, Map<StoreId, List<EntryRun>>>();
+        replies.forEach(reply -> shards.putAll(reply.shards()));
+        double scale = (double) term.shape().shardCount() / shards.size();
+        var samples = new HashMap<StoreId, List<EntryRun>>();
+        for (StoreId store : stores) {
+            samples.put(
+                    store,
+                    shards.values().stream()
+                            .flatMap(shard -> shard.get(store).stream())
+                            .map(run -> run.scaled(scale))
+                            .toList());
+        }
+
+        return new Survey(
+                new Observations(samples, meter.traffic(term.loop().now()), term.shape(), freeDiskBytes()),
+                stores.isEmpty() || shards.size() == term.shape().shardCount());
+    }
+}

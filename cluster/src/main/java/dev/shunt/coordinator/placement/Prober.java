@@ -1,0 +1,130 @@
+package dev.shunt.coordinator.placement;
+
+import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.coordinator.term.Roster;
+import dev.shunt.ledger.ClusterState;
+import dev.shunt.ledger.Step;
+import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.Retention;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.protocol.ToWorker.Probe;
+import dev.shunt.protocol.ToWorker.Report;
+import dev.shunt.topology.MembershipState;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.ShardId;
+import dev.shunt.transport.TransportException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Tells every node what the log has decided, a few times a second. A node that does not answer counts as down. */
+public final class Prober {
+    private static final Duration INTERVAL = Duration.ofMillis(200);
+
+    private final LeaderTerm term;
+    private final Roster roster;
+    private final Set<NodeId> beingTold = new HashSet<>();
+    private final Map<NodeId, Long> brokenWhenHeard = new HashMap<>();
+    private int peersProbed;
+
+    public Prober(LeaderTerm term, Roster roster) {
+        this.term = term;
+        this.roster = roster;
+    }
+
+    /** Begins to probe the nodes that are new, and gives up on those whose connections have broken. */
+    public void review() {
+        // The next probe of a killed node would wait seconds to connect, and a generation might start on it.
+        for (NodeId node : List.copyOf(roster.reports().keySet())) {
+            if (term.transport().brokenConnections(node) != brokenWhenHeard.get(node)) {
+                roster.lost(node, new TransportException("the connection to it broke"));
+            }
+        }
+        while (peersProbed < term.shape().places().size()) {
+            probe(new NodeId(peersProbed++));
+        }
+    }
+
+    private void probe(NodeId node) {
+        if (term.hasEnded() || term.shape().membershipStateOf(node) == MembershipState.REMOVED) {
+            roster.forget(node);
+            return;
+        }
+        term.await(
+                term.transport().call(node, ToWorker.PROBE, probeFor(node)),
+                report -> {
+                    brokenWhenHeard.put(node, term.transport().brokenConnections(node));
+                    roster.heard(node, report);
+                    tellShape(node, report.incarnation());
+                    countRefusals(report);
+                    term.loop().schedule(INTERVAL, () -> probe(node));
+                },
+                failure -> {
+                    roster.lost(node, failure);
+                    term.loop().schedule(INTERVAL, () -> probe(node));
+                });
+    }
+
+    /** A call of its own, because it waits for the node's disk and a probe must not. */
+    private void tellShape(NodeId node, long incarnation) {
+        if (!roster.knowsShape(node) && beingTold.add(node)) {
+            term.await(
+                    term.transport().call(node, ToWorker.SHAPE, term.shape()),
+                    known -> {
+                        beingTold.remove(node);
+                        roster.told(node, incarnation, known);
+                    },
+                    _ -> beingTold.remove(node));
+        }
+    }
+
+    private Probe probeFor(NodeId node) {
+        ClusterState state = term.state();
+        var assigned = new TreeSet<ShardId>();
+        var repairs = new TreeMap<ShardId, NodeId>();
+        for (ShardId shard : term.shape().shards()) {
+            if (state.placement().of(shard).contains(node)) {
+                assigned.add(shard);
+                if (!roster.holds(node, shard)) {
+                    sourceOf(shard, node).ifPresent(source -> repairs.put(shard, source));
+                }
+            }
+        }
+        // Until the other nodes have reported their pins, nothing may be released.
+        Retention retention = roster.isSettled() ? roster.retention() : new Retention(EpochId.NONE, new TreeSet<>());
+        return new Probe(
+                term.number(),
+                state.generation().number(),
+                state.checkpoint().id(),
+                state.published().epoch(),
+                state.published().version(),
+                retention,
+                assigned,
+                repairs,
+                term.ledger().keptFiles());
+    }
+
+    /** The last replica is the least likely to be busy leading. */
+    private Optional<NodeId> sourceOf(ShardId shard, NodeId repaired) {
+        Set<NodeId> unreachable = Optional.ofNullable(roster.reports().get(repaired))
+                .<Set<NodeId>>map(Report::silentPeers)
+                .orElse(Set.of());
+        List<NodeId> placed = term.state().placement().of(shard);
+        return roster.holders(shard, roster.reports().keySet()).stream()
+                .filter(holder -> !unreachable.contains(holder))
+                .max(Comparator.comparingInt(placed::indexOf));
+    }
+
+    private void countRefusals(Report report) {
+        if (report.staleOrders() > 0) {
+            var _ = term.append(new Step.CountRefusals(report.staleOrders()));
+        }
+    }
+}

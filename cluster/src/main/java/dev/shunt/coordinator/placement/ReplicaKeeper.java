@@ -1,0 +1,138 @@
+package dev.shunt.coordinator.placement;
+
+import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.coordinator.term.Roster;
+import dev.shunt.ledger.Placement;
+import dev.shunt.ledger.Step;
+import dev.shunt.loop.Futures;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.ShardId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Moves replicas when nodes come, leave or are gone, and frees the copies that are no longer wanted. */
+public final class ReplicaKeeper {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaKeeper.class);
+
+    private static final Duration INTERVAL = Duration.ofSeconds(1);
+
+    private final LeaderTerm term;
+    private final Roster roster;
+    private Duration nextReview;
+    private SortedSet<NodeId> placedOver = new TreeSet<>();
+    private boolean placing;
+
+    private boolean discarding;
+
+    public ReplicaKeeper(LeaderTerm term, Roster roster) {
+        this.term = term;
+        this.roster = roster;
+        nextReview = term.loop().now();
+    }
+
+    public void review() {
+        if (!roster.isSettled() || term.loop().now().compareTo(nextReview) < 0) {
+            return;
+        }
+        nextReview = term.loop().now().plus(INTERVAL);
+        place();
+        discard();
+    }
+
+    /** Whether the placement has given this node its share, which may be nothing. */
+    public boolean hasPlacedOver(NodeId node) {
+        return !placing && placedOver.contains(node);
+    }
+
+    private void place() {
+        SortedSet<NodeId> eligible = eligible();
+        if (placing || eligible.equals(placedOver)) {
+            return;
+        }
+        Placement current = term.state().placement();
+        Placement next = PlacementPolicy.place(term.shape(), current, eligible);
+        if (next.equals(current)) {
+            placedOver = eligible;
+            return;
+        }
+        LOG.info("placing replicas on {}", eligible);
+        placedOver = new TreeSet<>();
+        placing = true;
+        term.afterwards(term.append(new Step.Place(next)), () -> placing = false);
+    }
+
+    /** There is no waiting for absent nodes if, without them, some shard can take no durable checkpoint. */
+    private SortedSet<NodeId> eligible() {
+        List<NodeId> staying = term.shape().staying();
+        SortedSet<NodeId> usable = roster.usable();
+        Placement placement = term.state().placement();
+        boolean stuck = placement.replicas().stream()
+                .anyMatch(nodes -> !term.shape()
+                        .isDurable(nodes.stream().filter(usable::contains).toList()));
+        var eligible = new TreeSet<>(usable);
+        eligible.retainAll(staying);
+        if (stuck && term.shape().isDurable(eligible)) {
+            return eligible;
+        }
+        List<NodeId> placed = staying.stream()
+                .filter(node -> placement.replicas().isEmpty() || placement.uses(node))
+                .toList();
+        placed.stream().filter(node -> !roster.isGone(node)).forEach(eligible::add);
+        // Any more absent nodes than make up the number would take replicas away from those that are here.
+        for (NodeId absent : placed) {
+            if (eligible.size() < term.shape().replicaCount()) {
+                eligible.add(absent);
+            }
+        }
+        return eligible;
+    }
+
+    /**
+     * The order goes out only after the log confirms this coordinator. A later one must probe a node before it relies
+     * on its replicas, and from then on the node refuses the order.
+     */
+    private void discard() {
+        if (discarding) {
+            return;
+        }
+        var orders = new ArrayList<Map.Entry<NodeId, ToWorker.Discard>>();
+        roster.reports()
+                .forEach((node, report) -> report.present().stream()
+                        .filter(shard -> isSurplus(node, shard))
+                        .forEach(
+                                shard -> orders.add(Map.entry(node, new ToWorker.Discard(roster.fence(node), shard)))));
+        if (!orders.isEmpty()) {
+            discarding = true;
+            term.afterwards(
+                    term.confirm()
+                            .thenComposeAsync(
+                                    _ -> Futures.all(orders.stream()
+                                            .filter(order -> isSurplus(
+                                                    order.getKey(),
+                                                    order.getValue().shard()))
+                                            .map(order -> term.transport()
+                                                    .call(order.getKey(), ToWorker.DISCARD, order.getValue()))
+                                            .toList()),
+                                    term.loop()),
+                    () -> discarding = false);
+        }
+    }
+
+    /** A copy that checkpoints have passed by, which happens only once the placed replicas have all caught up. */
+    private boolean isSurplus(NodeId node, ShardId shard) {
+        List<NodeId> placed = term.state().placement().of(shard);
+        List<NodeId> leaders = term.state().generation().leaders();
+        return !leaders.isEmpty()
+                && !leaders.get(shard.number()).equals(node)
+                && !placed.contains(node)
+                && !roster.holds(node, shard)
+                && roster.holders(shard, placed).size() == term.shape().replicaCount();
+    }
+}

@@ -1,0 +1,63 @@
+package dev.shunt.coordinator.placement;
+
+import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.coordinator.term.Roster;
+import dev.shunt.topology.ClusterShape;
+import dev.shunt.topology.MembershipState;
+import dev.shunt.topology.NodeId;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps the log's voters on enough members, spread over hosts, and off nodes that are leaving or gone. */
+public final class VoterKeeper {
+    private static final Logger LOG = LoggerFactory.getLogger(VoterKeeper.class);
+    private static final Duration INTERVAL = Duration.ofSeconds(1);
+
+    private final LeaderTerm term;
+    private final Roster roster;
+    private Duration nextReview;
+    private boolean changingVoters;
+
+    public VoterKeeper(LeaderTerm term, Roster roster) {
+        this.term = term;
+        this.roster = roster;
+        nextReview = term.loop().now();
+    }
+
+    public void review() {
+        if (changingVoters || !roster.isSettled() || term.loop().now().compareTo(nextReview) < 0) {
+            return;
+        }
+        nextReview = term.loop().now().plus(INTERVAL);
+        SortedSet<NodeId> voters = term.log().voters();
+        SortedSet<NodeId> next = choose(term.shape(), voters, term.transport().self(), roster.usable(), roster::isGone);
+        if (!next.equals(voters)) {
+            LOG.info("moving the log's voters from {} to {}", voters, next);
+            changingVoters = true;
+            term.afterwards(term.log().changeVoters(next), () -> changingVoters = false);
+        }
+    }
+
+    /** Applied to its own result, it changes nothing. A node that is gone keeps its vote if no other can take it. */
+    static SortedSet<NodeId> choose(
+            ClusterShape shape, SortedSet<NodeId> voters, NodeId leader, Set<NodeId> usable, Predicate<NodeId> gone) {
+        List<NodeId> members = shape.nodes(MembershipState.MEMBER);
+        List<NodeId> candidates = members.stream()
+                .filter(node -> usable.contains(node) || (voters.contains(node) && !gone.test(node)))
+                .sorted(Comparator.<NodeId, Boolean>comparing(node -> !voters.contains(node))
+                        .thenComparing(node -> !usable.contains(node))
+                        .thenComparing(node -> !node.equals(leader)))
+                .toList();
+        SortedSet<NodeId> next = shape.addVoters(
+                shape.addVoters(List.of(), candidates),
+                members.stream().filter(voters::contains).toList());
+        // Once a move has begun, nothing commits without a majority of the new voters.
+        return 2 * next.stream().filter(usable::contains).count() > next.size() ? next : voters;
+    }
+}

@@ -1,0 +1,129 @@
+package dev.shunt.coordinator.term;
+
+import dev.shunt.admin.SourceHost;
+import dev.shunt.codec.Codec;
+import dev.shunt.ledger.ClusterState;
+import dev.shunt.ledger.Entry;
+import dev.shunt.ledger.Ledger;
+import dev.shunt.ledger.Step;
+import dev.shunt.ledger.Verdict;
+import dev.shunt.log.ReplicatedLog;
+import dev.shunt.loop.EventLoop;
+import dev.shunt.topology.ClusterShape;
+import dev.shunt.transport.Transport;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** One coordinator's time in office, and the means that all its parts share. */
+public final class LeaderTerm {
+    public static final Duration TICK = Duration.ofMillis(50);
+
+    private final long number;
+    private final Surroundings surroundings;
+    private final Runnable review;
+    private boolean ended;
+    private boolean reviewDue;
+
+    public LeaderTerm(long number, Surroundings surroundings, Runnable review) {
+        this.number = number;
+        this.surroundings = surroundings;
+        this.review = review;
+    }
+
+    public long number() {
+        return number;
+    }
+
+    public EventLoop loop() {
+        return surroundings.loop();
+    }
+
+    public Transport transport() {
+        return surroundings.transport();
+    }
+
+    public ReplicatedLog log() {
+        return surroundings.log();
+    }
+
+    public Ledger ledger() {
+        return surroundings.ledger();
+    }
+
+    public ClusterState state() {
+        return ledger().state();
+    }
+
+    public ClusterShape shape() {
+        return state().shape().orElse(surroundings.shape());
+    }
+
+    public Limits limits() {
+        return surroundings.limits();
+    }
+
+    public SourceHost sources() {
+        return surroundings.sources();
+    }
+
+    /** For work that blocks. */
+    public <T> CompletableFuture<T> inBackground(Supplier<T> work) {
+        return CompletableFuture.supplyAsync(work, surroundings.background());
+    }
+
+    /** Fails if the outcome is unknown. */
+    public CompletableFuture<Verdict> append(Step step) {
+        return append(new Entry(number, step).encode());
+    }
+
+    public CompletableFuture<Verdict> append(byte[] entry) {
+        return log().append(entry).thenApply(reply -> Codec.decode(reply, Verdict.class));
+    }
+
+    /** Completes once a majority has confirmed, after this call, that no later coordinator exists. */
+    public CompletableFuture<Void> confirm() {
+        return append(new Step.Confirm()).thenAccept(verdict -> {
+            if (!verdict.applied()) {
+                throw notCoordinator();
+            }
+        });
+    }
+
+    /** Handles the outcome on the loop, and then has the coordinator look at what to do next. */
+    public <T> void await(CompletableFuture<T> future, Consumer<T> onResult, Consumer<Throwable> onFailure) {
+        loop().await(future, onResult.andThen(_ -> wake()), onFailure.andThen(_ -> wake()));
+    }
+
+    /** For a step whose effect shows in the ledger, so that it is simply decided again if it had none. */
+    public void afterwards(CompletableFuture<?> future, Runnable action) {
+        await(future, _ -> action.run(), _ -> loop().schedule(TICK, action));
+    }
+
+    public void wake() {
+        if (!reviewDue) {
+            reviewDue = true;
+            loop().execute(() -> {
+                reviewDue = false;
+                if (!ended) {
+                    review.run();
+                }
+            });
+        }
+    }
+
+    public void end() {
+        ended = true;
+    }
+
+    public boolean hasEnded() {
+        return ended;
+    }
+
+    public static SqlException notCoordinator() {
+        return new SqlException(SqlState.CLUSTER_UNAVAILABLE, "this node is not the coordinator");
+    }
+}

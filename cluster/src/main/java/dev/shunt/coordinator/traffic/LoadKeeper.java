@@ -1,0 +1,108 @@
+package dev.shunt.coordinator.traffic;
+
+import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.coordinator.term.Roster;
+import dev.shunt.ledger.Step;
+import dev.shunt.protocol.ToCoordinator.FindRoutes;
+import dev.shunt.protocol.ToCoordinator.Routes;
+import dev.shunt.topology.ClusterShape;
+import dev.shunt.topology.NodeId;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Opens loads, says where their files should go, and abandons those that no gateway names any more. */
+public final class LoadKeeper {
+    /** Longer than a gateway is cut off or paused for in a fault that its clients would sit out. */
+    private static final Duration ABANDON_AFTER = Duration.ofSeconds(20);
+
+    private final LeaderTerm term;
+    private final Roster roster;
+    private final Map<Long, Duration> lastNamedAt = new HashMap<>();
+    private long lastOffered;
+
+    public LoadKeeper(LeaderTerm term, Roster roster) {
+        this.term = term;
+        this.roster = roster;
+    }
+
+    public CompletableFuture<Routes> route(FindRoutes request) {
+        List<NodeId> usable = term.shape().staying().stream()
+                .filter(roster.usable()::contains)
+                .toList();
+        if (!roster.isSettled() || usable.isEmpty() || term.state().generation().number() == 0) {
+            throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "the coordinator has not yet heard from the nodes");
+        }
+        // Once it is committed, its rows must fit into checkpoints beside its files.
+        if (roster.isDiskFull(request.bytes() * term.shape().replicaCount() / usable.size())) {
+            throw new SqlException(SqlState.DISK_FULL, "the write was not committed: a node's disk is full");
+        }
+        if (request.load().isEmpty()) {
+            lastOffered = Math.max(lastOffered, term.ledger().keptFiles().lastLoad()) + 1;
+            Routes routes = routes(lastOffered, usable);
+            return term.append(new Step.OpenLoad(lastOffered)).handle((verdict, failure) -> {
+                if (failure != null || !verdict.applied()) {
+                    throw LeaderTerm.notCoordinator();
+                }
+                return routes;
+            });
+        }
+        // A deposed coordinator may not have heard of the load yet, which is no reason to give it up.
+        long load = request.load().get();
+        if (load <= term.ledger().keptFiles().lastLoad()
+                && !term.ledger().openLoads().contains(load)) {
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "the write was not committed: its node was out of touch for too long; run it again");
+        }
+        return CompletableFuture.completedFuture(routes(load, usable));
+    }
+
+    public void review() {
+        List<Long> open = term.ledger().openLoads();
+        lastNamedAt.keySet().retainAll(open);
+        if (open.isEmpty()) {
+            return;
+        }
+        Duration now = term.loop().now();
+        roster.reports().values().forEach(report -> report.openLoads().forEach(load -> lastNamedAt.put(load, now)));
+        for (long load : open) {
+            if (now.minus(lastNamedAt.computeIfAbsent(load, _ -> now)).compareTo(ABANDON_AFTER) > 0) {
+                lastNamedAt.remove(load);
+                var _ = term.append(new Step.AbandonLoad(load));
+            }
+        }
+    }
+
+    private Routes routes(long load, List<NodeId> usable) {
+        var holders = new HashMap<NodeId, List<NodeId>>();
+        return new Routes(
+                load,
+                term.shape(),
+                usable,
+                term.state().generation().leaders().stream()
+                        .map(leader -> holders.computeIfAbsent(leader, _ -> holdersFor(leader, usable)))
+                        .toList(),
+                term.limits().epochRows());
+    }
+
+    /** The leader and the nodes after it, on other hosts where there are any, so that all get an equal share. */
+    private List<NodeId> holdersFor(NodeId leader, List<NodeId> usable) {
+        ClusterShape shape = term.shape();
+        var rest = new ArrayList<>(usable);
+        rest.sort(Comparator.comparing(node -> node.compareTo(leader) < 0));
+        var holders = new ArrayList<NodeId>();
+        while (holders.size() < shape.replicaCount() && !rest.isEmpty()) {
+            holders.add(Collections.min(rest, Comparator.comparingLong(node -> shape.neighbours(node, holders))));
+            rest.remove(holders.getLast());
+        }
+        return holders;
+    }
+}

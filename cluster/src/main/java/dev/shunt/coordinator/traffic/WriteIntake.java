@@ -1,0 +1,177 @@
+package dev.shunt.coordinator.traffic;
+
+import dev.shunt.coordinator.epoch.Generations;
+import dev.shunt.coordinator.epoch.Pace;
+import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.coordinator.term.Roster;
+import dev.shunt.ledger.Step;
+import dev.shunt.protocol.LoadManifest;
+import dev.shunt.protocol.WritePart;
+import dev.shunt.protocol.WriteResult;
+import dev.shunt.protocol.WriteResult.Reason;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Group commit: packs waiting writes into log entries, and holds them back while the shards are behind. */
+public final class WriteIntake {
+    private static final int ENTRY_BYTES = 1 << 20;
+    /** Two keep the disk busy. More would only make the batches smaller. */
+    private static final int ENTRIES_IN_FLIGHT = 2;
+
+    private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
+    private static final Duration ABANDON_AFTER = Duration.ofSeconds(20);
+
+    /** A transaction is admitted with its first piece, which reserves the room for all. */
+    private record Waiting(WritePart part, boolean admitted, Duration since, CompletableFuture<WriteResult> result) {
+        long reservation() {
+            return admitted ? 0 : part.totalBytes();
+        }
+
+        long filedRows() {
+            return part.load().map(LoadManifest::rows).orElse(0L);
+        }
+    }
+
+    private final LeaderTerm term;
+    private final Roster roster;
+    private final Pace pace;
+    private final Generations generations;
+    private final Deque<Waiting> queue = new ArrayDeque<>();
+    private final Map<WritePart.Id, Duration> lastPieceAt = new HashMap<>();
+    private int entriesInFlight;
+    private long bytesInFlight;
+    private long filedRowsInFlight;
+
+    public WriteIntake(LeaderTerm term, Roster roster, Pace pace, Generations generations) {
+        this.generations = generations;
+        this.term = term;
+        this.roster = roster;
+        this.pace = pace;
+    }
+
+    public CompletableFuture<WriteResult> submit(WritePart part) {
+        // After a failover a gateway starts again from the first piece, and its room is still reserved.
+        boolean admitted = part.index() > 0
+                || (part.commitIf().isEmpty()
+                        && term.ledger().unfinishedWrites().contains(part.transaction()));
+        var waiting = new Waiting(part, admitted, term.loop().now(), new CompletableFuture<>());
+        if (admitted) {
+            // Those who wait may be waiting for it to end.
+            lastPieceAt.put(part.transaction(), waiting.since);
+            queue.addFirst(waiting);
+        } else {
+            queue.addLast(waiting);
+        }
+        send();
+        return waiting.result;
+    }
+
+    public void review() {
+        send();
+        if (!queue.isEmpty()) {
+            pace.meter().writersWait(term.loop().now());
+        }
+        queue.removeIf(waiting -> !waiting.admitted
+                && term.loop().since(waiting.since).compareTo(LONGEST_WAIT) > 0
+                && waiting.result.complete(
+                        new WriteResult.NotTaken(roster.isDiskFull(0) ? Reason.DISK_FULL : Reason.BEHIND)));
+        abandonStalled();
+    }
+
+    public void refuseAll() {
+        queue.forEach(waiting -> waiting.result.complete(new WriteResult.NotTaken(Reason.NOT_COORDINATOR)));
+        queue.clear();
+    }
+
+    private void send() {
+        while (entriesInFlight < ENTRIES_IN_FLIGHT && !queue.isEmpty()) {
+            List<Waiting> batch = nextBatch();
+            if (batch.isEmpty()) {
+                return;
+            }
+            append(batch);
+        }
+    }
+
+    private List<Waiting> nextBatch() {
+        boolean open = term.ledger().unpublishedRows() < pace.unpublishedRows(!generations.isServing())
+                && !roster.isDiskFull(0);
+        long held = term.ledger().heldBytes() + bytesInFlight;
+        long filedRows = 0;
+        var batch = new ArrayList<Waiting>();
+        for (long size = 0;
+                size < ENTRY_BYTES && !queue.isEmpty() && !isLoading(filedRows);
+                size += batch.getLast().part.size()) {
+            Waiting next = queue.getFirst();
+            if (!next.admitted
+                    && (!open || held + next.reservation() > term.limits().backlogBytes())) {
+                break;
+            }
+            held += next.reservation();
+            filedRows += next.filedRows();
+            batch.add(queue.removeFirst());
+        }
+        return batch;
+    }
+
+    private void append(List<Waiting> batch) {
+        List<WritePart> parts = batch.stream().map(Waiting::part).toList();
+        long bytes = batch.stream().mapToLong(Waiting::reservation).sum();
+        long filedRows = batch.stream().mapToLong(Waiting::filedRows).sum();
+        entriesInFlight++;
+        filedRowsInFlight += filedRows;
+        bytesInFlight += bytes;
+        Runnable landed = () -> {
+            entriesInFlight--;
+            bytesInFlight -= bytes;
+            filedRowsInFlight -= filedRows;
+        };
+        term.await(
+                term.append(new Step.AcceptWrites(parts)),
+                verdict -> {
+                    landed.run();
+                    for (int i = 0; i < batch.size(); i++) {
+                        batch.get(i)
+                                .result
+                                .complete(
+                                        verdict.applied()
+                                                ? verdict.writes().get(i)
+                                                : new WriteResult.NotTaken(Reason.NOT_COORDINATOR));
+                    }
+                },
+                failure -> {
+                    landed.run();
+                    batch.forEach(waiting -> waiting.result.completeExceptionally(
+                            new SqlException(SqlState.OUTCOME_UNKNOWN, String.valueOf(failure))));
+                });
+    }
+
+    private void abandonStalled() {
+        List<WritePart.Id> unfinished = term.ledger().unfinishedWrites();
+        // Pieces are held back behind a load, and that time does not count against them.
+        lastPieceAt.keySet().retainAll(isLoading(0) ? List.of() : unfinished);
+        for (WritePart.Id transaction : unfinished) {
+            if (term.loop()
+                            .since(lastPieceAt.computeIfAbsent(
+                                    transaction, _ -> term.loop().now()))
+                            .compareTo(ABANDON_AFTER)
+                    > 0) {
+                lastPieceAt.remove(transaction);
+                var _ = term.append(new Step.AbandonWrite(transaction));
+            }
+        }
+    }
+
+    /** A write that came in behind these rows would be acknowledged long before it could be seen. */
+    private boolean isLoading(long moreFiledRows) {
+        return term.ledger().unpublishedFiledRows() + filedRowsInFlight + moreFiledRows >= pace.unpublishedRows(false);
+    }
+}

@@ -1,0 +1,140 @@
+package dev.shunt.gateway;
+
+import dev.shunt.admin.Backup;
+import dev.shunt.admin.Json;
+import dev.shunt.admin.Protocol;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Database;
+import dev.shunt.database.Load;
+import dev.shunt.database.Snapshot;
+import dev.shunt.database.Write;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.load.LoadFiles;
+import dev.shunt.loop.ThreadLoop;
+import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.Retention;
+import dev.shunt.protocol.ToCoordinator;
+import dev.shunt.protocol.ToCoordinator.FindFrontier;
+import dev.shunt.protocol.ToCoordinator.Frontier;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.query.spill.SpillSpace;
+import dev.shunt.security.UserSource;
+import dev.shunt.topology.NodeId;
+import dev.shunt.transport.Transport;
+import dev.shunt.worker.Worker;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** Serves this node's client connections, each of which calls it on a thread of its own. */
+public final class Gateway implements Database, Worker.Readers {
+
+    /** The command line has other nodes to try, and should hear why this one cannot help. */
+    private static final Duration COMMAND_PATIENCE = Duration.ofSeconds(1);
+
+    private final Transport transport;
+    private final CoordinatorLink coordinator;
+    private final Pins pins = new Pins();
+    private final LayoutCache layouts;
+    private final WriteSender writes;
+    private final Loads loads;
+    private final Inspector inspector;
+    private final BackupPoints backups;
+    private final UserCache users;
+    private final long maxWriteBytes;
+
+    public Gateway(long incarnation, Transport transport, LoadFiles loadFiles, long maxWriteBytes, SpillSpace spill) {
+        this.transport = transport;
+        this.maxWriteBytes = maxWriteBytes;
+        coordinator = new CoordinatorLink(transport);
+        layouts = new LayoutCache(coordinator);
+        writes = new WriteSender(incarnation, coordinator);
+        loads = new Loads(new ThreadLoop("loads"), loadFiles, coordinator, writes, maxWriteBytes);
+        inspector = new Inspector(() -> pin(new FindFrontier(CommitPoint.START, true)), coordinator, spill);
+        backups = new BackupPoints(() -> pin(new FindFrontier(CommitPoint.START, true)), coordinator);
+        users = new UserCache(coordinator);
+    }
+
+    public UserSource users() {
+        return users;
+    }
+
+    @Override
+    public void learn(NodeId node, ToWorker.Probe probe) {
+        pins.observe(probe.published());
+        coordinator.learn(node);
+        layouts.prefetch(probe.publishedVersion());
+    }
+
+    @Override
+    public Retention retention() {
+        return pins.retention();
+    }
+
+    @Override
+    public Catalog recentCatalog() {
+        return layouts.newest().catalog();
+    }
+
+    @Override
+    public Snapshot snapshot(CommitPoint atLeast) {
+        return pin(new FindFrontier(atLeast, false));
+    }
+
+    @Override
+    public Snapshot flushedSnapshot() {
+        return pin(new FindFrontier(CommitPoint.START, true));
+    }
+
+    @Override
+    public Snapshot backupPart(String handle) {
+        var part = BackupPoints.Part.of(handle);
+        LayoutCache.Version version =
+                layouts.get(ToCoordinator.FetchLayout.of(part.frontier().publication()));
+        return new ClusterSnapshot(transport, part.frontier(), version.tablesOnly(), pins, part.shards()::contains);
+    }
+
+    @Override
+    public Outcome commit(Write write) {
+        return writes.send(write, Optional.empty());
+    }
+
+    @Override
+    public Load beginLoad() {
+        return loads.begin();
+    }
+
+    @Override
+    public List<Long> openLoads() {
+        return loads.open();
+    }
+
+    @Override
+    public long maxWriteBytes() {
+        return maxWriteBytes;
+    }
+
+    @Override
+    public String administer(String command, String request) {
+        if (command.equals(Protocol.BEGIN_BACKUP)) {
+            return Json.write(backups.begin(Json.read(request, Backup.Begin.class)));
+        }
+        if (Protocol.INSPECTIONS.contains(command)) {
+            return inspector.run(command, request);
+        }
+        return coordinator
+                .ask(ToCoordinator.ADMINISTER, new ToCoordinator.Command(command, request), COMMAND_PATIENCE)
+                .json();
+    }
+
+    private ClusterSnapshot pin(FindFrontier request) {
+        EpochId floor = pins.beginAsking();
+        try {
+            Frontier frontier = coordinator.ask(ToCoordinator.FRONTIER, request);
+            LayoutCache.Version version = layouts.get(ToCoordinator.FetchLayout.of(frontier.publication()));
+            return new ClusterSnapshot(transport, frontier, version, pins, _ -> true);
+        } finally {
+            pins.endAsking(floor);
+        }
+    }
+}

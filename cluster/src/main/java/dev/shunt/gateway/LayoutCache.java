@@ -1,0 +1,70 @@
+package dev.shunt.gateway;
+
+import dev.shunt.codec.Codec;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.protocol.Publication;
+import dev.shunt.protocol.ToCoordinator;
+import dev.shunt.protocol.ToCoordinator.FetchLayout;
+import dev.shunt.protocol.VersionLayout;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** The newest version of the graph that this node has fetched. */
+final class LayoutCache {
+    record Version(FetchLayout name, Catalog catalog, Map<StoreId, Store> stores) {
+        Version tablesOnly() {
+            var relations = new LinkedHashMap<>(catalog.relations());
+            relations.keySet().retainAll(catalog.tables().keySet());
+            return new Version(name, new Catalog(catalog.tables(), relations), stores);
+        }
+    }
+
+    private final CoordinatorLink coordinator;
+    private final AtomicBoolean prefetching = new AtomicBoolean();
+    private volatile Version newest = new Version(FetchLayout.of(Publication.NONE), Catalog.EMPTY, Map.of());
+
+    private VersionLayout newestLayout = VersionLayout.NONE;
+
+    LayoutCache(CoordinatorLink coordinator) {
+        this.coordinator = coordinator;
+    }
+
+    Version newest() {
+        return newest;
+    }
+
+    Version get(FetchLayout name) {
+        Version known = newest;
+        return known.name.equals(name) ? known : fetch(name);
+    }
+
+    /** Spares the first statement after a swap the wait. If it fails, that statement fetches the version itself. */
+    void prefetch(long number) {
+        if (number > newest.name.version() && prefetching.compareAndSet(false, true)) {
+            var _ = CompletableFuture.runAsync(
+                            () -> fetch(new FetchLayout(number, Optional.empty())), Thread.ofVirtual()::start)
+                    .whenComplete((_, _) -> prefetching.set(false));
+        }
+    }
+
+    private synchronized Version fetch(FetchLayout name) {
+        if (newest.name.equals(name)) {
+            return newest;
+        }
+        byte[] edits =
+                coordinator.ask(ToCoordinator.LAYOUT, new ToCoordinator.UpdateLayout(newestLayout.stamp(), name));
+        VersionLayout layout = newestLayout.with(Codec.decodeCompressed(edits, VersionLayout.Edits.class));
+        var version = new Version(name, layout.catalog(), layout.dataflow().storesById());
+        // Holds come and go under one version, so of those the last that was asked for is kept.
+        if (name.version() >= newest.name.version()) {
+            newest = version;
+            newestLayout = layout;
+        }
+        return version;
+    }
+}

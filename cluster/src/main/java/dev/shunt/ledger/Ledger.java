@@ -1,0 +1,215 @@
+package dev.shunt.ledger;
+
+import dev.shunt.codec.Codec;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Freeze;
+import dev.shunt.database.SourceOffset;
+import dev.shunt.log.LogApplier;
+import dev.shunt.protocol.KeptFiles;
+import dev.shunt.protocol.LoadFile;
+import dev.shunt.protocol.WritePart;
+import dev.shunt.security.Users;
+import dev.shunt.topology.ClusterShape;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Applies the log's entries. The log's thread writes it while the coordinator reads it. */
+public final class Ledger implements LogApplier {
+    public interface Leadership {
+        void elected(long term);
+
+        void deposed();
+    }
+
+    /** The input of an epoch. The two are taken together, or a write to a new table could meet an older dataflow. */
+    public record Work(Stretch writes, Journal journal) {}
+
+    record Saved(ClusterState state, Transactions.Saved transactions, Chronicle chronicle) {}
+
+    private final Leadership leadership;
+    private volatile ClusterState state = ClusterState.EMPTY;
+    private Chronicle chronicle = Chronicle.EMPTY;
+    private Transactions transactions = new Transactions(Transactions.EMPTY);
+    private Set<Long> liveTables = Set.of();
+
+    public Ledger(Leadership leadership) {
+        this.leadership = leadership;
+    }
+
+    public ClusterState state() {
+        return state;
+    }
+
+    /** It waits for an entry that is being applied, so that it is never behind {@link #state}. */
+    public synchronized Chronicle chronicle() {
+        return chronicle;
+    }
+
+    /** All that were ever written or deleted. */
+    public synchronized long committedRows() {
+        return transactions.backlog().totalRows();
+    }
+
+    public synchronized CommitPoint committed() {
+        return transactions.backlog().end();
+    }
+
+    /** Empty if a checkpoint has passed {@code from}, which only a later generation can have made. */
+    public synchronized Optional<Work> workAfter(CommitPoint from, long maxRows, long maxBytes) {
+        // Views must stop exactly at their freeze, in a replay too: the writes up to it go through the live dataflow.
+        Optional<CommitPoint> freezeAhead =
+                state.journal().freeze().map(Freeze::point).filter(point -> !from.covers(point));
+        Journal journal = freezeAhead.isPresent() ? state.journal().beforeRunning() : state.journal();
+        return transactions
+                .backlog()
+                .between(from, freezeAhead.orElse(committed()), maxRows, maxBytes)
+                .map(writes -> new Work(writes, journal));
+    }
+
+    public synchronized long unpublishedRows() {
+        return rowsAfter(state.published().point());
+    }
+
+    public synchronized long unpublishedFiledRows() {
+        return transactions.backlog().filedRowsAfter(state.published().point());
+    }
+
+    public synchronized List<Long> openLoads() {
+        return transactions.loads().save().open();
+    }
+
+    public synchronized KeptFiles keptFiles() {
+        return transactions.keptFiles();
+    }
+
+    /** Of the committed loads. Neither a commit nor a change of the nodes takes effect if it would make this false. */
+    public synchronized boolean filesAreDurableIn(ClusterShape shape) {
+        return transactions.backlog().files().allMatch(file -> file.isDurableIn(shape));
+    }
+
+    public synchronized long rowsAfter(CommitPoint point) {
+        return transactions.backlog().rowsAfter(point);
+    }
+
+    /** The memory that writes take on every voter, or will once all their pieces have come. */
+    public synchronized long heldBytes() {
+        return transactions.backlog().bytes() + transactions.reservedBytes();
+    }
+
+    /** As of {@link #committed}. */
+    public synchronized List<SourceOffset> sourceOffsets() {
+        return transactions.sourceOffsetsAt(committed());
+    }
+
+    /** Empty if a checkpoint has passed the point, or this node has not reached it. */
+    public synchronized Optional<List<SourceOffset>> sourceOffsetsAt(CommitPoint point) {
+        return point.covers(state.checkpoint().point()) && committed().covers(point)
+                ? Optional.of(transactions.sourceOffsetsAt(point))
+                : Optional.empty();
+    }
+
+    public synchronized List<WritePart.Id> unfinishedWrites() {
+        return transactions.unfinished();
+    }
+
+    @Override
+    public byte[] apply(long term, byte[] bytes) {
+        Entry entry = Entry.decode(bytes);
+        synchronized (this) {
+            ClusterState before = state;
+            Verdict verdict = apply(term, entry);
+            if (verdict.applied()) {
+                chronicle = chronicle.after(entry, before, state);
+            }
+            return Codec.encode(verdict);
+        }
+    }
+
+    /** The fence: a node that lost its lead and won it back must not act on what it decided before. */
+    private Verdict apply(long term, Entry entry) {
+        if (entry.term() != term) {
+            state = state.journalled(state.journal().refused(1));
+            return Verdict.VOID;
+        }
+        Journal journal = state.journal();
+        return switch (entry.step()) {
+            case Step.Confirm _ -> Verdict.APPLIED;
+            case Step.AcceptWrites(List<WritePart> parts) ->
+                new Verdict(
+                        true,
+                        parts.stream()
+                                .map(part -> transactions.accept(part, liveTables, this::isDurable))
+                                .toList());
+            case Step.AbandonWrite(WritePart.Id transaction) -> {
+                transactions.abandon(transaction);
+                yield Verdict.APPLIED;
+            }
+            case Step.OpenLoad(long load) -> transactions.loads().open(load) ? Verdict.APPLIED : Verdict.VOID;
+            case Step.AbandonLoad(long load) -> transactions.loads().close(load) ? Verdict.APPLIED : Verdict.VOID;
+            case Step.Reshape(ClusterShape shape) -> moveTo(state.reshape(shape).filter(_ -> filesAreDurableIn(shape)));
+            case Step.ChangeUsers(Users users) -> moveTo(state.change(users));
+            case Step.Place(Placement placement) -> moveTo(Optional.of(state.placed(placement)));
+            case Step.StartGeneration step -> moveTo(state.start(step));
+            case Step.RecordCheckpoint step -> moveTo(state.record(step));
+            case Step.Publish step -> moveTo(state.publish(step));
+            case Step.BeginMigration step ->
+                moveTo(journal.begin(step, committed()).map(state::journalled));
+            case Step.Swap step -> moveTo(state.swap(step));
+            case Step.RollBack step -> moveTo(journal.rollBack(step).map(state::journalled));
+            case Step.Release(long version) -> moveTo(journal.release(version).map(state::journalled));
+            case Step.CountRefusals(int count) -> moveTo(Optional.of(state.journalled(journal.refused(count))));
+        };
+    }
+
+    /** The gateway has checked this too, and that is enough for as long as the nodes have never changed. */
+    private boolean isDurable(LoadFile file) {
+        return state.shape().map(file::isDurableIn).orElse(true);
+    }
+
+    private Verdict moveTo(Optional<ClusterState> next) {
+        if (next.isEmpty()) {
+            return Verdict.VOID;
+        }
+        if (next.get().journal().live().number() != state.journal().live().number()) {
+            liveTables = fingerprints(next.get());
+        }
+        state = next.get();
+        transactions.trimTo(state.checkpoint().point());
+        return Verdict.APPLIED;
+    }
+
+    private static Set<Long> fingerprints(ClusterState state) {
+        return state.journal().live().catalog().tables().values().stream()
+                .map(WritePart::fingerprint)
+                .collect(Collectors.toSet());
+    }
+
+    @Override
+    public synchronized Snapshot snapshot() {
+        var saved = new Saved(state, transactions.save(), chronicle);
+        return output -> Codec.write(saved, output);
+    }
+
+    @Override
+    public synchronized void restore(InputStream snapshot) throws IOException {
+        Saved saved = Codec.read(snapshot, Saved.class);
+        state = saved.state;
+        chronicle = saved.chronicle;
+        transactions = new Transactions(saved.transactions);
+        liveTables = fingerprints(state);
+    }
+
+    @Override
+    public void elected(long term) {
+        leadership.elected(term);
+    }
+
+    @Override
+    public void deposed() {
+        leadership.deposed();
+    }
+}

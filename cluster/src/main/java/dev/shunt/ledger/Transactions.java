@@ -1,0 +1,164 @@
+package dev.shunt.ledger;
+
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Database.Outcome;
+import dev.shunt.database.SourceOffset;
+import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.KeptFiles;
+import dev.shunt.protocol.LoadFile;
+import dev.shunt.protocol.LoadManifest;
+import dev.shunt.protocol.Portion;
+import dev.shunt.protocol.WritePart;
+import dev.shunt.protocol.WriteResult;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** Decides each transaction once, and puts those that commit into the backlog, whole. */
+final class Transactions {
+    record Staged(WritePart.Id transaction, long totalBytes, List<ChangeBlock> blocks) {}
+
+    record Saved(
+            Backlog.Saved backlog,
+            List<RecentKeys.Written> recentKeys,
+            List<Outcomes.Gateway> outcomes,
+            List<Staged> staged,
+            List<SourceOffsets.Move> sourceOffsets,
+            OpenLoads.Saved loads) {}
+
+    static final Saved EMPTY = new Saved(Backlog.EMPTY, List.of(), List.of(), List.of(), List.of(), OpenLoads.EMPTY);
+
+    private final Backlog backlog;
+    private final RecentKeys recentKeys;
+    private final Outcomes outcomes;
+    private final OpenLoads loads;
+    private final Map<WritePart.Id, Staged> staged = new LinkedHashMap<>();
+    private final SourceOffsets sourceOffsets;
+
+    Transactions(Saved saved) {
+        backlog = new Backlog(saved.backlog);
+        recentKeys = new RecentKeys(saved.recentKeys);
+        outcomes = new Outcomes(saved.outcomes);
+        loads = new OpenLoads(saved.loads);
+        saved.staged.forEach(partial -> staged.put(partial.transaction, partial));
+        sourceOffsets = new SourceOffsets(saved.sourceOffsets);
+    }
+
+    Saved save() {
+        return new Saved(
+                backlog.save(),
+                recentKeys.save(),
+                outcomes.save(),
+                List.copyOf(staged.values()),
+                sourceOffsets.save(),
+                loads.save());
+    }
+
+    List<SourceOffset> sourceOffsetsAt(CommitPoint point) {
+        return sourceOffsets.at(point);
+    }
+
+    void trimTo(CommitPoint point) {
+        backlog.trimTo(point);
+        sourceOffsets.forgetBefore(point);
+    }
+
+    Backlog backlog() {
+        return backlog;
+    }
+
+    OpenLoads loads() {
+        return loads;
+    }
+
+    KeptFiles keptFiles() {
+        OpenLoads.Saved known = loads.save();
+        var firstNeeded = new TreeMap<Long, Integer>();
+        known.open().forEach(load -> firstNeeded.put(load, 0));
+        backlog.files()
+                .forEach(file ->
+                        firstNeeded.putIfAbsent(file.name().load(), file.name().number()));
+        return new KeptFiles(known.last(), firstNeeded);
+    }
+
+    List<WritePart.Id> unfinished() {
+        return List.copyOf(staged.keySet());
+    }
+
+    long reservedBytes() {
+        return staged.values().stream().mapToLong(Staged::totalBytes).sum();
+    }
+
+    void abandon(WritePart.Id transaction) {
+        staged.remove(transaction);
+    }
+
+    WriteResult accept(WritePart part, Set<Long> liveTables, Predicate<LoadFile> durable) {
+        WritePart.Id id = part.transaction();
+        if (!outcomes.open(part)) {
+            return new WriteResult.NotTaken(WriteResult.Reason.PIECE_MISSING);
+        }
+        Optional<Outcome> known = outcomes.find(id);
+        if (known.isPresent()) {
+            return new WriteResult.Decided(known.get());
+        }
+        var blocks = new ArrayList<>(staged.containsKey(id) ? staged.get(id).blocks : List.of());
+        if (part.index() > blocks.size()) {
+            return new WriteResult.NotTaken(WriteResult.Reason.PIECE_MISSING);
+        }
+        if (part.index() == blocks.size()) {
+            blocks.add(part.changes());
+        }
+        if (part.commitIf().isEmpty()) {
+            staged.put(id, new Staged(id, part.totalBytes(), blocks));
+            return new WriteResult.Staged();
+        }
+        staged.remove(id);
+        boolean lost = part.load().isPresent()
+                && !(loads.close(part.load().get().load())
+                        && part.load().get().files().allMatch(durable));
+        Outcome outcome =
+                lost ? new Outcome.LoadLost() : decide(blocks, part.commitIf().get(), liveTables);
+        outcomes.remember(id, outcome);
+        return new WriteResult.Decided(outcome);
+    }
+
+    private Outcome decide(List<ChangeBlock> blocks, WritePart.Conditions conditions, Set<Long> liveTables) {
+        if (!Arrays.stream(conditions.tables()).allMatch(liveTables::contains)) {
+            return new Outcome.StaleCatalog();
+        }
+        if (recentKeys.conflictsWith(conditions)
+                || !conditions.sourceOffset().map(sourceOffsets::isNext).orElse(true)) {
+            return new Outcome.Conflict();
+        }
+        // A source that only notes its position must not cost an idle cluster an epoch.
+        if (conditions.sourceOffset().isEmpty() || blocks.getFirst().rows() > 0) {
+            conditions.load().ifPresentOrElse(this::append, () -> append(blocks));
+        }
+        conditions.sourceOffset().ifPresent(sourceOffset -> sourceOffsets.move(backlog.end(), sourceOffset));
+        return new Outcome.Committed(backlog.end());
+    }
+
+    private void append(List<ChangeBlock> blocks) {
+        for (int i = 0; i < blocks.size(); i++) {
+            backlog.add(new Portion(blocks.get(i), List.of()), i == blocks.size() - 1);
+            recentKeys.add(backlog.end(), blocks.get(i));
+        }
+    }
+
+    private void append(LoadManifest load) {
+        long[] keys = load.tables().stream().mapToLong(WritePart::anyKeyHash).toArray();
+        for (int i = 0; i < load.slices().size(); i++) {
+            backlog.add(
+                    new Portion(ChangeBlock.EMPTY, load.slices().get(i)),
+                    i == load.slices().size() - 1);
+            recentKeys.add(backlog.end(), keys);
+        }
+    }
+}

@@ -1,0 +1,245 @@
+package dev.shunt.log;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.shunt.log.disk.LogDisk;
+import dev.shunt.log.raft.Candidacy;
+import dev.shunt.log.raft.LogMessages;
+import dev.shunt.log.raft.RaftSettings;
+import dev.shunt.log.raft.RaftVoter;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.Peer;
+import dev.shunt.transport.Endpoint;
+import dev.shunt.transport.Transport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The log on Apache Ratis, whose messages travel over the transport. A node that is not a voter runs no Ratis server, and
+ * opens one when a leader calls on it. If the log cannot be written or applied, the process halts.
+ *
+ * <p>A voter that restarts takes no part until it has heard from enough others, which with three voters is both of them:
+ * it cannot know that its disk is not an old copy. So a dead voter should be moved before another is restarted.
+ */
+public final class RatisLog implements ReplicatedLog, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
+    private static final int EXIT_STATUS = 70;
+
+    private final Transport transport;
+    private final boolean firstStart;
+    private final Member member;
+    private final Set<NodeId> named;
+    private final Set<NodeId> peers = ConcurrentHashMap.newKeySet();
+    private final Set<NodeId> expected = ConcurrentHashMap.newKeySet();
+    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("log").daemon().factory());
+    /** For what must be answered even while the main thread waits for the disk. */
+    private final ExecutorService sideThread = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("log-side").daemon().factory());
+
+    private volatile Consumer<Throwable> onFatal = RatisLog::halt;
+    private volatile boolean closed;
+
+    /**
+     * @param peers those on the command line, which an old copy of the disk cannot make this node forget
+     * @param firstVoters the voters at the cluster's first start, the same ever after
+     * @param firstStart lets one of those voters begin an empty log; must never be true for a disk that was wiped
+     */
+    public RatisLog(
+            Path folder,
+            Transport transport,
+            List<Peer> peers,
+            SortedSet<NodeId> firstVoters,
+            boolean firstStart,
+            LogApplier applier,
+            long memoryBudgetBytes) {
+        this.transport = transport;
+        this.firstStart = firstStart;
+        named = peers.stream().map(Peer::id).collect(Collectors.toUnmodifiableSet());
+        named.forEach(this::expect);
+        var survey = new Survey(transport, this.peers, expected, this::executeAndReview);
+        member = new Member(
+                transport,
+                new LogDisk(folder),
+                applier,
+                new RaftSettings(memoryBudgetBytes),
+                survey,
+                Collections.unmodifiableSortedSet(new TreeSet<>(firstVoters)),
+                this::fail);
+    }
+
+    /** Returns at once. The applier hears when this node is elected. */
+    public void start() {
+        thread.execute(() -> orFail(() -> member.start(firstStart)));
+        var _ = thread.scheduleWithFixedDelay(() -> orFail(member::tick), 0, Member.TICK_MILLIS, MILLISECONDS);
+        serve(LogMessages.VOTE, thread, request -> member.vote(Candidacy.parse(request)));
+        serve(LogMessages.APPEND, thread, member::follow);
+        serve(LogMessages.SNAPSHOT, thread, member::receive);
+        serve(
+                LogMessages.TERM,
+                Runnable::run,
+                _ -> member.voter().filter(RaftVoter::isAlive).orElseThrow().term());
+        serve(LogMessages.KEEP_ALIVE, sideThread, this::keepAlive);
+        serve(LogMessages.REPORT, sideThread, _ -> member.report().orElseThrow());
+    }
+
+    /** Another node to ask where the voters are. The transport must know it too. */
+    public void addPeer(NodeId peer) {
+        peers.add(peer);
+    }
+
+    /** A node that has been drained will never answer. */
+    public void removePeer(NodeId peer) {
+        expected.remove(peer);
+    }
+
+    @Override
+    public void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        sideThread.close();
+        thread.close();
+        try {
+            member.close();
+        } catch (IOException e) {
+            LOG.warn("The log did not close in good order", e);
+        }
+    }
+
+    /** The entry is not copied, and must not change afterwards. */
+    @Override
+    public CompletableFuture<byte[]> append(byte[] entry) {
+        return member.voter().map(voter -> voter.append(entry)).orElseGet(RaftVoter::notLeading);
+    }
+
+    @Override
+    public CompletableFuture<Void> confirmLead(long term) {
+        return member.voter().map(voter -> voter.confirmLead(term)).orElseGet(RaftVoter::notLeading);
+    }
+
+    @Override
+    public SortedSet<NodeId> voters() {
+        return member.voters();
+    }
+
+    @Override
+    public SortedSet<NodeId> votersCaughtUp() {
+        return member.voter().map(RaftVoter::votersCaughtUp).orElseGet(TreeSet::new);
+    }
+
+    @Override
+    public boolean mayVote(NodeId node) {
+        return voters().size() > 1 || named.contains(node);
+    }
+
+    @Override
+    public CompletableFuture<Void> changeVoters(SortedSet<NodeId> voters) {
+        // Ratis takes a lock for this that it also holds while it waits for the disk.
+        return on(thread, member::voter)
+                .thenComposeAsync(
+                        voter -> voter.map(open -> open.changeVoters(voters)).orElseGet(RaftVoter::notLeading), thread);
+    }
+
+    /** For tests, which share a process among nodes. */
+    void insteadOfHalting(Consumer<Throwable> action) {
+        onFatal = action;
+    }
+
+    private void expect(NodeId node) {
+        if (!node.equals(transport.self())) {
+            peers.add(node);
+            expected.add(node);
+        }
+    }
+
+    private <Q, R> void serve(Endpoint<Q, R> endpoint, Executor executor, Service<Q, R> service) {
+        transport.serve(endpoint, (from, request) -> {
+            expect(from);
+            return on(executor, () -> service.answer(request));
+        });
+    }
+
+    private Void keepAlive(byte[] request) throws IOException {
+        Optional<RaftVoter> voter = member.voter().filter(RaftVoter::isAlive);
+        if (voter.isPresent()) {
+            voter.get().keepAlive(request);
+        }
+        return null;
+    }
+
+    private <T> CompletableFuture<T> on(Executor executor, Callable<T> work) {
+        var result = new CompletableFuture<T>();
+        try {
+            executor.execute(() -> {
+                try {
+                    if (closed) {
+                        throw new IOException("The log is closed");
+                    }
+                    result.complete(work.call());
+                } catch (Exception e) {
+                    result.completeExceptionally(e);
+                } catch (Error e) {
+                    fail(e);
+                }
+            });
+        } catch (RejectedExecutionException e) {
+            result.completeExceptionally(e);
+        }
+        return result;
+    }
+
+    private void executeAndReview(Runnable task) {
+        thread.execute(() -> orFail(() -> {
+            task.run();
+            member.review();
+        }));
+    }
+
+    private void orFail(Work work) {
+        try {
+            if (!closed) {
+                work.run();
+            }
+        } catch (IOException | RuntimeException | Error e) {
+            fail(e);
+        }
+    }
+
+    private void fail(Throwable cause) {
+        if (!closed) {
+            onFatal.accept(cause);
+        }
+    }
+
+    private static void halt(Throwable cause) {
+        try {
+            LOG.error("Stopping, as the log cannot go on", cause);
+        } finally {
+            Runtime.getRuntime().halt(EXIT_STATUS);
+        }
+    }
+
+    private interface Service<Q, R> {
+        R answer(Q request) throws IOException;
+    }
+}

@@ -1,0 +1,211 @@
+package dev.shunt.log.raft;
+
+import dev.shunt.log.LogApplier;
+import dev.shunt.log.disk.SnapshotFile;
+import dev.shunt.log.trust.LogPosition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes all calls to the applier, one at a time. It takes snapshots itself, as Ratis counts entries rather than bytes
+ * and would hold up applying for as long as a snapshot takes to write.
+ */
+final class Machine extends BaseStateMachine {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Machine.class);
+    /** What Ratis keeps in memory for an entry, roughly, so that many small ones lead to a snapshot too. */
+    private static final int ENTRY_OVERHEAD_BYTES = 256;
+
+    private final Host host;
+    private final LogApplier applier;
+    private final Supplier<OptionalLong> termLed;
+    private final LongConsumer onSnapshot;
+    private final ExecutorService writer = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("log-snapshot").daemon().factory());
+
+    private volatile Optional<SnapshotFile> snapshot;
+    private volatile long snapshotBytes;
+    private volatile boolean usurped;
+    private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
+    private long bytesSinceSnapshot;
+    private Optional<LogEntryProto> voters;
+    private OptionalLong announcedTerm = OptionalLong.empty();
+
+    /**
+     * @param snapshot what the applier has just been restored from
+     * @param termLed the term in which this voter leads and has applied all earlier entries
+     * @param onSnapshot takes the last index of each new snapshot, once that is durable
+     */
+    Machine(Host host, Optional<SnapshotFile> snapshot, Supplier<OptionalLong> termLed, LongConsumer onSnapshot) {
+        this.host = host;
+        this.snapshot = snapshot;
+        this.termLed = termLed;
+        this.onSnapshot = onSnapshot;
+        applier = host.applier();
+        voters = snapshot.map(SnapshotFile::voters);
+        snapshot.ifPresent(file -> setLastAppliedTermIndex(RatisNames.termIndex(file.last())));
+    }
+
+    Optional<SnapshotFile> snapshot() {
+        return snapshot;
+    }
+
+    /** Ratis's own notices come from different threads and can cross, so this goes by the present state. */
+    synchronized void announceLeadership() {
+        OptionalLong term = termLed.get();
+        if (!term.equals(announcedTerm)) {
+            announcedTerm.ifPresent(_ -> applier.deposed());
+            announcedTerm = term;
+            term.ifPresent(applier::elected);
+        }
+    }
+
+    /** Whether this voter took the lead before it was trusted, which has spoilt its log. */
+    boolean usurped() {
+        return usurped;
+    }
+
+    /**
+     * A log that is back at a time when this was the only voter lets Ratis take the lead without asking anyone, and
+     * commit an entry that no other voter has. That cannot be stopped, but this is called just before it.
+     */
+    @Override
+    public void notifyLeaderChanged(RaftGroupMemberId self, RaftPeerId leader) {
+        if (leader.equals(self.getPeerId()) && !host.trusted().getAsBoolean()) {
+            usurped = true;
+            try {
+                host.disk().condemn();
+            } catch (IOException e) {
+                host.fatal().accept(e);
+            }
+        }
+    }
+
+    @Override
+    public void notifyLeaderReady() {
+        orDie(this::announceLeadership);
+    }
+
+    @Override
+    public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        var result = new CompletableFuture<Message>();
+        orDie(() -> {
+            byte[] reply = applier.apply(
+                    entry.getTerm(),
+                    entry.getStateMachineLogEntry().getLogData().toByteArray());
+            updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+            snapshotIfDue(entry);
+            result.complete(Message.valueOf(UnsafeByteOperations.unsafeWrap(reply)));
+        });
+        return result;
+    }
+
+    /** Waiting for as much log as the last snapshot was long keeps snapshots from costing more than the log does. */
+    private void snapshotIfDue(LogEntryProto applied) {
+        bytesSinceSnapshot += applied.getSerializedSize() + ENTRY_OVERHEAD_BYTES;
+        if (writing.isDone() && bytesSinceSnapshot >= Math.max(host.budget().snapshotAfterBytes(), snapshotBytes)) {
+            bytesSinceSnapshot = 0;
+            var last = new LogPosition(applied.getTerm(), applied.getIndex());
+            LogEntryProto votersThen = voters.orElseThrow();
+            LogApplier.Snapshot state = applier.snapshot();
+            writing = CompletableFuture.runAsync(() -> orDie(() -> write(last, votersThen, state)), writer);
+        }
+    }
+
+    private void write(LogPosition last, LogEntryProto votersThen, LogApplier.Snapshot state) {
+        try {
+            SnapshotFile written = host.disk().snapshots().write(last, votersThen, state::writeTo);
+            snapshotBytes = Files.size(written.path());
+            snapshot = Optional.of(written);
+            onSnapshot.accept(last.index());
+        } catch (IOException e) {
+            LOGGER.warn("Cannot write a snapshot, so the log keeps growing: {}", e.toString());
+        }
+    }
+
+    @Override
+    public synchronized void notifyConfigurationChanged(long term, long index, RaftConfigurationProto configuration) {
+        voters = Optional.of(LogEntryProto.newBuilder()
+                .setTerm(term)
+                .setIndex(index)
+                .setConfigurationEntry(configuration)
+                .build());
+    }
+
+    @Override
+    public SnapshotInfo getLatestSnapshot() {
+        return snapshot.map(file -> new Summary(RatisNames.termIndex(file.last())))
+                .orElse(null);
+    }
+
+    /** Ratis calls this just before it flushes the log. */
+    @Override
+    public CompletableFuture<Void> flush(long index) {
+        try {
+            host.disk().syncNamesIfSegmentIsNew();
+            return CompletableFuture.completedFuture(null);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    @Override
+    public CompletableFuture<Void> truncate(long index) {
+        host.disk().logTruncated();
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+        host.fatal().accept(cause);
+    }
+
+    /** Waits for a snapshot that is being written. */
+    @Override
+    public void close() {
+        writer.close();
+    }
+
+    private void orDie(Runnable work) {
+        try {
+            work.run();
+        } catch (RuntimeException | Error e) {
+            host.fatal().accept(e);
+            throw e;
+        }
+    }
+
+    /** Ratis never sees a snapshot's files. */
+    private record Summary(TermIndex last) implements SnapshotInfo {
+        @Override
+        public TermIndex getTermIndex() {
+            return last;
+        }
+
+        @Override
+        public List<FileInfo> getFiles() {
+            return List.of();
+        }
+    }
+}

@@ -1,0 +1,279 @@
+package dev.shunt.log.raft;
+
+import static java.util.stream.Collectors.toCollection;
+
+import dev.shunt.log.disk.LogDisk;
+import dev.shunt.log.disk.SnapshotFile;
+import dev.shunt.log.trust.Floor;
+import dev.shunt.log.trust.LogPosition;
+import dev.shunt.log.trust.LogReport;
+import dev.shunt.log.trust.VoterSet;
+import dev.shunt.topology.NodeId;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.LifeCycle;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running Ratis server, spoken to in our terms. */
+public final class RaftVoter implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftVoter.class);
+    /** A follower that is catching up can hold the log back by this many snapshots. */
+    private static final int MAX_SNAPSHOTS_BEHIND = 8;
+
+    private static final int CHECKS_WITHOUT_MAJORITY = 10;
+    private static final int CHECKS_OF_AN_IDLE_CANDIDATE = 50;
+    private static final long STEP_DOWN_MILLIS = 5_000;
+
+    private final Host host;
+    private final NodeId self;
+    private final RatisRpc rpc;
+    private final Machine machine;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final Appends appends;
+    private final Deque<Long> earlierSnapshots = new ArrayDeque<>();
+    private volatile boolean started;
+    private int checksWithoutMajority;
+    private int checksAsIdleCandidate;
+
+    /**
+     * The applier must hold the state of the disk's snapshot.
+     *
+     * @param firstVoters who votes for as long as the log is empty: none, or some that include this node
+     */
+    public RaftVoter(Host host, LogDisk.Contents contents, Floor floor, Collection<NodeId> firstVoters)
+            throws IOException {
+        this.host = host;
+        self = host.transport().self();
+        host.disk().prepare(contents, floor.term(), RatisNames.id(self).toString());
+        contents.snapshot().ifPresent(file -> earlierSnapshots.add(file.last().index()));
+        rpc = new RatisRpc(host);
+        machine = new Machine(host, contents.snapshot(), this::termLed, this::purgeBehind);
+        server = RaftServer.newBuilder()
+                .setServerId(RatisNames.id(self))
+                .setGroup(RaftGroup.valueOf(RatisNames.GROUP, RatisNames.peers(firstVoters)))
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setProperties(host.budget().toProperties(host.disk().ratisFolder()))
+                .setParameters(rpc.asParameters())
+                .setStateMachine(machine)
+                .build();
+        division = server.getDivision(RatisNames.GROUP);
+        appends = new Appends(division, host.budget());
+    }
+
+    public void start() throws IOException {
+        server.start();
+        started = true;
+    }
+
+    /** False once the voter is of no more use, and should be closed. */
+    public boolean isAlive() {
+        return division.getInfo().isAlive() && !machine.usurped();
+    }
+
+    /** Ratis closes a server that fails, but also one that finds that it is not a voter, or is losing it. */
+    public boolean hasFailed() {
+        return !division.getInfo().isAlive() && voterSet().current().contains(self);
+    }
+
+    /**
+     * To be called ten times a second. Ratis's election ends for good, and leaves the server a candidate, if it cannot
+     * write its persisted vote, as on a full disk. Only opening the voter again mends that.
+     */
+    public boolean hasStoppedStanding() {
+        boolean idle = !rpc.hasCanvassed() && division.getInfo().isCandidate();
+        checksAsIdleCandidate = idle ? checksAsIdleCandidate + 1 : 0;
+        return checksAsIdleCandidate >= CHECKS_OF_AN_IDLE_CANDIDATE;
+    }
+
+    public boolean leads() {
+        return division.getInfo().isLeader();
+    }
+
+    public VoterSet voterSet() {
+        return RatisNames.voterSet(division.getRaftConf());
+    }
+
+    /** Empty while the server is starting or after it has closed. */
+    public Optional<LogReport> report(boolean intact) {
+        if (!started || !isAlive()) {
+            return Optional.empty();
+        }
+        LogPosition last = Optional.ofNullable(division.getRaftLog().getLastEntryTermIndex())
+                .map(RatisNames::position)
+                .or(() -> machine.snapshot().map(SnapshotFile::last))
+                .orElse(LogPosition.EMPTY);
+        var report = new LogReport(division.getInfo().getCurrentTerm(), last, voterSet(), intact, leads());
+        // A log that has just been closed looks empty.
+        return isAlive() ? Optional.of(report) : Optional.empty();
+    }
+
+    /** Whether this voter's log or snapshot has an entry that is known to be committed. */
+    public boolean holds(LogPosition committed) {
+        return division.getRaftLog().getLastCommittedIndex() >= committed.index()
+                || division.getRaftLog().contains(RatisNames.termIndex(committed));
+    }
+
+    public CompletableFuture<byte[]> append(byte[] entry) {
+        OptionalLong term = termLed();
+        return term.isPresent() ? appends.submit(term.getAsLong(), entry) : notLeading();
+    }
+
+    public long term() {
+        return division.getInfo().getCurrentTerm();
+    }
+
+    public CompletableFuture<Void> confirmLead(long term) {
+        // In this order, so that the voter set is that of this leader's own log.
+        VoterSet voterSet = voterSet();
+        return termLed().equals(OptionalLong.of(term)) ? RollCall.hold(host.transport(), voterSet, term) : notLeading();
+    }
+
+    public CompletableFuture<Void> changeVoters(SortedSet<NodeId> voters) {
+        if (termLed().isEmpty()) {
+            return notLeading();
+        }
+        var request = new SetConfigurationRequest(
+                ClientId.randomId(),
+                server.getId(),
+                RatisNames.GROUP,
+                CallId.getAndIncrement(),
+                RatisNames.peers(voters));
+        try {
+            return server.setConfigurationAsync(request).thenAccept(Appends::requireSuccess);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    public SortedSet<NodeId> votersCaughtUp() {
+        SortedSet<NodeId> caughtUp = termLed().isPresent() ? selfAnd(Replicator::isCaughtUp) : new TreeSet<>();
+        caughtUp.retainAll(voterSet().current());
+        return caughtUp;
+    }
+
+    /** Ratis does not vote until its own log or a leader has told it that it is a voter. */
+    public boolean votes() {
+        return division.getInfo().getLifeCycleState() != LifeCycle.State.STARTING;
+    }
+
+    public byte[] vote(Candidacy candidacy) throws IOException {
+        byte[] reply = server.requestVote(candidacy.request()).toByteArray();
+        if (!candidacy.isTrial()) {
+            host.disk().syncNames();
+        }
+        return reply;
+    }
+
+    /** Returns once all that the reply acknowledges has been flushed. */
+    public LogMessages.Appended follow(byte[] bytes) throws IOException {
+        AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(bytes);
+        AppendEntriesReplyProto reply = server.appendEntries(request);
+        // A leader that has just been deposed may still be writing entries that its successor has too.
+        while (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
+                && request.hasPreviousLog()
+                && division.getRaftLog().getFlushIndex()
+                        < request.getPreviousLog().getIndex()) {
+            if (!isAlive()) {
+                throw new IOException("The log has closed");
+            }
+            LockSupport.parkNanos(1_000_000);
+        }
+        return new LogMessages.Appended(reply.toByteArray(), host.trusted().getAsBoolean());
+    }
+
+    public void keepAlive(byte[] bytes) throws IOException {
+        if (started) {
+            server.appendEntries(AppendEntriesRequestProto.parseFrom(bytes));
+        }
+    }
+
+    /**
+     * To be called ten times a second. Ratis looks for a lost majority only while the leader has nothing else to do,
+     * which under load is never.
+     */
+    public void checkLeadership() throws IOException {
+        boolean lost = leads() && !voterSet().hasMajorityIn(selfAnd(Replicator::answers));
+        checksWithoutMajority = lost ? checksWithoutMajority + 1 : 0;
+        if (checksWithoutMajority == CHECKS_WITHOUT_MAJORITY) {
+            checksWithoutMajority = 0;
+            LOG.warn(
+                    "Giving up the lead of the log, as most of {} do not answer",
+                    voterSet().all());
+            var _ = server.transferLeadershipAsync(new TransferLeadershipRequest(
+                    ClientId.randomId(),
+                    server.getId(),
+                    RatisNames.GROUP,
+                    CallId.getAndIncrement(),
+                    null,
+                    STEP_DOWN_MILLIS));
+        }
+        machine.announceLeadership();
+    }
+
+    @Override
+    public void close() throws IOException {
+        server.close();
+        // That returns at once if Ratis is closing the server by itself, and so still has the files.
+        while (division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING) {
+            LockSupport.parkNanos(1_000_000);
+        }
+        appends.close();
+        machine.close();
+        machine.announceLeadership();
+    }
+
+    public static <T> CompletableFuture<T> notLeading() {
+        return Appends.refusal("This node does not lead the log");
+    }
+
+    private OptionalLong termLed() {
+        DivisionInfo info = division.getInfo();
+        long term = info.getCurrentTerm();
+        boolean leads = info.isLeaderReady() && isAlive() && info.getCurrentTerm() == term;
+        return leads ? OptionalLong.of(term) : OptionalLong.empty();
+    }
+
+    private SortedSet<NodeId> selfAnd(Predicate<Replicator> test) {
+        SortedSet<NodeId> nodes =
+                rpc.replicators().stream().filter(test).map(Replicator::node).collect(toCollection(TreeSet::new));
+        nodes.add(self);
+        return nodes;
+    }
+
+    /** Keeps the log back to the snapshot before this one, and further for a follower that is catching up. */
+    private void purgeBehind(long snapshotIndex) {
+        if (!earlierSnapshots.isEmpty() && isAlive()) {
+            long needed = rpc.replicators().stream()
+                    .mapToLong(Replicator::oldestNeeded)
+                    .min()
+                    .orElse(Long.MAX_VALUE);
+            long kept = Math.clamp(needed, earlierSnapshots.getFirst(), earlierSnapshots.getLast());
+            var _ = division.getRaftLog().purge(kept - 1);
+        }
+        earlierSnapshots.add(snapshotIndex);
+        if (earlierSnapshots.size() > MAX_SNAPSHOTS_BEHIND) {
+            earlierSnapshots.removeFirst();
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package dev.shunt.protocol;
+
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.SourceOffset;
+import dev.shunt.security.Users;
+import dev.shunt.topology.ClusterShape;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.ShardId;
+import dev.shunt.transport.Endpoint;
+import java.util.List;
+import java.util.Optional;
+
+/** Requests from gateways. A node that is not the coordinator answers with CLUSTER_UNAVAILABLE, or NotTaken. */
+public interface ToCoordinator {
+    Endpoint<WritePart, WriteResult> WRITE = new Endpoint<>("write", WritePart.class, WriteResult.class);
+    Endpoint<FindFrontier, Frontier> FRONTIER = new Endpoint<>("frontier", FindFrontier.class, Frontier.class);
+    /** Gives compressed {@link VersionLayout.Edits}. */
+    Endpoint<UpdateLayout, byte[]> LAYOUT = new Endpoint<>("layout", UpdateLayout.class, byte[].class);
+
+    Endpoint<FetchLayout, Sources> SOURCES = new Endpoint<>("sources", FetchLayout.class, Sources.class);
+
+    Endpoint<CommitPoint, SourceOffsets> SOURCE_OFFSETS =
+            new Endpoint<>("bookmarks", CommitPoint.class, SourceOffsets.class);
+
+    Endpoint<FindRoutes, Routes> ROUTES = new Endpoint<>("routes", FindRoutes.class, Routes.class);
+    Endpoint<Void, Users> USERS = new Endpoint<>("users", Void.class, Users.class);
+
+    Endpoint<Command, Answer> ADMINISTER = new Endpoint<>("administer", Command.class, Answer.class);
+
+    /** With {@code flush}, the frontier must also cover everything in the log. */
+    record FindFrontier(CommitPoint atLeast, boolean flush) {}
+
+    /** {@code leaders} says, by shard, which node has the published state. */
+    record Frontier(Publication publication, List<NodeId> leaders) {}
+
+    /** With {@code held}, the layout also has that migration's new version, unless it is held no more. */
+    record FetchLayout(long version, Optional<Long> held) {
+        public static FetchLayout of(Publication publication) {
+            return new FetchLayout(publication.version(), publication.held());
+        }
+    }
+
+    record UpdateLayout(VersionLayout.Stamp known, FetchLayout wanted) {}
+
+    /** The SQL of the version itself, never of a held one. */
+    record Sources(List<SourceFile> files) {}
+
+    /** As they stood at the point that was asked for. */
+    record SourceOffsets(List<SourceOffset> all) {}
+
+    /** Without {@code load}, it opens one. {@code bytes} is its size so far. */
+    record FindRoutes(Optional<Long> load, long bytes) {}
+
+    /**
+     * Where a load's files should go.
+     *
+     * @param usable the nodes that are up and are not leaving
+     * @param holders by shard; the first is the one that will most likely compute it
+     */
+    record Routes(long load, ClusterShape shape, List<NodeId> usable, List<List<NodeId>> holders, long sliceRows) {
+        public List<NodeId> of(ShardId shard) {
+            return holders.get(shard.number());
+        }
+    }
+
+    record Command(String name, String json) {}
+
+    record Answer(String json) {}
+}

@@ -1,0 +1,68 @@
+package dev.shunt.protocol;
+
+import dev.shunt.codec.Codec;
+import dev.shunt.database.SourceOffset;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Partitioner;
+import dev.shunt.dataflow.StoreId;
+import java.util.Optional;
+
+/**
+ * One piece of a transaction, small enough for a log entry. Pieces are sent in order, and the last one commits.
+ *
+ * @param oldestOpen no transaction of this gateway with a lower sequence number is still being tried
+ * @param totalBytes the size of all the pieces, which is reserved when the first is admitted
+ */
+public record WritePart(
+        Id transaction,
+        long oldestOpen,
+        int index,
+        long totalBytes,
+        ChangeBlock changes,
+        Optional<Conditions> commitIf) {
+    /** {@code gateway} is drawn at random each time a node starts. */
+    public record Id(long gateway, long sequence) {}
+
+    /**
+     * @param tables a {@link #fingerprint} of each table definition that the rows were checked against
+     * @param keysRead a {@link #keyHash} of each key that must not have been written after its point in {@code readAt}
+     * @param load the rows, if they are in files and not in the pieces
+     */
+    public record Conditions(
+            long[] tables,
+            long[] keysRead,
+            long[] readAt,
+            Optional<SourceOffset> sourceOffset,
+            Optional<LoadManifest> load) {
+        public Conditions(long[] tables, long[] keysRead, long[] readAt) {
+            this(tables, keysRead, readAt, Optional.empty(), Optional.empty());
+        }
+    }
+
+    /** A collision can only refuse a write that could have been let in. */
+    public static long keyHash(StoreId table, byte[] key) {
+        return Partitioner.hash(key, key.length) + table.number() * 0x9E3779B97F4A7C15L;
+    }
+
+    /** The log does not see a load's keys. So a load writes this for each of its tables, and whoever reads a key reads it too. */
+    public static long anyKeyHash(StoreId table) {
+        return keyHash(table, new byte[0]);
+    }
+
+    public static long fingerprint(Catalog.Writable table) {
+        byte[] definition = Codec.encode(table);
+        return Partitioner.hash(definition, definition.length);
+    }
+
+    public Optional<LoadManifest> load() {
+        return commitIf.flatMap(Conditions::load);
+    }
+
+    public int size() {
+        return changes.bytes().length
+                + load().map(load -> (int) load.files().count() * LoadFile.RECORD_BYTES)
+                        .orElse(0)
+                + commitIf.map(conditions -> 2 * Long.BYTES * conditions.keysRead().length)
+                        .orElse(0);
+    }
+}

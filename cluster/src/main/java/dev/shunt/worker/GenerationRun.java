@@ -1,0 +1,260 @@
+package dev.shunt.worker;
+
+import dev.shunt.codec.Codec;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.Engine;
+import dev.shunt.engine.EpochOutcome;
+import dev.shunt.load.LoadFiles;
+import dev.shunt.loop.Futures;
+import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.Portion;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.protocol.ToWorker.EpochReport;
+import dev.shunt.protocol.ToWorker.Saved;
+import dev.shunt.replica.ShardReplicas;
+import dev.shunt.storage.CheckpointId;
+import dev.shunt.storage.ShardState;
+import dev.shunt.storage.StateSnapshot;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.ShardId;
+import dev.shunt.transport.Transport;
+import dev.shunt.value.SqlException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
+/** This node's part in one generation. Orders must come in sequence, so a late or doubled one changes nothing. */
+final class GenerationRun {
+    private final ToWorker.StartGeneration start;
+    private final Worker.Threads threads;
+    private final Transport transport;
+    private final ShardReplicas replicas;
+    private final LoadFiles loadFiles;
+    private final EpochStates epochs;
+    private final List<ShardId> led;
+    private final Map<NodeId, Long> brokenConnections = new HashMap<>();
+    private final SortedMap<ShardId, ShardState> states = new TreeMap<>();
+    private final WriteMeter meter = new WriteMeter();
+    private volatile Engine engine;
+    private volatile boolean messageLost;
+    private Dataflow dataflow = Dataflow.EMPTY;
+    private Map<StoreId, Store> stores = Map.of();
+    private EpochId sealed;
+    private CheckpointId lastCut;
+    private CompletableFuture<Saved> saving = new CompletableFuture<>();
+    /** Work on the states that the engine knows nothing of, and that must end before they are closed. */
+    private CompletableFuture<?> touchingStates = CompletableFuture.completedFuture(null);
+
+    private CompletableFuture<EpochReport> running = CompletableFuture.completedFuture(null);
+    private boolean stateLost;
+    private boolean ended;
+
+    GenerationRun(
+            ToWorker.StartGeneration start,
+            Worker.Threads threads,
+            Transport transport,
+            ShardReplicas replicas,
+            LoadFiles loadFiles,
+            EpochStates epochs) {
+        this.start = start;
+        this.threads = threads;
+        this.transport = transport;
+        this.replicas = replicas;
+        this.loadFiles = loadFiles;
+        this.epochs = epochs;
+        led = IntStream.range(0, start.leaders().size())
+                .filter(shard -> start.leaders().get(shard).equals(transport.self()))
+                .mapToObj(ShardId::new)
+                .toList();
+        start.leaders().forEach(node -> brokenConnections.put(node, transport.brokenConnections(node)));
+        sealed = new EpochId(start.generation(), 0);
+        lastCut = start.checkpoint();
+    }
+
+    long generation() {
+        return start.generation();
+    }
+
+    CompletableFuture<Void> begin(CompletableFuture<Void> earlierRunsEnded) {
+        CompletableFuture<Void> opened = earlierRunsEnded.thenComposeAsync(
+                _ -> CompletableFuture.allOf(led.stream()
+                        .map(shard -> replicas.lead(shard, start.checkpoint())
+                                .thenAcceptAsync(state -> states.put(shard, state), threads.loop()))
+                        .toArray(CompletableFuture[]::new)),
+                threads.loop());
+        touchingStates = opened;
+        return opened.thenRunAsync(
+                () -> {
+                    checkNotEnded();
+                    engine = new Engine(transport.self(), start.leaders(), states, this::send, threads.compute());
+                },
+                threads.loop());
+    }
+
+    /** Exchanges are not acknowledged, so after a broken connection an epoch might wait for ever. */
+    boolean isBroken(CheckpointId recorded) {
+        return messageLost
+                || stateLost
+                || brokenConnections.entrySet().stream()
+                        .anyMatch(peer -> transport.brokenConnections(peer.getKey()) != peer.getValue())
+                || led.stream().anyMatch(shard -> !replicas.holds(shard, recorded));
+    }
+
+    /** A copy that was asked for before this generation may end during it, and closes the state that it replaces. */
+    void replaced(ShardId shard) {
+        stateLost |= states.containsKey(shard);
+    }
+
+    void receive(NodeId from, byte[] message) {
+        Engine current = engine;
+        if (current != null) {
+            current.receive(from, message);
+        }
+    }
+
+    CompletableFuture<EpochReport> run(ToWorker.RunEpoch order) {
+        checkIdle(order.epoch().equals(sealed.next()));
+        var result = new CompletableFuture<EpochReport>();
+        running = result;
+        Futures.forward(
+                gather(order.writes())
+                        .thenApplyAsync(blocks -> unpack(order, blocks), threads.compute())
+                        .thenComposeAsync(input -> compute(order, input), threads.loop())
+                        .thenComposeAsync(outcome -> seal(order, outcome), threads.loop()),
+                result);
+        return result;
+    }
+
+    CompletableFuture<Void> cut(ToWorker.CutCheckpoint order) {
+        checkIdle(order.after().equals(sealed) && order.parent().equals(lastCut));
+        lastCut = order.checkpoint();
+        saving = Futures.all(led.stream().map(shard -> save(shard, order)).toList())
+                .thenApply(Saved::together);
+        return CompletableFuture.completedFuture(null);
+    }
+
+    private CompletableFuture<Saved> save(ShardId shard, ToWorker.CutCheckpoint order) {
+        Set<Integer> migrating = engine.migratingSpaces(shard);
+        return replicas.save(
+                        shard,
+                        order.parent(),
+                        order.checkpoint(),
+                        order.followers().get(shard))
+                .thenApply(save -> new Saved(Map.of(shard, save.holders()), Map.of(shard, save.bytesOf(migrating))));
+    }
+
+    CompletableFuture<Saved> saved(CheckpointId checkpoint) {
+        if (!checkpoint.equals(lastCut)) {
+            throw Worker.refusal(checkpoint + " is not being saved");
+        }
+        return saving;
+    }
+
+    /** Completes once the replicas may be led again. Snapshots stay, so that reads under way can finish. */
+    CompletableFuture<Void> end() {
+        ended = true;
+        running.completeExceptionally(over());
+        CompletableFuture<Void> stopped = engine == null ? CompletableFuture.completedFuture(null) : engine.close();
+        return CompletableFuture.allOf(stopped, touchingStates)
+                .handleAsync(
+                        (_, _) -> {
+                            states.values().forEach(ShardState::close);
+                            return null;
+                        },
+                        threads.loop());
+    }
+
+    private record Input(Optional<Dataflow> dataflow, Map<ShardId, List<RowChange>> changes) {}
+
+    private CompletableFuture<List<ChangeBlock>> gather(List<Portion> writes) {
+        var blocks = new ArrayList<CompletableFuture<ChangeBlock>>();
+        for (Portion portion : writes) {
+            blocks.add(CompletableFuture.completedFuture(portion.changes()));
+            portion.files().forEach(file -> blocks.add(loadFiles.read(file, start.leaders())));
+        }
+        return Futures.all(blocks);
+    }
+
+    /** A file that was cut for other leaders also has rows of shards that are not led here. */
+    private Input unpack(ToWorker.RunEpoch order, List<ChangeBlock> blocks) {
+        var changes = new HashMap<ShardId, List<RowChange>>();
+        led.forEach(shard -> changes.put(shard, new ArrayList<>()));
+        for (ChangeBlock block : blocks) {
+            block.forEach(change -> {
+                List<RowChange> own =
+                        changes.get(new ShardId(change.shard(start.leaders().size())));
+                if (own != null) {
+                    own.add(change);
+                }
+            });
+        }
+        return new Input(order.dataflow().map(bytes -> Codec.decodeCompressed(bytes, Dataflow.class)), changes);
+    }
+
+    private CompletableFuture<EpochOutcome> compute(ToWorker.RunEpoch order, Input input) {
+        checkNotEnded();
+        input.dataflow.ifPresent(next -> {
+            dataflow = next;
+            stores = next.storesById();
+        });
+        return engine.run(order.epoch().number(), dataflow, input.changes, order.fills());
+    }
+
+    private CompletableFuture<EpochReport> seal(ToWorker.RunEpoch order, EpochOutcome outcome) {
+        EpochId epoch = order.epoch();
+        checkNotEnded();
+        Map<StoreId, Long> written = meter.sinceLastEpoch(dataflow, engine);
+        var snapshots = new ConcurrentHashMap<ShardId, StateSnapshot>();
+        CompletableFuture<Void> sealing = CompletableFuture.allOf(led.stream()
+                .map(shard -> CompletableFuture.runAsync(
+                        () -> snapshots.put(shard, states.get(shard).seal()), threads.compute()))
+                .toArray(CompletableFuture[]::new));
+        touchingStates = sealing;
+        return sealing.whenCompleteAsync(
+                        (_, _) -> epochs.add(epoch, new EpochState(snapshots, stores), order.endsTransaction()),
+                        threads.loop())
+                .thenApplyAsync(
+                        _ -> {
+                            sealed = epoch;
+                            return new EpochReport(outcome, replicas.pressure().unsaved(), written);
+                        },
+                        threads.loop());
+    }
+
+    private void send(NodeId to, byte[] message) {
+        var _ = transport
+                .send(to, ToWorker.EXCHANGE, new ToWorker.Exchange(generation(), message))
+                .exceptionally(_ -> {
+                    messageLost = true;
+                    return null;
+                });
+    }
+
+    private void checkIdle(boolean inSequence) {
+        if (engine == null || !running.isDone() || running.isCompletedExceptionally() || !inSequence) {
+            throw Worker.refusal("the order is out of sequence after " + sealed);
+        }
+    }
+
+    private void checkNotEnded() {
+        if (ended) {
+            throw over();
+        }
+    }
+
+    private SqlException over() {
+        return Worker.refusal("generation " + generation() + " is over");
+    }
+}

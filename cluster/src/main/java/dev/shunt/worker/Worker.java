@@ -1,0 +1,176 @@
+package dev.shunt.worker;
+
+import dev.shunt.load.LoadFiles;
+import dev.shunt.loop.EventLoop;
+import dev.shunt.protocol.Retention;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.protocol.ToWorker.Probe;
+import dev.shunt.protocol.ToWorker.Report;
+import dev.shunt.replica.ShardReplicas;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.ShardId;
+import dev.shunt.transport.Transport;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Takes the coordinator's orders, on the event loop, so that checking the fence and acting are one step. */
+public final class Worker {
+    /** The rest of the node, as far as the coordinator's probes concern it. */
+    public interface Readers {
+        void learn(NodeId coordinator, Probe probe);
+
+        Retention retention();
+
+        List<Long> openLoads();
+    }
+
+    /** {@code compute} runs the shards; {@code scans} must not make a short scan wait for a long one. */
+    public record Threads(EventLoop loop, Executor compute, Executor scans) {}
+
+    private final long incarnation;
+    private final Threads threads;
+    private final Transport transport;
+    private final ShardReplicas replicas;
+    private final LoadFiles loadFiles;
+    private final Readers readers;
+    private final EpochStates epochs = new EpochStates();
+    private final ReplicaUpkeep upkeep;
+    private volatile Optional<GenerationRun> run = Optional.empty();
+    private CompletableFuture<Void> earlierRunsEnded = CompletableFuture.completedFuture(null);
+    private long term;
+    private long newestGeneration;
+    private int staleOrders;
+
+    /** {@code incarnation} must differ from that of every earlier run of this node. */
+    public Worker(
+            long incarnation,
+            Threads threads,
+            Transport transport,
+            ShardReplicas replicas,
+            LoadFiles loadFiles,
+            Readers readers) {
+        this.incarnation = incarnation;
+        this.threads = threads;
+        this.transport = transport;
+        this.replicas = replicas;
+        this.loadFiles = loadFiles;
+        this.readers = readers;
+        upkeep = new ReplicaUpkeep(threads.loop, replicas, shard -> run.ifPresent(current -> current.replaced(shard)));
+    }
+
+    public void start() {
+        EventLoop loop = threads.loop;
+        transport.serve(
+                ToWorker.PROBE,
+                (from, probe) -> loop.submit(() -> CompletableFuture.completedFuture(probed(from, probe))));
+        transport.serve(ToWorker.START, (_, order) -> loop.submit(() -> startGeneration(order)));
+        transport.serve(
+                ToWorker.RUN,
+                (_, order) -> loop.submit(
+                        () -> run(order.fence(), order.epoch().generation()).run(order)));
+        transport.serve(
+                ToWorker.CUT,
+                (_, order) -> loop.submit(
+                        () -> run(order.fence(), order.after().generation()).cut(order)));
+        transport.serve(
+                ToWorker.SAVED,
+                (_, order) -> loop.submit(() ->
+                        run(order.fence(), order.checkpoint().generation()).saved(order.checkpoint())));
+        transport.serve(ToWorker.DISCARD, (_, order) -> loop.submit(() -> discard(order)));
+        transport.serve(ToWorker.EXCHANGE, (from, exchange) -> {
+            run.filter(current -> current.generation() == exchange.generation())
+                    .ifPresent(current -> current.receive(from, exchange.message()));
+            return CompletableFuture.completedFuture(null);
+        });
+        new ScanService(epochs, threads.scans).serve(transport);
+        new SampleService(epochs, threads.scans).serve(transport);
+    }
+
+    private Report probed(NodeId coordinator, Probe probe) {
+        checkTerm(probe.term());
+        readers.learn(coordinator, probe);
+        if (run.filter(current -> current.generation() < probe.generation()).isPresent()) {
+            endRun();
+        }
+        upkeep.follow(probe);
+        loadFiles.sweep(probe.files());
+        epochs.retain(probe.retention());
+        ShardReplicas.Pressure pressure = replicas.pressure();
+        if (pressure.pinned() > 1) {
+            epochs.releaseOldestBefore(probe.published());
+        }
+        SortedSet<ShardId> held = upkeep.held(probe.assigned());
+        long broken = run.filter(current -> current.isBroken(upkeep.recorded()))
+                .map(GenerationRun::generation)
+                .orElse(0L);
+        var report = new Report(
+                incarnation,
+                upkeep.recorded(),
+                held,
+                new TreeSet<>(replicas.present()),
+                new TreeSet<>(transport.silentPeers()),
+                broken,
+                readers.retention(),
+                pressure,
+                staleOrders,
+                readers.openLoads());
+        staleOrders = 0;
+        return report;
+    }
+
+    private CompletableFuture<Void> startGeneration(ToWorker.StartGeneration order) {
+        check(order.fence());
+        if (order.generation() <= newestGeneration) {
+            throw refusal("generation " + order.generation() + " is not new");
+        }
+        newestGeneration = order.generation();
+        endRun();
+        upkeep.learn(order.checkpoint());
+        var next = new GenerationRun(order, threads, transport, replicas, loadFiles, epochs);
+        run = Optional.of(next);
+        return next.begin(earlierRunsEnded);
+    }
+
+    private void endRun() {
+        run.ifPresent(ending -> earlierRunsEnded = ending.end());
+        run = Optional.empty();
+    }
+
+    private CompletableFuture<Void> discard(ToWorker.Discard order) {
+        check(order.fence());
+        return upkeep.discard(order.shard());
+    }
+
+    private GenerationRun run(ToWorker.Fence fence, long generation) {
+        check(fence);
+        return run.filter(current -> current.generation() == generation)
+                .orElseThrow(() -> refusal("generation " + generation + " is over"));
+    }
+
+    private void check(ToWorker.Fence fence) {
+        if (fence.incarnation() != incarnation) {
+            throw refusal("the order was for an earlier run of this node");
+        }
+        if (fence.term() < term) {
+            staleOrders++;
+        }
+        checkTerm(fence.term());
+    }
+
+    private void checkTerm(long offered) {
+        if (offered < term) {
+            throw refusal("term " + offered + " has been followed by term " + term);
+        }
+        term = offered;
+    }
+
+    static SqlException refusal(String reason) {
+        return new SqlException(SqlState.CLUSTER_UNAVAILABLE, reason);
+    }
+}

@@ -1,0 +1,52 @@
+package dev.shunt.coordinator.placement;
+
+import static dev.shunt.testing.Shapes.nodes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.testing.Shapes;
+import dev.shunt.topology.ClusterShape;
+import dev.shunt.topology.MembershipState;
+import dev.shunt.topology.NodeId;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class VoterKeeperTest {
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+            # case                                     | hosts     | seats | leader | usable    | gone | draining | expected
+            one founder is joined by two               | aaa       | 0     | 0      | 012       | ''   | ''       | 012
+            five members get five seats                | aaaaa     | 012   | 0      | 01234     | ''   | ''       | 01234
+            an absent seat is waited for               | abcd      | 012   | 0      | 013       | ''   | ''       | 012
+            a seat that is gone is made again          | abca      | 012   | 0      | 013       | 2    | ''       | 013
+            unless there is nowhere to make it         | abcde     | 01234 | 0      | 0123      | 4    | ''       | 01234
+            four members keep the leader among three   | aaaaa     | 01234 | 4      | 01234     | ''   | 0        | 124
+            and prefer those that answer               | aaaaa     | 01234 | 4      | 0234      | ''   | 0        | 234
+            the leader gives up its own seat           | abcd      | 012   | 0      | 0123      | ''   | 0        | 123
+            new hosts take seats from a crowded one    | aaabbbccc | 01234 | 0      | 012345678 | ''   | ''       | 01346
+            no move to seats that mostly do not answer | aabca     | 01234 | 0      | 014       | ''   | 4        | 01234
+            """)
+    void choosesVoters(
+            String name,
+            String hosts,
+            String voters,
+            int leader,
+            String usable,
+            String gone,
+            String draining,
+            String expected) {
+        ClusterShape shape = Shapes.onHosts(hosts);
+        for (NodeId node : nodes(draining)) {
+            shape = shape.with(node, MembershipState.DRAINING);
+        }
+        for (String from : List.of(voters, expected)) {
+            assertThat(VoterKeeper.choose(
+                            shape,
+                            nodes(from),
+                            new NodeId(leader),
+                            nodes(usable),
+                            node -> nodes(gone).contains(node)))
+                    .isEqualTo(nodes(expected));
+        }
+    }
+}

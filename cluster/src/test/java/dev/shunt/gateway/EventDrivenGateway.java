@@ -1,0 +1,222 @@
+package dev.shunt.gateway;
+
+import static java.time.Duration.ofMillis;
+
+import dev.shunt.admin.Json;
+import dev.shunt.codec.Codec;
+import dev.shunt.database.Database.Outcome;
+import dev.shunt.database.Freeze;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.load.LoadFiles;
+import dev.shunt.load.LoadUploader;
+import dev.shunt.load.Upload;
+import dev.shunt.loop.EventLoop;
+import dev.shunt.loop.Futures;
+import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.Retention;
+import dev.shunt.protocol.ToCoordinator;
+import dev.shunt.protocol.ToCoordinator.FindFrontier;
+import dev.shunt.protocol.ToCoordinator.Frontier;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.protocol.VersionLayout;
+import dev.shunt.protocol.WritePart;
+import dev.shunt.protocol.WriteResult;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.ShardId;
+import dev.shunt.transport.Endpoint;
+import dev.shunt.transport.Transport;
+import dev.shunt.value.ByteReader;
+import dev.shunt.value.RowCodec;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import dev.shunt.worker.Worker;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Speaks as {@link Gateway} does and shares its pins, but blocks no thread and never gives up, for the simulation. */
+public final class EventDrivenGateway implements Worker.Readers {
+    private static final Duration RETRY_DELAY = ofMillis(150);
+
+    /** A pinned point, which its reader must release. */
+    public record Pinned(Frontier frontier, Catalog catalog, Map<StoreId, Store> stores) {}
+
+    private final long incarnation;
+    private final EventLoop loop;
+    private final Transport transport;
+    private final CoordinatorLink coordinator;
+    private final Pins pins = new Pins();
+    private final Map<ToCoordinator.FetchLayout, VersionLayout> layouts = new HashMap<>();
+    private final SortedSet<Long> open = new TreeSet<>();
+    private final SortedSet<Long> openLoads = new TreeSet<>();
+    private final LoadUploader uploader;
+    private VersionLayout lastLayout = VersionLayout.NONE;
+    private long lastSequence;
+
+    public EventDrivenGateway(long incarnation, EventLoop loop, Transport transport, LoadFiles loadFiles) {
+        this.incarnation = incarnation;
+        this.loop = loop;
+        this.transport = transport;
+        coordinator = new CoordinatorLink(transport);
+        uploader = new LoadUploader(loop, loadFiles, request -> coordinator.call(ToCoordinator.ROUTES, request));
+    }
+
+    @Override
+    public void learn(NodeId node, ToWorker.Probe probe) {
+        pins.observe(probe.published());
+        coordinator.learn(node);
+    }
+
+    @Override
+    public Retention retention() {
+        return pins.retention();
+    }
+
+    @Override
+    public List<Long> openLoads() {
+        return List.copyOf(openLoads);
+    }
+
+    /** The load is open until {@code work} ends. */
+    public <R> CompletableFuture<R> withLoad(long sliceBytes, Function<Upload, CompletableFuture<R>> work) {
+        return Upload.open(uploader, sliceBytes).thenCompose(upload -> {
+            openLoads.add(upload.number());
+            return work.apply(upload).whenComplete((_, _) -> openLoads.remove(upload.number()));
+        });
+    }
+
+    public EventLoop loop() {
+        return loop;
+    }
+
+    public WritePart.Id begin() {
+        open.add(++lastSequence);
+        return new WritePart.Id(incarnation, lastSequence);
+    }
+
+    public CompletableFuture<Outcome> commit(
+            WritePart.Id id, List<ChangeBlock> blocks, WritePart.Conditions conditions) {
+        return send(id, blocks, conditions, 0).whenComplete((_, _) -> open.remove(id.sequence()));
+    }
+
+    public CompletableFuture<Pinned> pin(FindFrontier request) {
+        EpochId floor = pins.beginAsking();
+        return ask(ToCoordinator.FRONTIER, request)
+                .thenCompose(frontier -> layout(ToCoordinator.FetchLayout.of(frontier.publication()))
+                        .thenApply(layout -> {
+                            pins.pin(frontier.publication().epoch());
+                            return new Pinned(
+                                    frontier,
+                                    layout.catalog(),
+                                    layout.dataflow().storesById());
+                        }))
+                .whenComplete((_, _) -> pins.endAsking(floor));
+    }
+
+    public void release(Pinned pinned) {
+        pins.release(pinned.frontier.publication().epoch());
+    }
+
+    /** The relation must be small enough for one page from each node. */
+    public CompletableFuture<List<Object[]>> scan(Pinned pinned, String relation) {
+        List<NodeId> leaders = pinned.frontier.leaders();
+        var shards = new TreeMap<NodeId, List<ShardId>>();
+        for (int shard = 0; shard < leaders.size(); shard++) {
+            shards.computeIfAbsent(leaders.get(shard), _ -> new ArrayList<>()).add(new ShardId(shard));
+        }
+        EpochId epoch = pinned.frontier.publication().epoch();
+        byte[] everyKey = RowCodec.encode(new Object[0]);
+        var pages = new ArrayList<CompletableFuture<ToWorker.Page>>();
+        Catalog.Readable listed = pinned.catalog.relations().get(relation);
+        Catalog.Readable readable = pinned.frontier
+                .publication()
+                .freeze()
+                .map(freeze -> freeze.redirect(relation, listed))
+                .orElse(listed);
+        Optional<Freeze> freeze = pinned.frontier.publication().freeze();
+        for (Flow flow : readable.flows()) {
+            Dataflow stores = Dataflow.readBy(
+                    flow.source(),
+                    id -> pinned.stores.get(
+                            freeze.map(frozen -> frozen.originOf(id)).orElse(id)));
+            shards.forEach((node, led) -> pages.add(transport.call(
+                    node, ToWorker.OPEN_SCAN, new ToWorker.OpenScan(epoch, led, flow, stores, everyKey))));
+        }
+        return Futures.all(pages).thenApply(EventDrivenGateway::rowsOf);
+    }
+
+    public <R> CompletableFuture<R> administer(String command, Object request, Class<R> reply) {
+        return ask(ToCoordinator.ADMINISTER, new ToCoordinator.Command(command, Json.write(request)))
+                .thenApply(answer -> Json.read(answer.json(), reply));
+    }
+
+    private CompletableFuture<Outcome> send(
+            WritePart.Id id, List<ChangeBlock> blocks, WritePart.Conditions conditions, int index) {
+        var part = new WritePart(
+                id,
+                open.first(),
+                index,
+                blocks.stream().mapToLong(block -> block.bytes().length).sum(),
+                blocks.get(index),
+                index == blocks.size() - 1 ? Optional.of(conditions) : Optional.empty());
+        return coordinator
+                .call(ToCoordinator.WRITE, part)
+                .exceptionally(_ -> new WriteResult.NotTaken(WriteResult.Reason.NOT_COORDINATOR))
+                .thenCompose(result -> switch (result) {
+                    case WriteResult.Decided(Outcome outcome) -> CompletableFuture.completedFuture(outcome);
+                    case WriteResult.Staged _ -> send(id, blocks, conditions, index + 1);
+                    case WriteResult.NotTaken _ -> later(() -> send(id, blocks, conditions, 0));
+                });
+    }
+
+    private CompletableFuture<VersionLayout> layout(ToCoordinator.FetchLayout version) {
+        if (layouts.containsKey(version)) {
+            return CompletableFuture.completedFuture(layouts.get(version));
+        }
+        VersionLayout known = lastLayout;
+        return ask(ToCoordinator.LAYOUT, new ToCoordinator.UpdateLayout(known.stamp(), version))
+                .thenApply(bytes -> layouts.computeIfAbsent(
+                        version,
+                        _ -> lastLayout = known.with(Codec.decodeCompressed(bytes, VersionLayout.Edits.class))));
+    }
+
+    private <Q, R> CompletableFuture<R> ask(Endpoint<Q, R> endpoint, Q request) {
+        return coordinator
+                .call(endpoint, request)
+                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof SqlException refusal
+                                && refusal.state() != SqlState.CLUSTER_UNAVAILABLE
+                        ? CompletableFuture.failedFuture(refusal)
+                        : later(() -> ask(endpoint, request)));
+    }
+
+    private <R> CompletableFuture<R> later(Supplier<CompletableFuture<R>> retry) {
+        var result = new CompletableFuture<R>();
+        loop.schedule(RETRY_DELAY, () -> Futures.forward(retry.get(), result));
+        return result;
+    }
+
+    private static List<Object[]> rowsOf(List<ToWorker.Page> pages) {
+        var rows = new ArrayList<Object[]>();
+        for (ToWorker.Page page : pages) {
+            var reader = new ByteReader(page.rows());
+            for (int row = 0; row < page.count(); row++) {
+                rows.add(RowCodec.readRow(reader));
+            }
+        }
+        return rows;
+    }
+}

@@ -1,0 +1,414 @@
+package dev.shunt.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.admin.Milestone;
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.Estimate;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.codec.Codec;
+import dev.shunt.coordinator.CoordinatorService;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Database.Outcome;
+import dev.shunt.database.SourceOffset;
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.estimate.Pacing;
+import dev.shunt.loop.ThreadLoop;
+import dev.shunt.planner.Plan;
+import dev.shunt.planner.Planner;
+import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.Publication;
+import dev.shunt.protocol.WritePart;
+import dev.shunt.protocol.WriteResult;
+import dev.shunt.storage.CheckpointId;
+import dev.shunt.topology.NodeId;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class LedgerTest {
+    private static final long TERM = 3;
+    private static final long RESERVED_BYTES = 1_000;
+    private static final StoreId TABLE = new StoreId(1);
+    private static final WritePart.Conditions BLIND = new WritePart.Conditions(new long[0], new long[0], new long[0]);
+    private static final String ORDERS = "CREATE TABLE orders (id BIGINT PRIMARY KEY, amount INT);";
+    private static final String TOTALS =
+            "CREATE MATERIALIZED VIEW totals AS SELECT amount, count(*) FROM orders GROUP BY amount;";
+
+    private Ledger ledger = newLedger();
+
+    @Test
+    void aStepDecidedInAnotherTermIsVoidAndCounted() {
+        begin(ORDERS);
+        assertThat(apply(TERM + 1, new Step.Swap(1, 0)).applied()).isFalse();
+        assertThat(ledger.state().journal().live().number()).isZero();
+        assertThat(ledger.state().journal().running().orElseThrow().refusedSteps())
+                .isOne();
+    }
+
+    @Test
+    void aTransactionSentTwiceAppliesOnceAlsoAfterASnapshot() throws IOException {
+        WriteResult first = write(part(1, 0, "a", Optional.of(BLIND)));
+        restart();
+        assertThat(write(part(1, 0, "a", Optional.of(BLIND)))).isEqualTo(first);
+        assertThat(ledger.committed()).isEqualTo(new CommitPoint(1));
+    }
+
+    @Test
+    void aLateCopyOfAForgottenTransactionIsNotApplied() {
+        write(part(1, 0, "a", Optional.of(BLIND)));
+        write(part(2, 0, "a", Optional.of(BLIND)));
+        assertThat(write(part(1, 0, "a", Optional.of(BLIND)))).isInstanceOf(WriteResult.NotTaken.class);
+        assertThat(ledger.committed()).isEqualTo(new CommitPoint(2));
+    }
+
+    @Test
+    void piecesEnterTheBacklogTogetherOrNotAtAll() {
+        write(part(1, 0, "a", Optional.empty()));
+        assertThat(write(part(1, 2, "c", Optional.of(BLIND)))).isInstanceOf(WriteResult.NotTaken.class);
+        assertThat(ledger.committed()).isEqualTo(CommitPoint.START);
+
+        write(part(1, 0, "a", Optional.empty()));
+        write(part(1, 1, "b", Optional.empty()));
+        write(part(1, 2, "c", Optional.of(BLIND)));
+        assertThat(ledger.workAfter(CommitPoint.START, 2, Long.MAX_VALUE)
+                        .orElseThrow()
+                        .writes()
+                        .endsTransaction())
+                .isFalse();
+        Stretch whole = ledger.workAfter(CommitPoint.START, 9, Long.MAX_VALUE)
+                .orElseThrow()
+                .writes();
+        assertThat(whole.rows()).isEqualTo(3);
+        assertThat(whole.endsTransaction()).isTrue();
+    }
+
+    @Test
+    void aWriteConflictsOnlyWithLaterWritesOfTheKeysThatItRead() {
+        write(part(1, 0, "a", Optional.of(BLIND)));
+        write(part(2, 0, "b", Optional.of(BLIND)));
+        assertThat(write(part(3, 0, "x", read("b", 1)))).isEqualTo(new WriteResult.Decided(new Outcome.Conflict()));
+        assertThat(write(part(4, 0, "x", read("a", 1))))
+                .isEqualTo(new WriteResult.Decided(new Outcome.Committed(new CommitPoint(3))));
+    }
+
+    @Test
+    void ofTwoWritesFromTheSameSourceOffsetOnlyTheFirstCommitsAlsoAfterASnapshot() throws IOException {
+        write(part(1, 0, "a", moves(new SourceOffset("feed", 1, "after a"))));
+        restart();
+        for (long version : List.of(1L, 3L)) {
+            assertThat(write(part(1 + version, 0, "z", moves(new SourceOffset("feed", version, "after z")))))
+                    .isEqualTo(new WriteResult.Decided(new Outcome.Conflict()));
+        }
+        assertThat(ledger.committed()).isEqualTo(new CommitPoint(1));
+        assertThat(ledger.sourceOffsets()).containsExactly(new SourceOffset("feed", 1, "after a"));
+
+        write(part(5, 0, "b", moves(new SourceOffset("feed", 2, "after b"))));
+        assertThat(ledger.committed()).isEqualTo(new CommitPoint(2));
+        assertThat(ledger.sourceOffsets()).containsExactly(new SourceOffset("feed", 2, "after b"));
+    }
+
+    @Test
+    void aSourceOffsetStaysIfItsRowsAreRefused() {
+        var stale = new WritePart.Conditions(
+                new long[] {42},
+                new long[0],
+                new long[0],
+                Optional.of(new SourceOffset("feed", 1, "after a")),
+                Optional.empty());
+        write(part(1, 0, "a", Optional.of(stale)));
+        assertThat(ledger.sourceOffsets()).isEmpty();
+    }
+
+    @Test
+    void rowsCheckedAgainstAnotherDefinitionAreRefused() {
+        var conditions = new WritePart.Conditions(new long[] {42}, new long[0], new long[0]);
+        assertThat(write(part(1, 0, "a", Optional.of(conditions))))
+                .isEqualTo(new WriteResult.Decided(new Outcome.StaleCatalog()));
+    }
+
+    @Test
+    void aSwapWaitsForACheckpointThatHoldsTheFinishedFills() {
+        startGeneration();
+        begin(ORDERS);
+        apply(TERM, new Step.Swap(1, 0));
+        apply(
+                TERM,
+                new Step.Publish(
+                        new Publication(
+                                new EpochId(1, 1),
+                                CommitPoint.START,
+                                1,
+                                List.of(),
+                                Optional.empty(),
+                                Optional.empty(),
+                                Optional.empty()),
+                        0));
+        begin(ORDERS + TOTALS);
+        assertThat(apply(TERM, new Step.Swap(2, 0)).applied()).isFalse();
+
+        checkpoint(ledger.state().nextCheckpoint(), false);
+        assertThat(apply(TERM, new Step.Swap(2, 0)).applied()).isFalse();
+
+        checkpoint(ledger.state().nextCheckpoint(), true);
+        assertThat(apply(TERM, new Step.Swap(2, 0)).applied()).isTrue();
+        assertThat(apply(TERM, new Step.RollBack(2, "too late", 0)).applied()).isFalse();
+    }
+
+    @Test
+    void retainedStateIsNeverFreedUnderAPlanThatCountsOnIt() {
+        startGeneration();
+        migrate(ORDERS + TOTALS, 1);
+        migrate(ORDERS, 2);
+        Step.BeginMigration back = plan(ORDERS + TOTALS);
+        assertThat(apply(TERM, new Step.Release(1)).applied()).isFalse();
+        assertThat(apply(TERM, new Step.Release(2)).applied()).isTrue();
+        assertThat(ledger.state().journal().dataflow().stores()).hasSize(1);
+        assertThat(apply(TERM, back).applied()).isFalse();
+
+        migrate(ORDERS + TOTALS, 3);
+        migrate(ORDERS, 4);
+        begin(ORDERS + TOTALS);
+        assertThat(apply(TERM, new Step.Release(4)).applied()).isFalse();
+    }
+
+    @Test
+    void aReplayStopsAtARebuildsFreezeAndReachesItUnderTheLiveDataflow() {
+        write(part(1, 0, "a", Optional.of(BLIND)));
+        beginRebuild();
+        write(part(2, 0, "b", Optional.of(BLIND)));
+
+        Ledger.Work before =
+                ledger.workAfter(CommitPoint.START, 9, Long.MAX_VALUE).orElseThrow();
+        assertThat(before.writes().end()).isEqualTo(new CommitPoint(1));
+        assertThat(before.journal().dataflow())
+                .isEqualTo(before.journal().live().dataflow());
+        assertThat(before.journal().freeze()).isEmpty();
+
+        Ledger.Work after =
+                ledger.workAfter(before.writes().end(), 9, Long.MAX_VALUE).orElseThrow();
+        assertThat(after.writes().end()).isEqualTo(new CommitPoint(2));
+        assertThat(after.journal().freeze().orElseThrow().point()).isEqualTo(new CommitPoint(1));
+    }
+
+    @Test
+    void theWayBackFromARebuildWaitsForItsOwnFillsAndKeepsThePriorVersion() throws IOException {
+        beginRebuild();
+        Journal before = ledger.state().journal();
+        apply(TERM, new Step.RollBack(2, "cancelled", 0));
+        checkpoint(ledger.state().nextCheckpoint(), true);
+        restart();
+        assertThat(apply(TERM, new Step.Swap(2, 0)).applied()).isFalse();
+
+        apply(
+                TERM,
+                new Step.RecordCheckpoint(
+                        new Checkpoint(ledger.state().nextCheckpoint(), CommitPoint.START),
+                        Optional.of(new FillProgress(2, true, true, Map.of(), Map.of(), Map.of())),
+                        0));
+        assertThat(apply(TERM, new Step.Swap(2, 0)).applied()).isTrue();
+        assertThat(ledger.state().journal().live().sources())
+                .isEqualTo(before.live().sources());
+        assertThat(ledger.state().journal().prior()).isEqualTo(before.prior());
+    }
+
+    @Test
+    void aCheckpointOfAnEarlierGenerationIsVoid() {
+        startGeneration();
+        CheckpointId overtaken = ledger.state().nextCheckpoint();
+        startGeneration();
+        assertThat(checkpoint(overtaken, false).applied()).isFalse();
+    }
+
+    @Test
+    void theFrontierNeverGoesBack() {
+        startGeneration();
+        assertThat(publish(new EpochId(1, 4), 7).applied()).isTrue();
+        startGeneration();
+        assertThat(publish(new EpochId(1, 5), 8).applied()).isFalse();
+        assertThat(publish(new EpochId(2, 1), 6).applied()).isFalse();
+        assertThat(publish(new EpochId(2, 2), 7).applied()).isTrue();
+    }
+
+    @Test
+    void theDiskThatWasAdmittedStaysReservedUntilItIsUsedOrTheMigrationEnds() {
+        startGeneration();
+        migrate(ORDERS, 1);
+        begin(ORDERS + TOTALS);
+        var saved = FillProgress.none(2).savedIn(Map.of(new NodeId(0), 300L));
+        apply(
+                TERM,
+                new Step.RecordCheckpoint(
+                        new Checkpoint(ledger.state().nextCheckpoint(), CommitPoint.START), Optional.of(saved), 0));
+
+        assertThat(ledger.state().journal().reservedDiskBytes(new NodeId(0))).isEqualTo(RESERVED_BYTES - 300);
+        assertThat(ledger.state().journal().reservedDiskBytes(new NodeId(1))).isEqualTo(RESERVED_BYTES);
+
+        apply(TERM, new Step.RollBack(2, "it was cancelled", 0));
+        assertThat(ledger.state().journal().reservedDiskBytes(new NodeId(1))).isZero();
+        assertThat(ledger.state().journal().history().getLast().report().diskBytes())
+                .isEqualTo(300);
+    }
+
+    @Test
+    void theChronicleFollowsAMigrationThroughAFailoverAndASnapshot() throws IOException {
+        startGeneration();
+        migrate(ORDERS, 1);
+        begin(ORDERS + TOTALS);
+        for (long rows : List.of(10L, 20L)) {
+            var saved = FillProgress.none(2).savedIn(Map.of(new NodeId(0), rows));
+            var checkpoint = new Checkpoint(ledger.state().nextCheckpoint(), CommitPoint.START);
+            apply(TERM, new Step.RecordCheckpoint(checkpoint, Optional.of(saved), rows));
+        }
+        apply(TERM, new Step.Swap(2, 25));
+        restart();
+        startGeneration();
+        Publication replayed = ledger.state().published();
+        apply(
+                TERM,
+                new Step.Publish(
+                        new Publication(
+                                new EpochId(2, 1),
+                                replayed.point(),
+                                replayed.version(),
+                                List.of(),
+                                Optional.empty(),
+                                Optional.empty(),
+                                Optional.empty()),
+                        30));
+        apply(TERM, new Step.RollBack(2, "it was cancelled", 40));
+
+        assertThat(ledger.chronicle().of(2))
+                .containsExactly(
+                        new Milestone(Milestone.Kind.BEGAN, 0, TERM, 1, 0),
+                        new Milestone(Milestone.Kind.SAVED, 20, TERM, 2, 0),
+                        new Milestone(Milestone.Kind.RESUMED, 30, TERM, 1, 0),
+                        new Milestone(Milestone.Kind.ROLLED_BACK, 40, TERM, 1, 0));
+    }
+
+    private Verdict publish(EpochId epoch, long point) {
+        return apply(
+                TERM,
+                new Step.Publish(
+                        new Publication(
+                                epoch,
+                                new CommitPoint(point),
+                                0,
+                                List.of(),
+                                Optional.empty(),
+                                Optional.empty(),
+                                Optional.empty()),
+                        0));
+    }
+
+    private Verdict checkpoint(CheckpointId id, boolean filled) {
+        return apply(
+                TERM,
+                new Step.RecordCheckpoint(
+                        new Checkpoint(id, CommitPoint.START),
+                        Optional.of(new FillProgress(
+                                ledger.state().journal().lastMigration(), false, filled, Map.of(), Map.of(), Map.of())),
+                        0));
+    }
+
+    private void startGeneration() {
+        ClusterState state = ledger.state();
+        apply(
+                TERM,
+                new Step.StartGeneration(
+                        new Generation(state.generation().number() + 1, List.of(new NodeId(0))),
+                        state.checkpoint().id()));
+    }
+
+    private void beginRebuild() {
+        startGeneration();
+        migrate(ORDERS + TOTALS, 1);
+        begin(ORDERS + TOTALS.replace("amount", "id % 2"));
+    }
+
+    private void begin(String sql) {
+        apply(TERM, plan(sql));
+    }
+
+    private Step.BeginMigration plan(String sql) {
+        Journal journal = ledger.state().journal();
+        var options = new PlanOptions(false, true, false, Optional.empty(), 1);
+        Plan plan = new Planner()
+                .plan(journal.live(), List.of(new SourceFile("graph.sql", sql)), options, journal.firstFreeNumber());
+        return new Step.BeginMigration(
+                new Migration(
+                        journal.lastMigration() + 1,
+                        "token",
+                        "ann",
+                        false,
+                        false,
+                        plan,
+                        Estimate.OF_METADATA,
+                        Pacing.FREE,
+                        RESERVED_BYTES,
+                        0),
+                journal.firstFreeNumber());
+    }
+
+    private void migrate(String sql, int version) {
+        begin(sql);
+        checkpoint(ledger.state().nextCheckpoint(), true);
+        apply(TERM, new Step.Swap(version, 0));
+        apply(
+                TERM,
+                new Step.Publish(
+                        new Publication(
+                                new EpochId(1, version),
+                                CommitPoint.START,
+                                version,
+                                List.of(),
+                                Optional.empty(),
+                                Optional.empty(),
+                                Optional.empty()),
+                        0));
+    }
+
+    private static Optional<WritePart.Conditions> moves(SourceOffset sourceOffset) {
+        return Optional.of(new WritePart.Conditions(
+                new long[0], new long[0], new long[0], Optional.of(sourceOffset), Optional.empty()));
+    }
+
+    private static Optional<WritePart.Conditions> read(String key, long point) {
+        return Optional.of(new WritePart.Conditions(
+                new long[0],
+                new long[] {WritePart.keyHash(TABLE, key.getBytes(StandardCharsets.UTF_8))},
+                new long[] {point}));
+    }
+
+    private static WritePart part(long sequence, int index, String key, Optional<WritePart.Conditions> commitIf) {
+        var block = new ChangeBlock.Builder();
+        block.add(RowChange.delete(TABLE, key.getBytes(StandardCharsets.UTF_8)));
+        return new WritePart(new WritePart.Id(9, sequence), sequence, index, 100, block.build(), commitIf);
+    }
+
+    private WriteResult write(WritePart part) {
+        return apply(TERM, new Step.AcceptWrites(List.of(part))).writes().getFirst();
+    }
+
+    private Verdict apply(long appendedInTerm, Step step) {
+        return Codec.decode(ledger.apply(appendedInTerm, new Entry(TERM, step).encode()), Verdict.class);
+    }
+
+    private void restart() throws IOException {
+        var bytes = new ByteArrayOutputStream();
+        ledger.snapshot().writeTo(bytes);
+        ledger = newLedger();
+        ledger.restore(new ByteArrayInputStream(bytes.toByteArray()));
+    }
+
+    static Ledger newLedger() {
+        return new CoordinatorService(new ThreadLoop("unused")).ledger();
+    }
+}

@@ -1,0 +1,128 @@
+package dev.shunt.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.codec.Codec;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Database.Outcome;
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.LoadFile;
+import dev.shunt.protocol.LoadManifest;
+import dev.shunt.protocol.WritePart;
+import dev.shunt.protocol.WriteResult;
+import dev.shunt.topology.ClusterShape;
+import dev.shunt.topology.MembershipState;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.Peer;
+import dev.shunt.topology.ShardId;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LoadsTest {
+    private static final long TERM = 1;
+    private static final StoreId TABLE = new StoreId(1);
+    private static final NodeId LEAVING = new NodeId(3);
+    private static final List<NodeId> STAYING_HOLDERS = List.of(new NodeId(0), new NodeId(1));
+    private static final List<NodeId> ONE_HOLDER_LEAVING = List.of(new NodeId(0), LEAVING);
+    private static final ClusterShape DRAINING = new ClusterShape(
+                    IntStream.range(0, 4)
+                            .mapToObj(node -> new Peer(new NodeId(node), "host-" + node, "address", 1 + node))
+                            .toList(),
+                    1)
+            .with(LEAVING, MembershipState.DRAINING);
+
+    private final Ledger ledger = LedgerTest.newLedger();
+    private long sequence;
+
+    @Test
+    void anAbandonedLoadCannotCommitOrBeOpenedAgainAsItsFilesMayBeGone() {
+        apply(new Step.OpenLoad(1));
+        assertThat(ledger.keptFiles().keeps(new LoadFile.Name(1, 0))).isTrue();
+        apply(new Step.AbandonLoad(1));
+
+        assertThat(ledger.keptFiles().keeps(new LoadFile.Name(1, 0))).isFalse();
+        assertThat(ledger.keptFiles().keeps(new LoadFile.Name(2, 0))).isTrue();
+        assertThat(apply(new Step.OpenLoad(1)).applied()).isFalse();
+        assertThat(commitLoad(STAYING_HOLDERS)).isEqualTo(new Outcome.LoadLost());
+    }
+
+    @Test
+    void aNodeIsNotRemovedWhileACommittedLoadNeedsItsCopy() {
+        apply(new Step.OpenLoad(1));
+        apply(new Step.Reshape(DRAINING));
+        assertThat(commitLoad(ONE_HOLDER_LEAVING)).isInstanceOf(Outcome.Committed.class);
+
+        assertThat(apply(new Step.Reshape(DRAINING.with(LEAVING, MembershipState.REMOVED)))
+                        .applied())
+                .isFalse();
+    }
+
+    @Test
+    void aLoadThatNeedsARemovedNodesCopyDoesNotCommit() {
+        apply(new Step.OpenLoad(1));
+        apply(new Step.Reshape(DRAINING));
+        apply(new Step.Reshape(DRAINING.with(LEAVING, MembershipState.REMOVED)));
+
+        assertThat(commitLoad(ONE_HOLDER_LEAVING)).isEqualTo(new Outcome.LoadLost());
+    }
+
+    @Test
+    void aWriteBeforeALoadIsPublishedWithoutWaitingForIt() {
+        commitRow(new long[0]);
+        apply(new Step.OpenLoad(1));
+        commitLoad(STAYING_HOLDERS);
+
+        Stretch first = ledger.workAfter(CommitPoint.START, 150, Long.MAX_VALUE)
+                .orElseThrow()
+                .writes();
+        Stretch second =
+                ledger.workAfter(first.end(), 150, Long.MAX_VALUE).orElseThrow().writes();
+
+        assertThat(List.of(first.rows(), second.rows())).containsExactly(1L, 200L);
+        assertThat(List.of(first.endsTransaction(), second.endsTransaction())).containsExactly(true, false);
+    }
+
+    @Test
+    void aLoadConflictsOnlyWithReadersOfItsTables() {
+        apply(new Step.OpenLoad(1));
+        commitLoad(STAYING_HOLDERS);
+
+        assertThat(commitRow(new long[] {WritePart.anyKeyHash(TABLE)})).isEqualTo(new Outcome.Conflict());
+        assertThat(commitRow(new long[] {WritePart.anyKeyHash(new StoreId(2))})).isInstanceOf(Outcome.Committed.class);
+    }
+
+    /** Three slices of 100 rows. */
+    private Outcome commitLoad(List<NodeId> holders) {
+        List<List<LoadFile>> slices = IntStream.range(0, 3)
+                .mapToObj(number -> List.of(
+                        new LoadFile(new LoadFile.Name(1, number), 100, 1_000, 0, List.of(new ShardId(0)), holders)))
+                .toList();
+        var manifest = Optional.of(new LoadManifest(1, List.of(TABLE), slices));
+        return commit(
+                ChangeBlock.EMPTY,
+                new WritePart.Conditions(new long[0], new long[0], new long[0], Optional.empty(), manifest));
+    }
+
+    private Outcome commitRow(long[] keysReadAtTheStart) {
+        var block = new ChangeBlock.Builder();
+        block.add(RowChange.delete(TABLE, new byte[] {1}));
+        return commit(
+                block.build(),
+                new WritePart.Conditions(new long[0], keysReadAtTheStart, new long[keysReadAtTheStart.length]));
+    }
+
+    private Outcome commit(ChangeBlock changes, WritePart.Conditions conditions) {
+        var part = new WritePart(new WritePart.Id(9, ++sequence), sequence, 0, 0, changes, Optional.of(conditions));
+        return ((WriteResult.Decided)
+                        apply(new Step.AcceptWrites(List.of(part))).writes().getFirst())
+                .outcome();
+    }
+
+    private Verdict apply(Step step) {
+        return Codec.decode(ledger.apply(TERM, new Entry(TERM, step).encode()), Verdict.class);
+    }
+}

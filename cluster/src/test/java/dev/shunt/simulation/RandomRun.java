@@ -1,0 +1,126 @@
+package dev.shunt.simulation;
+
+import static java.time.Duration.ofSeconds;
+
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.loop.Futures;
+import dev.shunt.simulation.model.Definition;
+import dev.shunt.simulation.model.Feature;
+import dev.shunt.simulation.world.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+
+/** One seed's run: writes, reads and migrations through a storm, and then a calm. */
+final class RandomRun {
+    /** Longer than the coordinator waits before it makes a node's replicas and voter again elsewhere. */
+    private static final Duration LONG_ABSENCE = ofSeconds(70);
+
+    private final World world;
+    private final SimulatedCluster cluster;
+    private final boolean allowRebuild;
+    private final boolean holds;
+    private boolean ending;
+
+    private RandomRun(World world, boolean allowRebuild, boolean holds, boolean loads) {
+        this.holds = holds;
+        this.allowRebuild = allowRebuild;
+        this.world = world;
+        cluster = new SimulatedCluster(world, Setup.draw(world), loads);
+        world.trace("setup", cluster.setup);
+    }
+
+    static World of(long seed) {
+        return of(seed, false);
+    }
+
+    /** With {@code holds}, most migrations are held for a while, and then promoted or cancelled. */
+    static World of(long seed, boolean holds) {
+        var world = new World(seed);
+        new RandomRun(world, seed % 2 == 0, holds, false).run();
+        return world;
+    }
+
+    /** Half the writes travel as files. */
+    static World withLoads(long seed) {
+        var world = new World(seed);
+        new RandomRun(world, seed % 2 == 0, false, true).run();
+        return world;
+    }
+
+    /** Prints the fingerprints of some seeds, for comparing with another process's. */
+    public static void main(String[] seeds) {
+        for (String seed : seeds) {
+            System.out.println(of(Long.parseLong(seed)).fingerprint());
+        }
+    }
+
+    private void run() {
+        CompletableFuture<?> loaded = cluster.operator.setUp(Definition.PLAIN, cluster.rows);
+        int operators = world.chance(0.2) ? 2 : 1;
+        CompletableFuture<?> work = loaded.thenCompose(_ -> Futures.all(
+                Stream.generate(this::keepMigrating).limit(operators).toList()));
+        if (world.chance(0.8)) {
+            world.await("the first load", Calm.PATIENCE, loaded);
+        }
+        var storm = new Storm(cluster);
+        storm.begin();
+        if (cluster.nodes().size() > 3 && world.chance(0.03)) {
+            storm.banish(world.pick(cluster.nodes()));
+            world.runFor(LONG_ABSENCE);
+        }
+        world.runFor(ofSeconds(world.between(3, 20)));
+        ending = true;
+        Calm.settle(cluster, CompletableFuture.allOf(work, storm.end()));
+    }
+
+    private CompletableFuture<Void> keepMigrating() {
+        if (ending) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return CompletableFuture.supplyAsync(this::nextDefinition, within(ofSeconds(4)))
+                .thenCompose(next -> cluster.operator.begin(next, options()))
+                .thenCompose(begun -> begun.map(this::finish).orElse(CompletableFuture.completedFuture(null)))
+                .thenCompose(_ -> keepMigrating());
+    }
+
+    private PlanOptions options() {
+        return new PlanOptions(
+                        world.chance(0.1), allowRebuild, true, Optional.empty(), world.pick(List.of(0, 2_000, 8_000)))
+                .holding(holds && world.chance(0.8));
+    }
+
+    /** Going back may find the old state retained, and swap it in with no scan and no checkpoint. */
+    private Definition nextDefinition() {
+        if (world.chance(0.25)) {
+            return cluster.audits.migrations().prior();
+        }
+        Definition next = cluster.audits.migrations().live();
+        do {
+            next = next.toggle(world.pick(List.of(Feature.values())));
+        } while (world.chance(0.25));
+        return next;
+    }
+
+    private CompletableFuture<MigrationReport> finish(MigrationReport begun) {
+        return world.chance(0.2)
+                ? CompletableFuture.supplyAsync(begun::id, within(ofSeconds(2))).thenCompose(cluster.operator::cancel)
+                : cluster.operator.follow(begun).thenCompose(this::decide);
+    }
+
+    private CompletableFuture<MigrationReport> decide(MigrationReport report) {
+        if (report.phase().hasEnded()) {
+            return CompletableFuture.completedFuture(report);
+        }
+        return CompletableFuture.supplyAsync(report::id, within(ofSeconds(6)))
+                .thenCompose(world.chance(0.7) ? cluster.operator::promote : cluster.operator::cancel);
+    }
+
+    private Executor within(Duration atMost) {
+        return task -> world.after(world.upTo(atMost), task);
+    }
+}

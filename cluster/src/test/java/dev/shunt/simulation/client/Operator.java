@@ -1,0 +1,173 @@
+package dev.shunt.simulation.client;
+
+import static java.time.Duration.ofMillis;
+
+import dev.shunt.admin.Protocol;
+import dev.shunt.admin.Protocol.ApplyReply;
+import dev.shunt.admin.Protocol.ApplyRequest;
+import dev.shunt.admin.Protocol.History;
+import dev.shunt.admin.Protocol.PlanRequest;
+import dev.shunt.admin.Protocol.Status;
+import dev.shunt.admin.Protocol.Watch;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.database.Database.Outcome;
+import dev.shunt.loop.EventLoop;
+import dev.shunt.loop.Futures;
+import dev.shunt.simulation.audit.MigrationAudit;
+import dev.shunt.simulation.model.Definition;
+import dev.shunt.simulation.model.Put;
+import dev.shunt.simulation.world.NodeProcess;
+import dev.shunt.simulation.world.World;
+import dev.shunt.topology.NodeId;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Runs commands from outside the cluster. When the node that it asked dies, it asks another. */
+public final class Operator {
+    private static final Duration RETRY_DELAY = ofMillis(200);
+
+    /** A node's client, and the process that it shares its fate with. */
+    public record Door(NodeProcess process, Client client) {}
+
+    private final World world;
+    private final MigrationAudit audit;
+    private final Supplier<Door> anyDoor;
+    private boolean allowRebuild;
+
+    public Operator(World world, MigrationAudit audit, Supplier<Door> anyDoor) {
+        this.world = world;
+        this.audit = audit;
+        this.anyDoor = anyDoor;
+    }
+
+    /** From now on, views may go stale in changes that bring no options of their own. */
+    public void allowRebuilds() {
+        allowRebuild = true;
+    }
+
+    /** Creates the graph and loads its rows. */
+    public CompletableFuture<Outcome> setUp(Definition definition, Rows rows) {
+        return migrate(definition)
+                .thenCompose(
+                        _ -> write(basis -> rows.firstLoad(basis.publication().version())));
+    }
+
+    /** Gives the last report, or nothing if the request was refused or there was nothing to do. */
+    public CompletableFuture<Optional<MigrationReport>> migrate(Definition definition) {
+        return begin(definition)
+                .thenCompose(begun -> begun.isEmpty()
+                        ? CompletableFuture.completedFuture(begun)
+                        : follow(begun.get()).thenApply(Optional::of));
+    }
+
+    public CompletableFuture<Optional<MigrationReport>> begin(Definition definition) {
+        return begin(definition, new PlanOptions(false, allowRebuild, true, Optional.empty()));
+    }
+
+    public CompletableFuture<Optional<MigrationReport>> begin(Definition definition, PlanOptions options) {
+        var plan = new PlanRequest(definition.sources(), options);
+        return apply(ApplyRequest.of(plan, audit.requesting(definition), "operator"))
+                .thenApply(reply -> {
+                    reply.problem().ifPresent(problem -> {
+                        world.count("apply: told that another is running");
+                        world.check(
+                                problem.message().contains("is running"), "%s was refused: %s", definition, problem);
+                    });
+                    return reply.migration();
+                });
+    }
+
+    public CompletableFuture<MigrationReport> follow(MigrationReport report) {
+        audit.reported(report);
+        return report.phase().isAtRest()
+                ? CompletableFuture.completedFuture(report)
+                : run(Protocol.WATCH, new Watch(report.id()), MigrationReport.class)
+                        .thenCompose(this::follow);
+    }
+
+    public CompletableFuture<MigrationReport> cancel(long migration) {
+        audit.cancelling(migration);
+        return run(Protocol.CANCEL, new Watch(migration), MigrationReport.class)
+                .thenCompose(this::follow)
+                .thenCompose(report ->
+                        report.phase().hasEnded() ? CompletableFuture.completedFuture(report) : cancel(migration));
+    }
+
+    /** Returns once the migration has ended. */
+    public CompletableFuture<MigrationReport> promote(long migration) {
+        audit.promoting(migration);
+        return run(Protocol.PROMOTE, new Watch(migration), ApplyReply.class).thenCompose(reply -> {
+            world.check(reply.problem().isEmpty(), "a promotion was refused: %s", reply);
+            MigrationReport report = reply.migration().orElseThrow();
+            return report.phase().hasEnded() ? follow(report) : promote(migration);
+        });
+    }
+
+    public CompletableFuture<Protocol.AddReply> addNode(String endpoint, String host) {
+        return run(Protocol.ADD_NODE, new Protocol.NewNode(endpoint, Optional.of(host)), Protocol.AddReply.class);
+    }
+
+    /** Starts the drain, and does not wait for its end. */
+    public CompletableFuture<Protocol.DrainReply> drain(NodeId node) {
+        return run(Protocol.DRAIN, new Protocol.Drain(node.number()), Protocol.DrainReply.class);
+    }
+
+    public CompletableFuture<Status> status() {
+        return run(Protocol.STATUS, Map.of(), Status.class);
+    }
+
+    public CompletableFuture<History> history() {
+        return run(Protocol.HISTORY, Map.of(), History.class);
+    }
+
+    public CompletableFuture<Outcome> writeSome(Rows rows) {
+        return write(rows::transaction);
+    }
+
+    /** Tries until it has committed, perhaps more than once. */
+    public CompletableFuture<Outcome> write(Function<Client.Reading, List<Put>> puts) {
+        return persist(client -> client.read(false, Duration.ZERO, _ -> false)
+                        .thenCompose(basis -> client.write(basis, puts.apply(basis))))
+                .thenCompose(outcome -> outcome instanceof Outcome.Committed
+                        ? CompletableFuture.completedFuture(outcome)
+                        : write(puts));
+    }
+
+    private CompletableFuture<ApplyReply> apply(ApplyRequest request) {
+        return run(Protocol.APPLY, request, ApplyReply.class)
+                .thenCompose(reply -> reply.mustFollow()
+                        .map(last -> apply(request.following(last)))
+                        .orElseGet(() -> CompletableFuture.completedFuture(reply)));
+    }
+
+    private <R> CompletableFuture<R> run(String command, Object request, Class<R> reply) {
+        return persist(client -> client.gateway().administer(command, request, reply));
+    }
+
+    private <R> CompletableFuture<R> persist(Function<Client, CompletableFuture<R>> operation) {
+        var result = new CompletableFuture<R>();
+        Door door = anyDoor.get();
+        Runnable again = () -> world.after(RETRY_DELAY, () -> {
+            if (!result.isDone()) {
+                Futures.forward(persist(operation), result);
+            }
+        });
+        var _ = door.process.death().thenRun(again);
+        EventLoop loop = door.client.gateway().loop();
+        loop.execute(() -> loop.await(operation.apply(door.client), result::complete, failure -> {
+            if (!(failure instanceof SqlException lost && lost.state() == SqlState.SERIALIZATION_FAILURE)) {
+                throw new AssertionError("a command failed", failure);
+            }
+            again.run();
+        }));
+        return result;
+    }
+}

@@ -1,0 +1,25 @@
+package dev.shunt.database;
+
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.StoreId;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One transaction.
+ *
+ * @param tables the definitions that its rows were checked against
+ * @param changes in order; a later change of a key wins
+ * @param reads keys that must not have been written since they were read
+ */
+public record Write(
+        List<Catalog.Writable> tables,
+        List<RowChange> changes,
+        List<KeyRead> reads,
+        Optional<SourceOffset> sourceOffset) {
+    /** The most that one change's key and row may hold together. */
+    public static final int MAX_ROW_BYTES = 2 << 20;
+
+    public record KeyRead(StoreId table, byte[] key, CommitPoint readAt) {}
+}

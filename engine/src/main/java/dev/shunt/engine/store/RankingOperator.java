@@ -1,0 +1,97 @@
+package dev.shunt.engine.store;
+
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreInput;
+import dev.shunt.engine.row.Change;
+import dev.shunt.engine.row.Keys;
+import dev.shunt.engine.row.Projection;
+import dev.shunt.engine.row.RowScan;
+import dev.shunt.storage.ShardState;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+
+/** Maintains a ranking by listing the shown rows of each touched partition before and after, and comparing. */
+final class RankingOperator implements Operator {
+    private final Store.Ranking ranking;
+    private final RankingLayout layout;
+
+    RankingOperator(Store.Ranking ranking) {
+        this.ranking = ranking;
+        this.layout = new RankingLayout(ranking);
+    }
+
+    @Override
+    public CompiledInput compiledInput(StoreInput input, Projection projection) {
+        return new CompiledRowInput(projection, layout::writeEntryKey);
+    }
+
+    @Override
+    public PartialAggregate newPartial(byte[] key) {
+        return new RowPartial(key);
+    }
+
+    @Override
+    public List<Change> apply(ShardState state, List<PartialAggregate> partials, IntUnaryOperator overflowSpaces) {
+        int space = ranking.id().number();
+        partials.sort(PartialAggregate.KEY_ORDER);
+        byte[][] stored = state.getAll(space, PartialAggregate.keys(partials));
+        List<Change> changes = new ArrayList<>();
+        int index = 0;
+        while (index < stored.length) {
+            byte[] partition = Keys.leading(partials.get(index).key(), ranking.keyWidth());
+            List<Ranked> before = shown(state, partition);
+            while (index < stored.length && Keys.startsWith(partials.get(index).key(), partition)) {
+                RowPartial partial = (RowPartial) partials.get(index);
+                Counts.store(state, space, partial.key(), Counts.of(stored[index]) + partial.count());
+                index++;
+            }
+            compare(partition, before, shown(state, partition), changes);
+        }
+        return changes;
+    }
+
+    private List<Ranked> shown(ShardState state, byte[] partition) {
+        List<Ranked> rows = new ArrayList<>();
+        try (RankingScan scan = layout.scan(state, RowScan.Range.within(partition))) {
+            while (scan.next()) {
+                rows.add(new Ranked(scan.entryKey(), scan.rank(), scan.count()));
+            }
+        }
+        return rows;
+    }
+
+    /** A row that only moves gives one change, which a reader that ignores the rank then skips. */
+    private void compare(byte[] partition, List<Ranked> before, List<Ranked> after, List<Change> changes) {
+        int beforeIndex = 0;
+        int afterIndex = 0;
+        while (beforeIndex < before.size() || afterIndex < after.size()) {
+            Ranked old = beforeIndex < before.size() ? before.get(beforeIndex) : null;
+            Ranked now = afterIndex < after.size() ? after.get(afterIndex) : null;
+            int order = old == null ? 1 : now == null ? -1 : Arrays.compareUnsigned(old.entryKey, now.entryKey);
+            long kept = order == 0 ? Math.min(old.count, now.count) : 0;
+            if (order == 0 && old.rank != now.rank) {
+                changes.add(Change.at(partition, row(old), row(now), kept));
+            }
+            if (order <= 0) {
+                beforeIndex++;
+                if (old.count > kept) {
+                    changes.add(Change.at(partition, row(old), null, old.count - kept));
+                }
+            }
+            if (order >= 0) {
+                afterIndex++;
+                if (now.count > kept) {
+                    changes.add(Change.at(partition, null, row(now), now.count - kept));
+                }
+            }
+        }
+    }
+
+    private Object[] row(Ranked ranked) {
+        return layout.row(ranked.entryKey, ranked.rank);
+    }
+
+    private record Ranked(byte[] entryKey, long rank, long count) {}
+}

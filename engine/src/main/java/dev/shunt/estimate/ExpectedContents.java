@@ -1,0 +1,159 @@
+package dev.shunt.estimate;
+
+import dev.shunt.algebra.JoinKind;
+import dev.shunt.dataflow.Accumulator;
+import dev.shunt.dataflow.Source;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.dataflow.StoreInput;
+import dev.shunt.estimate.sample.EntryRun;
+import dev.shunt.estimate.sample.GroupSample;
+import dev.shunt.estimate.sample.JoinSample;
+import dev.shunt.estimate.sample.KeyCounts;
+import dev.shunt.estimate.sample.Sample;
+import dev.shunt.expression.Expression;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Samples of what each store and source will hold once the fills have finished. */
+final class ExpectedContents {
+    /** A row of a store in a checkpoint file, beyond its values. */
+    private static final int ENTRY_BYTES = 12;
+
+    private final Scope scope;
+    private final Map<StoreId, List<EntryRun>> runs;
+    private final Map<StoreId, Sample> stores = new HashMap<>();
+    private final Map<Source, Supply> sources = new HashMap<>();
+
+    /**
+     * A source's rows, and the steps that it takes to list them.
+     *
+     * @param indivisibleRows the most rows that must be given in one epoch, because they have one position
+     * @param partners the most rows that one row of a join's side is paired with
+     */
+    record Supply(
+            Sample rows,
+            double entriesRead,
+            double steps,
+            double indivisibleRows,
+            double indivisibleSteps,
+            double partners) {
+        static Supply of(Sample rows) {
+            return of(rows, Steps.READ);
+        }
+
+        static Supply of(Sample rows, double stepsEach) {
+            return new Supply(rows, rows.size(), rows.size() * stepsEach, 0, 0, 0);
+        }
+    }
+
+    ExpectedContents(Scope scope, Map<StoreId, List<EntryRun>> runs) {
+        this.scope = scope;
+        this.runs = runs;
+    }
+
+    /** A store that starts with rows is taken to stay as it is. Any other must have been {@link #define defined}. */
+    Sample of(StoreId store) {
+        return stores.computeIfAbsent(store, _ -> Sample.of(scope.store(store), heldRuns(store)));
+    }
+
+    Supply of(Source source) {
+        return sources.computeIfAbsent(source, _ -> switch (source) {
+            case Source.Unit _ -> Supply.of(Sample.UNIT);
+            case Source.Stored(StoreId store) ->
+                Supply.of(of(store), isTable(source) ? Steps.READ_IN_BATCH : Steps.READ);
+            case Source.FedValues values -> Supply.of(fedValues(values));
+            case Source.Joined joined -> join(joined);
+        });
+    }
+
+    boolean isTable(Source source) {
+        return source instanceof Source.Stored(StoreId store) && scope.store(store) instanceof Store.Table;
+    }
+
+    /** Makes a new store's sample from the rows that each of its inputs gives. */
+    void define(Store.Derived store, List<StoreInput> inputs, List<Sample> given) {
+        if (store instanceof Store.Groups groups) {
+            var sample = new GroupSample(groups);
+            IntStream.range(0, inputs.size()).forEach(index -> sample.add(inputs.get(index), given.get(index)));
+            stores.put(store.id(), sample.groups());
+        } else {
+            Sample rows = given.stream().reduce(Sample.EMPTY, Sample::plus);
+            stores.put(
+                    store.id(),
+                    store instanceof Store.Ranking ranking
+                            ? ranked(ranking, rows)
+                            : new KeyCounts(rows, store.keyColumns()).withoutCopies());
+        }
+    }
+
+    /** The bytes of an entry that an input writes, given the rows that it feeds. */
+    static double entryBytes(Store store, Sample fed) {
+        return ENTRY_BYTES + fed.rowBytes() * (store instanceof Store.Groups ? 1 : 1.5);
+    }
+
+    /** The entries that a store starts with. */
+    double heldEntries(StoreId store) {
+        return heldRuns(store).stream().mapToDouble(EntryRun::entries).sum();
+    }
+
+    /** The mean size of those, as they are stored. */
+    double heldEntryBytes(StoreId store) {
+        return heldRuns(store).stream().mapToDouble(EntryRun::bytes).sum() / Math.max(1, heldEntries(store));
+    }
+
+    private List<EntryRun> heldRuns(StoreId store) {
+        return scope.holderOf(store).map(runs::get).orElse(List.of());
+    }
+
+    private static Sample ranked(Store.Ranking ranking, Sample rows) {
+        double partitions = new KeyCounts(rows, ranking.keyColumns()).distinct();
+        double shown = Math.min(1, partitions * ranking.limit().orElse(Long.MAX_VALUE) / Math.max(1, rows.size()));
+        return new Sample(rows.rows().stream()
+                        .map(row -> {
+                            Object[] values = Arrays.copyOf(row.values(), row.values().length + 1);
+                            values[values.length - 1] = 1L;
+                            return new Sample.Row(values, row.weight(), row.run());
+                        })
+                        .toList())
+                .scaled(shown);
+    }
+
+    /** A group has at most as many values as rows. */
+    private Sample fedValues(Source.FedValues source) {
+        var groups = (Store.Groups) scope.store(source.store());
+        int keyWidth = groups.keyWidth();
+        int column = keyWidth
+                + groups.accumulators().stream().map(Accumulator::id).toList().indexOf(source.accumulator());
+        return new Sample(of(source.store()).rows().stream()
+                .map(row -> {
+                    Object[] values = Arrays.copyOf(row.values(), keyWidth + 1);
+                    values[keyWidth] = row.values()[column];
+                    long count = Math.max(1, (Long) row.values()[keyWidth]);
+                    return new Sample.Row(values, row.weight() * Math.sqrt(count), row.run());
+                })
+                .toList());
+    }
+
+    private Supply join(Source.Joined joined) {
+        StoreId left = joined.left().store();
+        StoreId right = joined.right().store();
+        JoinSample join = JoinSample.of(joined, scope.store(left), of(left), scope.store(right), of(right));
+        double rows = join.rows().size();
+        // A scan skips the left rows whose key has no match. With no other test, that leaves a semi join's own.
+        boolean readsOnlyItsRows = joined.kind() == JoinKind.SEMI
+                && joined.condition().equals(Expression.TRUE)
+                && joined.left().filter().equals(Expression.TRUE);
+        double entries = (readsOnlyItsRows ? rows : of(left).size()) + of(right).size();
+        return new Supply(
+                join.rows(),
+                Math.max(entries, rows),
+                entries * Steps.READ + join.pairs() * Steps.PAIR,
+                join.indivisiblePairs() * Math.min(1, rows / Math.max(1, join.pairs())),
+                join.indivisiblePairs() * Steps.PAIR,
+                join.partners());
+    }
+}

@@ -1,0 +1,99 @@
+package dev.shunt.estimate;
+
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Source;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.dataflow.StoreInput;
+import dev.shunt.estimate.sample.Depth;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The part of a transition that is work: the inputs that it adds to the live dataflow. */
+public final class Scope {
+    /** Rows that all inputs together evaluate for one estimate, which bounds the time that it takes. */
+    private static final int ROWS_OF_A_GLANCE = 10_000;
+
+    private static final int ROWS_OF_A_CLOSE_LOOK = 100_000;
+
+    private final Map<StoreId, Store> live;
+    private final Map<StoreId, Store> stores;
+    private final Map<StoreId, List<StoreInput>> added = new LinkedHashMap<>();
+
+    public Scope(Dataflow live, Dataflow transition) {
+        this.live = live.storesById();
+        stores = transition.storesById();
+        for (Store store : transition.stores()) {
+            if (store instanceof Store.Derived derived) {
+                List<StoreInput> before =
+                        this.live.get(store.id()) instanceof Store.Derived old ? old.inputs() : List.of();
+                List<StoreInput> inputs = derived.inputs().stream()
+                        .filter(input -> !before.contains(input))
+                        .toList();
+                if (!inputs.isEmpty() || !isLive(store.id())) {
+                    added.put(store.id(), inputs);
+                }
+            }
+        }
+    }
+
+    /** The live stores whose rows the added inputs will read or write. */
+    public List<StoreId> sampled() {
+        Stream<StoreId> read = added.values().stream()
+                .flatMap(List::stream)
+                .flatMap(input -> storesOf(input.flow().source()).stream());
+        return Stream.concat(read, added.keySet().stream())
+                .flatMap(store -> holderOf(store).stream())
+                .distinct()
+                .toList();
+    }
+
+    /** For an {@code apply} that is waiting, and that only a gross excess would stop. */
+    public Depth glance(int shards) {
+        return Depth.onFewShards(Math.clamp(ROWS_OF_A_GLANCE / inputs(), 64, 400), shards);
+    }
+
+    public Depth closeLook(int shards) {
+        return Depth.onAllShards(Math.clamp(ROWS_OF_A_CLOSE_LOOK / inputs(), 400, 2_000), shards);
+    }
+
+    private int inputs() {
+        return Math.max(1, added.values().stream().mapToInt(List::size).sum());
+    }
+
+    /** In the order of the dataflow. */
+    Map<StoreId, List<StoreInput>> added() {
+        return added;
+    }
+
+    Store store(StoreId id) {
+        return stores.get(id);
+    }
+
+    boolean isLive(StoreId id) {
+        return live.containsKey(id);
+    }
+
+    /** The live store that has the rows which this one starts with, if it starts with any. */
+    Optional<StoreId> holderOf(StoreId id) {
+        if (isLive(id)) {
+            return Optional.of(id);
+        }
+        return stores.get(id) instanceof Store.Derived derived
+                ? derived.forkOf().flatMap(this::holderOf)
+                : Optional.empty();
+    }
+
+    static List<StoreId> storesOf(Source source) {
+        return switch (source) {
+            case Source.Unit _ -> List.of();
+            case Source.Stored(StoreId store) -> List.of(store);
+            case Source.FedValues values -> List.of(values.store());
+            case Source.Joined joined ->
+                List.of(joined.left().store(), joined.right().store());
+        };
+    }
+}

@@ -1,0 +1,92 @@
+package dev.shunt.estimate;
+
+import dev.shunt.change.Estimate;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
+import java.util.List;
+
+/**
+ * How fast this cluster migrates: a first guess, corrected by the migrations that it has finished.
+ *
+ * @param stepsPerSecond of one shard, while all are at work
+ * @param overheadSeconds what even the smallest fill takes: an epoch, a checkpoint and the swap
+ * @param coldSeconds the most that is still to be lost to code that has not been compiled yet
+ * @param doubt the factor by which a migration may plausibly take longer than expected
+ * @param diskDoubt the same for the disk that it takes
+ */
+public record Speed(double stepsPerSecond, double overheadSeconds, double coldSeconds, double doubt, double diskDoubt) {
+    static final Speed FIRST_GUESS = new Speed(2_000_000, 0.4, 4, 6, Footprint.LEAST_DISK_DOUBT);
+
+    private static final double LEAST_DOUBT = 3;
+
+    /** While it is cold, work takes this many times its own time on top. */
+    private static final double COLD_PER_WORK = 1.5;
+
+    /** Each migration counts this much less than the one after it. */
+    private static final double FADING = 0.8;
+
+    /** The first guess counts as much as a migration with this many seconds of work. */
+    private static final double WEIGHT_OF_GUESS = 0.5;
+
+    /** No one migration counts for more, since the model's error differs from one plan to the next. */
+    private static final double MOST_WEIGHT = 3;
+
+    /** {@code history} has the oldest first. */
+    public static Speed learntFrom(List<MigrationReport> history) {
+        var rate = new Mean(FIRST_GUESS.stepsPerSecond, WEIGHT_OF_GUESS);
+        var overhead = new Mean(FIRST_GUESS.overheadSeconds, 1);
+        double cold = FIRST_GUESS.coldSeconds;
+        for (MigrationReport report : history) {
+            Estimate.Basis basis = report.estimate().basis();
+            if (report.phase() == Phase.DONE && basis.stepsPerShard() > 0) {
+                double seconds = Math.max(
+                        report.elapsedMillis() / 1000.0 - basis.waitSeconds(), report.elapsedMillis() / 3000.0);
+                double steps = basis.stepsPerShard() * miscount(report) / basis.share();
+                double expectedWork = steps / rate.value();
+                cold = Math.max(0, cold - COLD_PER_WORK * expectedWork);
+                if (expectedWork < overhead.value() / 2) {
+                    overhead.add(Math.max(seconds - expectedWork, seconds / 2), 1);
+                } else {
+                    double work = Math.max(seconds - overhead.value(), seconds / 3);
+                    rate.add(steps / work, Math.min(expectedWork, MOST_WEIGHT));
+                }
+            }
+        }
+        double doubt = LEAST_DOUBT + (FIRST_GUESS.doubt - LEAST_DOUBT) * WEIGHT_OF_GUESS / rate.weight;
+        return new Speed(
+                rate.value(), overhead.value(), cold, Math.min(doubt, FIRST_GUESS.doubt), Footprint.diskDoubt(history));
+    }
+
+    /** What so much work loses to cold code. */
+    double warmUpSeconds(double workSeconds) {
+        return Math.min(coldSeconds, COLD_PER_WORK * workSeconds);
+    }
+
+    /** How many times the estimated work was really done. A bad sample must not pass for a fast or a slow cluster. */
+    private static double miscount(MigrationReport report) {
+        double done = report.work().stream()
+                .mapToDouble(work -> Steps.of(work.rowsRead(), work.rowsWritten()))
+                .sum();
+        return (1 + done)
+                / (1 + Steps.of(report.estimate().rowsRead(), report.estimate().rowsWritten()));
+    }
+
+    /** A geometric mean, which one migration that met a failover does not spoil. */
+    private static final class Mean {
+        private double sum;
+        private double weight;
+
+        Mean(double value, double weight) {
+            add(value, weight);
+        }
+
+        void add(double value, double more) {
+            sum = FADING * sum + more * Math.log(Math.max(value, 1e-3));
+            weight = FADING * weight + more;
+        }
+
+        double value() {
+            return Math.exp(sum / weight);
+        }
+    }
+}

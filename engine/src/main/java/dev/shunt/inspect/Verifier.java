@@ -1,0 +1,53 @@
+package dev.shunt.inspect;
+
+import dev.shunt.algebra.Field;
+import dev.shunt.algebra.Relation;
+import dev.shunt.algebra.ViewDefinition;
+import dev.shunt.database.Snapshot;
+import dev.shunt.inspect.Inspection.Finding;
+import dev.shunt.inspect.Inspection.Request;
+import dev.shunt.inspect.Inspection.RowCounts;
+import dev.shunt.inspect.Inspection.Verdict;
+import dev.shunt.query.QueryRunner;
+import dev.shunt.value.Lists;
+import dev.shunt.value.RowCursor;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Compares a view with its definition over the tables and views that it names. If every view passes, then each equals
+ * its definition over the base tables, and damage is blamed on the view that has it and not on those below.
+ */
+public record Verifier(QueryRunner runner, Snapshot snapshot) {
+    public Finding verify(ViewDefinition view, Request request) {
+        List<String> read = Lists.concatenate(List.of(view.name()), Definitions.inputs(view.query()));
+        if (snapshot.freeze()
+                .filter(freeze -> !Collections.disjoint(freeze.views(), read))
+                .isPresent()) {
+            return finding(view, Verdict.UNDECIDED, RowCounts.NONE, "it is being rebuilt");
+        }
+        var stored = new Relation.Scan(view.name(), view.query().types());
+        RowCounts rows = new RowComparison(runner, snapshot, view.query(), stored)
+                .run(request, view.fields().stream().map(Field::name).toList());
+        if (!rows.differs()) {
+            return finding(view, Verdict.SAME, rows, "");
+        }
+        return Definitions.ties(view.query()).anyMatch(this::hasRows)
+                ? finding(
+                        view,
+                        Verdict.UNDECIDED,
+                        rows,
+                        "its ORDER BY has ties, so both answers may be right; end the order with a key")
+                : finding(view, Verdict.DIFFERENT, rows, "");
+    }
+
+    private boolean hasRows(Relation query) {
+        try (RowCursor rows = runner.run(query, List.of(), snapshot)) {
+            return rows.next() != null;
+        }
+    }
+
+    private Finding finding(ViewDefinition view, Verdict verdict, RowCounts rows, String note) {
+        return new Finding(view.name(), verdict, snapshot.point().position(), rows, note);
+    }
+}

@@ -1,0 +1,142 @@
+package dev.shunt.topology;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * The nodes of a cluster. Its name, its number of shards and its founders are fixed when it is first started.
+ *
+ * @param founders how many nodes it began with
+ * @param version 0 for the founders alone, and one more with each change
+ * @param places every node that there has ever been, by number
+ */
+public record ClusterShape(String name, int shardCount, int founders, long version, List<Place> places) {
+    public static final String DEFAULT_NAME = "shunt";
+    public static final int REPLICAS = 3;
+    private static final int MOST_VOTERS = 5;
+
+    public record Place(Peer peer, MembershipState membershipState) {}
+
+    public ClusterShape(List<Peer> founders, int shardCount) {
+        this(DEFAULT_NAME, founders, shardCount);
+    }
+
+    public ClusterShape(String name, List<Peer> founders, int shardCount) {
+        this(
+                name,
+                shardCount,
+                founders.size(),
+                0,
+                founders.stream()
+                        .map(peer -> new Place(peer, MembershipState.MEMBER))
+                        .toList());
+    }
+
+    /** Removed ones too. */
+    public List<Peer> peers() {
+        return places.stream().map(Place::peer).toList();
+    }
+
+    /** All but the removed. */
+    public List<NodeId> nodes() {
+        return select(membershipState -> membershipState != MembershipState.REMOVED);
+    }
+
+    public List<NodeId> nodes(MembershipState wanted) {
+        return select(membershipState -> membershipState == wanted);
+    }
+
+    /** Those that replicas may be placed on. */
+    public List<NodeId> staying() {
+        return select(membershipState ->
+                membershipState == MembershipState.JOINING || membershipState == MembershipState.MEMBER);
+    }
+
+    public MembershipState membershipStateOf(NodeId node) {
+        return places.get(node.number()).membershipState();
+    }
+
+    public List<ShardId> shards() {
+        return IntStream.range(0, shardCount).mapToObj(ShardId::new).toList();
+    }
+
+    public String hostOf(NodeId node) {
+        return places.get(node.number()).peer().host();
+    }
+
+    public NodeId nextNumber() {
+        return new NodeId(places.size());
+    }
+
+    /** The peer must have the next number. */
+    public ClusterShape withJoiner(Peer peer) {
+        var next = new ArrayList<>(places);
+        next.add(new Place(peer, MembershipState.JOINING));
+        return new ClusterShape(name, shardCount, founders, version + 1, next);
+    }
+
+    public ClusterShape with(NodeId node, MembershipState membershipState) {
+        var next = new ArrayList<>(places);
+        next.set(node.number(), new Place(places.get(node.number()).peer(), membershipState));
+        return new ClusterShape(name, shardCount, founders, version + 1, next);
+    }
+
+    public int replicaCount() {
+        return Math.min(REPLICAS, staying().size());
+    }
+
+    public int voterCount() {
+        int members = nodes(MembershipState.MEMBER).size();
+        return members >= MOST_VOTERS ? MOST_VOTERS : Math.min(REPLICAS, members);
+    }
+
+    /** Whether copies on these nodes outlive the loss of any one node, and of any one host, if members are on several. */
+    public boolean isDurable(Collection<NodeId> copies) {
+        List<NodeId> members = nodes(MembershipState.MEMBER);
+        return copies.size() >= Math.min(2, members.size()) && hostCount(copies) >= Math.min(2, hostCount(members));
+    }
+
+    /** How many of {@code others} share a host with {@code node}. */
+    public long neighbours(NodeId node, Collection<NodeId> others) {
+        return others.stream()
+                .filter(other -> hostOf(other).equals(hostOf(node)))
+                .count();
+    }
+
+    public long hostCount(Collection<NodeId> nodes) {
+        return nodes.stream().map(this::hostOf).distinct().count();
+    }
+
+    /** The same in every version. */
+    public SortedSet<NodeId> firstVoters() {
+        var founding = new ClusterShape(name, peers().subList(0, founders), shardCount);
+        return founding.addVoters(List.of(), founding.nodes());
+    }
+
+    /** Adds candidates to the log's voting members until there are enough: spread over hosts, and otherwise in order. */
+    public SortedSet<NodeId> addVoters(Collection<NodeId> kept, List<NodeId> candidates) {
+        var voters = new TreeSet<>(kept);
+        var rest = new ArrayList<>(candidates);
+        rest.removeAll(voters);
+        while (voters.size() < voterCount() && !rest.isEmpty()) {
+            NodeId next = Collections.min(rest, Comparator.comparingLong(node -> neighbours(node, voters)));
+            rest.remove(next);
+            voters.add(next);
+        }
+        return voters;
+    }
+
+    private List<NodeId> select(Predicate<MembershipState> test) {
+        return places.stream()
+                .filter(place -> test.test(place.membershipState()))
+                .map(place -> place.peer().id())
+                .toList();
+    }
+}

@@ -1,0 +1,145 @@
+package dev.shunt.differential;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.change.ChangeClass;
+import dev.shunt.dataflow.Store;
+import dev.shunt.differential.model.Dice;
+import dev.shunt.differential.model.Write;
+import dev.shunt.planner.Plan;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Chains of random edits to random graphs, each migrated to under writes with fills that move a row or two an epoch.
+ * Some migrations are cancelled, and some meet a failover. For a long run, see {@link Seeds}.
+ */
+class RandomEditsTest {
+    private static final int CHAIN_LENGTH = Integer.getInteger("fuzz.chain", 8);
+    private static final int EPOCHS_UNDER_WRITES = 6;
+
+    private final Statistics statistics = new Statistics();
+
+    @Test
+    void everyReadEqualsTheOldDefinitionOrTheNew() throws Exception {
+        try {
+            Seeds.run(20, this::runChain);
+        } finally {
+            System.out.println(statistics);
+        }
+    }
+
+    private void runChain(Dice dice, Oracle oracle) throws SQLException {
+        Scenario scenario = Scenario.draw(dice, oracle, 5);
+        try (var graph = new LocalGraph(dice, oracle, scenario.schema())) {
+            graph.epoch(scenario.load(), 0);
+            graph.check("before any edit", dice);
+            Optional<Change> back = Optional.empty();
+            for (int link = 1; link <= CHAIN_LENGTH; link++) {
+                Change change =
+                        back.isPresent() && dice.percent(12) ? back.get() : Change.draw(dice, oracle, graph.schema());
+                back = Optional.empty();
+                String history = "Change %d of the chain: %s".formatted(link, change);
+                try {
+                    boolean fullRefresh = dice.percent(3);
+                    graph.retain(link % 4 != 0);
+                    if (link % 3 == 0) {
+                        graph.release();
+                    }
+                    Plan plan = graph.begin(change.after(), fullRefresh);
+                    history += plan.tables();
+                    if (migrate(dice, graph, change, plan)) {
+                        statistics.countSwap(dice, change, plan, fullRefresh);
+                        back = change.reverted();
+                    }
+                } catch (Mismatch mismatch) {
+                    throw mismatch.after(history);
+                } catch (RuntimeException | AssertionError e) {
+                    throw new AssertionError(String.join("\n", change.before().statements()) + "\n" + history, e);
+                }
+            }
+            // Equal counts would mean that a chain leaves nothing behind.
+            statistics.count("stores after the chains", graph.stores());
+            statistics.count("stores if built anew", graph.storesIfBuiltAnew());
+        }
+    }
+
+    /** Returns false if the migration was cancelled. */
+    private boolean migrate(Dice dice, LocalGraph graph, Change change, Plan plan) throws SQLException {
+        boolean fills = hasFill(plan);
+        if (plan.tables().stream().allMatch(table -> table.changeClass() == ChangeClass.METADATA)) {
+            assertThat(fills).as("a plan that is all metadata has a fill").isFalse();
+        }
+        if (fills && !fill(dice, graph)) {
+            statistics.count("migrations cancelled", 1);
+            graph.cancel();
+            exercise(dice, graph, "after the migration was cancelled");
+            return false;
+        }
+        graph.holdAndSwap(plan, change.after());
+        exercise(dice, graph, "after the swap");
+        assertThat(graph.falseAlarms(1)).isEmpty();
+        assertThat(graph.falseAlarms(0.5)).isEmpty();
+        Plan again = graph.planAfresh(change.after());
+        assertThat(again.tables()).as("the plan for the graph that is live").isEmpty();
+        assertThat(hasFill(again))
+                .as("the plan for the graph that is live has a fill")
+                .isFalse();
+        return true;
+    }
+
+    /** Returns false if the migration is to be cancelled. */
+    private boolean fill(Dice dice, LocalGraph graph) throws SQLException {
+        int cancelAt = dice.percent(8) ? dice.between(0, 2) : -1;
+        boolean filled = false;
+        for (int epoch = 0; !filled; epoch++) {
+            assertThat(epoch).as("epochs of filling").isLessThan(1000);
+            boolean writing = epoch < EPOCHS_UNDER_WRITES;
+            filled = graph.epoch(
+                    writing ? Write.drawBatch(dice, graph.schema()) : List.of(), writing ? dice.between(0, 2) : 50);
+            if (writing && dice.percent(15)) {
+                graph.checkpoint();
+            }
+            if (writing && dice.percent(5)) {
+                failOver(graph);
+                filled = false;
+            }
+            if (filled || epoch == 1 || dice.percent(20)) {
+                graph.check("during the transition", dice);
+            }
+            if (epoch == cancelAt) {
+                return false;
+            }
+        }
+        // The coordinator swaps only once a checkpoint holds the fills' output, and writes go on meanwhile.
+        graph.checkpoint();
+        graph.epoch(Write.drawBatch(dice, graph.schema()), 0);
+        return true;
+    }
+
+    private void exercise(Dice dice, LocalGraph graph, String moment) throws SQLException {
+        graph.epoch(dice.percent(50) ? List.of() : Write.drawBatch(dice, graph.schema()), 0);
+        if (dice.percent(10)) {
+            failOver(graph);
+        }
+        graph.check(moment, dice);
+        graph.epoch(dice.percent(10) ? Write.deleteAll(graph.schema()) : Write.drawDeletes(dice, graph.schema()), 0);
+        graph.check(moment + " and some deletes", dice);
+        graph.epoch(Write.drawLoad(dice, graph.schema()), 0);
+        graph.check(moment + ", some deletes and some inserts", dice);
+    }
+
+    private void failOver(LocalGraph graph) {
+        statistics.count("failovers", 1);
+        graph.failOver();
+    }
+
+    private static boolean hasFill(Plan plan) {
+        return plan.transition().stores().stream()
+                .anyMatch(store -> store instanceof Store.Derived derived
+                        && derived.inputs().stream()
+                                .anyMatch(input -> input.fill().isPresent()));
+    }
+}

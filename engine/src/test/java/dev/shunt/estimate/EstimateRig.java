@@ -1,0 +1,125 @@
+package dev.shunt.estimate;
+
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.Budget;
+import dev.shunt.change.Estimate;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.EpochOutcome;
+import dev.shunt.estimate.sample.Depth;
+import dev.shunt.estimate.sample.EntryRun;
+import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.Plan;
+import dev.shunt.planner.Planner;
+import dev.shunt.storage.StateSnapshot;
+import dev.shunt.testing.EngineRig;
+import dev.shunt.testing.Shapes;
+import dev.shunt.topology.ClusterShape;
+import dev.shunt.topology.ShardId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+
+/** A planner and an engine in memory, to hold forecasts against what migrations then do. */
+public final class EstimateRig implements AutoCloseable {
+    public static final int SHARDS = 4;
+    private static final PlanOptions OPTIONS = new PlanOptions(false, false, false, Optional.empty());
+
+    private final Planner planner = new Planner();
+    private final EngineRig engine = EngineRig.inMemory(1, SHARDS, 1);
+    private GraphVersion live = GraphVersion.EMPTY;
+    private boolean glancing;
+    private int freeNumber = 1;
+
+    public EstimateRig(String definitions) {
+        migrate(plan(definitions));
+    }
+
+    public void glanceOnly() {
+        glancing = true;
+    }
+
+    public EngineRig engine() {
+        return engine;
+    }
+
+    public GraphVersion live() {
+        return live;
+    }
+
+    public RowChange upsert(String table, Object... values) {
+        return EngineRig.upsert(live.catalog().tables().get(table), values);
+    }
+
+    public void load(String table, int rows, LongFunction<Object[]> row) {
+        engine.write(
+                live.dataflow(),
+                LongStream.range(0, rows)
+                        .mapToObj(id -> upsert(table, row.apply(id)))
+                        .toList());
+    }
+
+    public Plan plan(String definitions) {
+        return planner.plan(live, List.of(new SourceFile("graph.sql", definitions)), OPTIONS, freeNumber);
+    }
+
+    public Forecast forecast(Plan plan, Observations.Traffic traffic, Budget budget) {
+        return model(plan, traffic, budget).forecast();
+    }
+
+    CostModel model(Plan plan, Observations.Traffic traffic, Budget budget) {
+        var scope = new Scope(live.dataflow(), plan.transition());
+        Depth depth = glancing ? scope.glance(SHARDS) : scope.closeLook(SHARDS);
+        return new CostModel(plan, scope, observe(engine, scope, depth, 1, traffic), Speed.FIRST_GUESS, budget);
+    }
+
+    /** Estimates a plan as if every stored row stood for many, so that a few rows take the paths of a sample. */
+    public static Estimate enlarged(EngineRig engine, Dataflow live, Plan plan, int times) {
+        var scope = new Scope(live, plan.transition());
+        Observations observed =
+                observe(engine, scope, scope.closeLook(engine.states().size()), times, Observations.Traffic.NONE);
+        return new CostModel(plan, scope, observed, Speed.FIRST_GUESS, Budget.UNLIMITED)
+                .forecast()
+                .estimate();
+    }
+
+    private static Observations observe(
+            EngineRig engine, Scope scope, Depth depth, int times, Observations.Traffic traffic) {
+        int shards = engine.states().size();
+        var samples = new HashMap<StoreId, List<EntryRun>>();
+        for (int shard = 0; shard < shards; shard++) {
+            try (StateSnapshot state = engine.states().get(shard).seal()) {
+                for (StoreId store : scope.sampled()) {
+                    List<EntryRun> runs = samples.computeIfAbsent(store, _ -> new ArrayList<>());
+                    depth.sample(state, new ShardId(shard), scope.store(store))
+                            .forEach(run -> runs.add(run.scaled(times)));
+                }
+            }
+        }
+        return new Observations(
+                samples, traffic, new ClusterShape(Shapes.onHosts("abc").peers(), shards), Long.MAX_VALUE);
+    }
+
+    public Forecast forecast(Plan plan) {
+        return forecast(plan, Observations.Traffic.NONE, Budget.UNLIMITED);
+    }
+
+    /** Fills and swaps, and gives the sum of the epochs. */
+    public EpochOutcome migrate(Plan plan) {
+        EpochOutcome outcome = engine.fill(plan.transition(), 100_000);
+        live = plan.next();
+        freeNumber = plan.nextFreeNumber();
+        engine.write(live.dataflow(), List.of());
+        return outcome;
+    }
+
+    @Override
+    public void close() {
+        engine.close();
+    }
+}

@@ -1,0 +1,145 @@
+package dev.shunt.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.algebra.TableDefinition;
+import dev.shunt.algebra.TableDefinition.ColumnDefinition;
+import dev.shunt.algebra.ViewDefinition;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.codec.Codec;
+import dev.shunt.database.Snapshot;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.engine.EpochOutcome;
+import dev.shunt.query.QueryRunner;
+import dev.shunt.sql.BoundStatement;
+import dev.shunt.sql.GraphReader;
+import dev.shunt.sql.StatementBinder;
+import dev.shunt.testing.EngineRig;
+import dev.shunt.testing.MemorySnapshot;
+import dev.shunt.testing.Postgres;
+import dev.shunt.value.ValueText;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/** The planner and the engine, with a PostgreSQL database that is given the same rows. */
+final class PlannerRig implements AutoCloseable {
+    static final PlanOptions USUAL = new PlanOptions(false, false, true, Optional.empty());
+    static final PlanOptions RETAINING = new PlanOptions(false, false, true, Optional.empty(), 60_000);
+    static final PlanOptions FULL_REFRESH = new PlanOptions(true, false, true, Optional.empty());
+
+    /** A statement that changes one table. */
+    record Write(String table, String sql) {}
+
+    private final Planner planner = new Planner();
+    private final GraphReader reader = new GraphReader();
+    private final EngineRig engine = EngineRig.inMemory(2, 3, 1);
+    private final Connection postgres;
+    private GraphVersion live = GraphVersion.EMPTY;
+    private Dataflow running = Dataflow.EMPTY;
+    private int freeNumber = 1;
+
+    /** The database must have the graph's tables. It may be changed. */
+    PlannerRig(Connection postgres, List<SourceFile> graph) throws SQLException {
+        this.postgres = postgres;
+        Plan first = begin(graph, USUAL);
+        fill();
+        swap(first);
+        epoch(
+                live.catalog().tables().keySet().stream()
+                        .map(table -> new Write(table, "SELECT * FROM " + table))
+                        .toList(),
+                0);
+    }
+
+    GraphVersion live() {
+        return live;
+    }
+
+    Plan begin(List<SourceFile> desired, PlanOptions options) {
+        Plan plan = planner.plan(Codec.decode(Codec.encode(live), GraphVersion.class), desired, options, freeNumber);
+        freeNumber = plan.nextFreeNumber();
+        running = plan.transition();
+        return plan;
+    }
+
+    EpochOutcome fill() {
+        return engine.fill(running, 10_000);
+    }
+
+    void swap(Plan plan) {
+        live = plan.next();
+        running = live.dataflow();
+    }
+
+    void release() {
+        live = live.released();
+        running = live.dataflow();
+    }
+
+    void cancel() {
+        running = live.dataflow();
+    }
+
+    EpochOutcome epoch(List<Write> writes, long fillRowsPerShard) throws SQLException {
+        var changes = new ArrayList<RowChange>();
+        for (Write write : writes) {
+            Catalog.Writable table = live.catalog().tables().get(write.table);
+            String returning = write.sql.startsWith("SELECT") ? "" : " RETURNING *";
+            for (List<String> row : Postgres.query(postgres, write.sql + returning)) {
+                RowChange upsert = EngineRig.upsert(table, parse(row, table.definition()));
+                changes.add(write.sql.startsWith("DELETE") ? RowChange.delete(upsert.table(), upsert.key()) : upsert);
+            }
+        }
+        return engine.epoch(running, changes, fillRowsPerShard);
+    }
+
+    List<List<String>> read(String view) {
+        try (Snapshot snapshot = engine.snapshot(live.catalog())) {
+            var query = (BoundStatement.Query) StatementBinder.bind("SELECT * FROM " + view, live.catalog(), List.of());
+            return MemorySnapshot.text(new QueryRunner().run(query.rows(), List.of(), snapshot));
+        }
+    }
+
+    /** Requires every live view to equal PostgreSQL's. */
+    void verify(String moment) throws SQLException {
+        List<ViewDefinition> views = reader.read(live.sources()).views();
+        Postgres.execute(postgres, "BEGIN");
+        try {
+            for (ViewDefinition view : views) {
+                Postgres.execute(postgres, view.sql());
+                assertThat(sorted(read(view.name())))
+                        .as("%s %s", view.name(), moment)
+                        .isEqualTo(sorted(Postgres.query(postgres, "SELECT * FROM " + view.name())));
+            }
+        } finally {
+            Postgres.execute(postgres, "ROLLBACK");
+        }
+    }
+
+    @Override
+    public void close() {
+        engine.close();
+    }
+
+    private static List<String> sorted(List<List<String>> rows) {
+        return rows.stream().map(Object::toString).sorted().toList();
+    }
+
+    private static Object[] parse(List<String> row, TableDefinition table) {
+        var values = new Object[row.size()];
+        List<ColumnDefinition> columns = table.columns();
+        Arrays.setAll(
+                values,
+                i -> row.get(i) == null
+                        ? null
+                        : ValueText.parse(row.get(i), columns.get(i).type()));
+        return values;
+    }
+}

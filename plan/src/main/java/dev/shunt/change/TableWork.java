@@ -1,0 +1,3 @@
+package dev.shunt.change;
+
+public record TableWork(String name, long rowsRead, long rowsWritten) {}

@@ -1,0 +1,100 @@
+package dev.shunt.impact;
+
+import dev.shunt.algebra.Field;
+import dev.shunt.algebra.Graph;
+import dev.shunt.algebra.TableDefinition;
+import dev.shunt.algebra.ViewDefinition;
+import dev.shunt.change.Lineage;
+import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.explain.ViewDigest;
+import dev.shunt.planner.form.Identity;
+import dev.shunt.planner.normalize.GraphNormalizer;
+import dev.shunt.planner.normalize.NormalView;
+import dev.shunt.planner.normalize.SharedGroups;
+import dev.shunt.sql.GraphReader;
+import dev.shunt.sql.WrittenDefinition;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** One version's tables and views: how each is written, where its columns come from, and what they mean. */
+public final class Outline {
+    /** Equal identities, in any two versions of one cluster's graph, mean equal contents. */
+    record Entry(Lineage.Relation lineage, Identity rows, Map<String, Identity> columns) {}
+
+    private final long version;
+    private final Map<String, Entry> entries = new LinkedHashMap<>();
+    private final Map<String, List<Field>> fields = new HashMap<>();
+    private final Map<String, WrittenDefinition> written = new HashMap<>();
+
+    public Outline(GraphVersion version) {
+        this.version = version.number();
+        WrittenDefinition.allIn(version.sources()).forEach(each -> written.put(each.name(), each));
+        Graph graph = new GraphReader().read(version.sources());
+        graph.tables().forEach(this::add);
+        new GraphNormalizer()
+                .normalize(version.catalog().tables(), graph.views(), new SharedGroups(_ -> false))
+                .forEach(this::add);
+    }
+
+    public Lineage lineage() {
+        return new Lineage(
+                version, entries.values().stream().map(Entry::lineage).toList());
+    }
+
+    /** Each comes after its inputs. */
+    List<String> names() {
+        return List.copyOf(entries.keySet());
+    }
+
+    Optional<Entry> entry(String name) {
+        return Optional.ofNullable(entries.get(name));
+    }
+
+    private void add(TableDefinition table) {
+        fields.put(table.name(), table.fields());
+        var identities = new LinkedHashMap<String, Identity>();
+        table.fields()
+                .forEach(field ->
+                        identities.put(field.name(), Identity.of(field.type().sqlName())));
+        List<Lineage.Column> columns = table.fields().stream()
+                .map(field -> new Lineage.Column(field.name(), field.type().sqlName(), List.of()))
+                .toList();
+        entries.put(
+                table.name(),
+                new Entry(relation(table.name(), List.of(), columns, List.of()), Identity.of("table"), identities));
+    }
+
+    private void add(NormalView view) {
+        ViewDefinition definition = view.definition();
+        List<Field> own = definition.fields();
+        Trace trace = Trace.of(definition.query(), fields);
+        fields.put(view.name(), own);
+        var identities = new LinkedHashMap<String, Identity>();
+        for (int column = 0; column < own.size(); column++) {
+            identities.put(
+                    own.get(column).name(), view.block().columns().get(column).id());
+        }
+        List<Lineage.Column> columns = IntStream.range(0, own.size())
+                .mapToObj(column -> new Lineage.Column(
+                        own.get(column).name(),
+                        own.get(column).type().sqlName(),
+                        List.copyOf(trace.columns().get(column))))
+                .toList();
+        entries.put(
+                view.name(),
+                new Entry(
+                        relation(view.name(), view.inputs(), columns, List.copyOf(trace.rows())),
+                        ViewDigest.rowsOf(view),
+                        identities));
+    }
+
+    private Lineage.Relation relation(
+            String name, List<String> inputs, List<Lineage.Column> columns, List<Lineage.Origin> rowsFrom) {
+        WrittenDefinition text = written.get(name);
+        return new Lineage.Relation(name, text.isView(), text.path(), text.sql(), inputs, columns, rowsFrom);
+    }
+}

@@ -1,0 +1,37 @@
+package dev.shunt.planner;
+
+import dev.shunt.algebra.Graph;
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.planner.normalize.GraphNormalizer;
+import dev.shunt.sql.GraphReader;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Plans changes to the graph. A plan depends only on the arguments. Safe from any thread. */
+public final class Planner {
+    private final GraphReader reader = new GraphReader();
+    private final GraphNormalizer normalizer = new GraphNormalizer();
+
+    /**
+     * Plans the way from the live version to the desired sources.
+     *
+     * @throws dev.shunt.value.SqlException if the sources are not a valid graph
+     * @throws Refusal if the change would lose data or cannot be made safely
+     */
+    public Plan plan(GraphVersion live, List<SourceFile> desired, PlanOptions options, int firstFreeNumber) {
+        if (!desired.equals(live.sources())) {
+            Graph graph = reader.read(desired);
+            Function<Set<String>, Plan> planning =
+                    stopping -> new Planning(live, graph, normalizer, options, stopping, firstFreeNumber).plan(desired);
+            Plan plan = planning.apply(Set.of());
+            if (!plan.tables().isEmpty()) {
+                return RebuildPlanning.instead(plan, live, options::letsGoStale, planning)
+                        .orElse(plan);
+            }
+        }
+        return new Plan(List.of(), live.dataflow(), live, firstFreeNumber, Map.of());
+    }
+}

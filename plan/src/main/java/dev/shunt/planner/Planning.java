@@ -1,0 +1,173 @@
+package dev.shunt.planner;
+
+import dev.shunt.algebra.Field;
+import dev.shunt.algebra.Graph;
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.planner.explain.ViewDigest;
+import dev.shunt.planner.form.Identity;
+import dev.shunt.planner.layout.Blueprint;
+import dev.shunt.planner.normalize.GraphNormalizer;
+import dev.shunt.planner.normalize.NormalView;
+import dev.shunt.planner.normalize.SharedGroups;
+import dev.shunt.planner.reuse.Label;
+import dev.shunt.planner.reuse.LiveState;
+import dev.shunt.planner.reuse.Placer;
+import dev.shunt.planner.reuse.Transition;
+import dev.shunt.planner.tables.BaseTables;
+import dev.shunt.planner.wiring.Edge;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** One run through the planner's stages. */
+final class Planning {
+    /** How a table or view is read. */
+    private record Reading(List<Field> fields, List<Edge> edges, List<StoreId> checks) {}
+
+    private final GraphVersion live;
+    private final BaseTables base;
+    private final List<NormalView> views;
+    private final Set<String> refreshed;
+    private final Set<String> stopping;
+    private final long retainMillis;
+    private int nextNumber;
+
+    /** The {@code stopping} views are to be frozen, so their old state is neither patched nor retained. */
+    Planning(
+            GraphVersion live,
+            Graph graph,
+            GraphNormalizer normalizer,
+            PlanOptions options,
+            Set<String> stopping,
+            int firstFreeNumber) {
+        this.stopping = stopping;
+        this.live = live;
+        this.nextNumber = firstFreeNumber;
+        this.base = new BaseTables(live.catalog().tables(), graph, options.allowDataLoss(), this::takeNumber);
+        this.views = normalize(graph, normalizer);
+        this.refreshed = options.fullRefresh() ? editedAndBelow() : Set.of();
+        // A rebuild stops the old stores, and a table that lost something cannot be gone back to.
+        this.retainMillis =
+                !stopping.isEmpty() || !base.keepsAllOf(live.catalog().tables()) ? 0 : options.retainMillis();
+    }
+
+    Plan plan(List<SourceFile> sources) {
+        var state = new LiveState(live.catalog(), live.dataflow(), live.labels());
+        var blueprint = new Blueprint(state, withOtherRows(views));
+        Map<String, Reading> readings = design(blueprint);
+
+        List<Store.Table> tables =
+                base.tables().values().stream().map(Catalog.Writable::store).toList();
+        var placer = new Placer(state, tables, blueprint.designs(), refreshed, stopping, this::takeNumber);
+        readings.replaceAll((_, reading) -> new Reading(
+                reading.fields,
+                placer.bind(reading.edges),
+                reading.checks.stream().map(placer::bind).toList()));
+        Transition transition = placer.transition(
+                readings.values().stream()
+                        .flatMap(reading -> reading.edges.stream())
+                        .toList(),
+                readings.values().stream()
+                        .flatMap(reading -> reading.checks.stream())
+                        .distinct()
+                        .toList(),
+                retainMillis > 0);
+
+        GraphVersion next = version(sources, readings, transition);
+        var report = new StepsByView(live, next, transition, refreshed);
+        var changes = new ArrayList<>(base.changes());
+        changes.addAll(report.viewChanges());
+        return new Plan(List.copyOf(changes), transition.during(), next, nextNumber, report.work());
+    }
+
+    private int takeNumber() {
+        return nextNumber++;
+    }
+
+    private List<NormalView> normalize(Graph graph, GraphNormalizer normalizer) {
+        Set<Identity> stored = live.labels().stream().map(Label::id).collect(Collectors.toCollection(HashSet::new));
+        var sharing = new SharedGroups(stored::contains);
+        List<NormalView> normal = normalizer.normalize(base.tables(), graph.views(), sharing);
+        Set<String> changed = withOtherRows(normal);
+        return stored.removeAll(sharing.onlyNarrowed(
+                        view -> changed.contains(view) || !live.views().containsKey(view)))
+                ? normalizer.normalize(base.tables(), graph.views(), new SharedGroups(stored::contains))
+                : normal;
+    }
+
+    private Set<String> editedAndBelow() {
+        var names = new HashSet<String>();
+        for (NormalView view : views) {
+            ViewDigest before = live.views().get(view.name());
+            if (before == null
+                    || !before.isOf(view.definition())
+                    || view.inputs().stream().anyMatch(names::contains)) {
+                names.add(view.name());
+            }
+        }
+        return names;
+    }
+
+    private Set<String> withOtherRows(List<NormalView> normal) {
+        var names = new HashSet<String>();
+        for (NormalView view : normal) {
+            ViewDigest before = live.views().get(view.name());
+            if (before != null && !before.rows().equals(ViewDigest.rowsOf(view))) {
+                names.add(view.name());
+            }
+        }
+        return names;
+    }
+
+    /** Refreshed views come last, so that state which they share with other views is not taken for theirs. */
+    private Map<String, Reading> design(Blueprint blueprint) {
+        var readings = new LinkedHashMap<String, Reading>();
+        base.tables()
+                .forEach((name, table) -> readings.put(
+                        name,
+                        new Reading(
+                                table.definition().fields(),
+                                blueprint.read(name, GraphNormalizer.blockOf(table)),
+                                List.of())));
+        for (NormalView view : views.stream()
+                .sorted(Comparator.comparing(each -> refreshed.contains(each.name())))
+                .toList()) {
+            List<Edge> edges = blueprint.read(view.name(), view.block());
+            var checks = new LinkedHashSet<StoreId>();
+            view.inputs().forEach(input -> checks.addAll(readings.get(input).checks));
+            view.hazards().forEach(hazard -> checks.add(blueprint.watch(view.name(), hazard)));
+            readings.put(view.name(), new Reading(view.definition().fields(), edges, List.copyOf(checks)));
+        }
+        return readings;
+    }
+
+    private GraphVersion version(List<SourceFile> sources, Map<String, Reading> readings, Transition transition) {
+        var relations = new LinkedHashMap<String, Catalog.Readable>();
+        readings.forEach((name, reading) -> relations.put(
+                name,
+                new Catalog.Readable(
+                        reading.fields,
+                        reading.edges.stream().map(transition::flow).toList(),
+                        reading.checks)));
+        var digests = new LinkedHashMap<String, ViewDigest>();
+        views.forEach(view -> digests.put(view.name(), ViewDigest.of(view)));
+        return new GraphVersion(
+                live.number() + 1,
+                List.copyOf(sources),
+                new Catalog(base.tables(), relations),
+                transition.after(),
+                transition.labels(),
+                digests,
+                transition.retainsAny() ? retainMillis : 0);
+    }
+}

@@ -1,0 +1,101 @@
+package dev.shunt.planner.form;
+
+import dev.shunt.planner.form.Attribute.Measure;
+import dev.shunt.value.Type;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+
+/** One use of an atom within some rows. {@code occurrence} tells the sides of a self-join apart. */
+public record Instance(Atom atom, int occurrence, Identity id) implements Identity.Bearer {
+    public static final Instance SELF = of(new Atom.Self());
+
+    public static Instance of(Atom atom) {
+        return of(atom, 0);
+    }
+
+    public static Instance of(Atom atom, int occurrence) {
+        return new Instance(atom, occurrence, atom.id().and(occurrence));
+    }
+
+    public Term.Leaf leaf(Attribute attribute) {
+        return new Term.Leaf(
+                this, attribute, attribute.type(), neverNull(attribute), scale(attribute), id.and(attribute.id()));
+    }
+
+    public Optional<List<Term.Leaf>> key() {
+        return atom.key().map(key -> key.stream().map(this::leaf).toList());
+    }
+
+    public boolean isAttachment() {
+        return atom instanceof Atom.Attachment;
+    }
+
+    public boolean isLookup() {
+        return atom instanceof Atom.Attachment attachment && attachment.isLookup();
+    }
+
+    /** The leaves of other instances that this one hangs on. */
+    public List<Term.Leaf> anchors() {
+        return atom instanceof Atom.Attachment attachment
+                ? Terms.leaves(attachment.condition()).stream()
+                        .filter(leaf -> !leaf.instance().equals(SELF))
+                        .toList()
+                : List.of();
+    }
+
+    /** What it shares with the instances from which it is told apart by number. Empty if it needs no number. */
+    Optional<Identity> family() {
+        if (atom instanceof Atom.Attachment attachment) {
+            return attachment.multiplies() ? Optional.of(attachment.right().id()) : Optional.empty();
+        }
+        return Optional.of(atom.id());
+    }
+
+    private boolean neverNull(Attribute attribute) {
+        return switch (attribute) {
+            case Attribute.Slot slot -> slot.notNull();
+            case Attribute.Passed passed ->
+                !isAttachment() && !(atom instanceof Atom.Full) && TermLogic.neverNull(passed.term());
+            case Attribute.Choice choice -> choice.terms().stream().allMatch(TermLogic::neverNull);
+            case Attribute.Rank _ -> true;
+            case Measure measure ->
+                measure.kind() == Measure.Kind.COUNT
+                        || measure.kind() == Measure.Kind.TOTAL
+                        || (atom instanceof Atom.Group group
+                                && !group.global()
+                                && TermLogic.neverNull(measure.argument()));
+        };
+    }
+
+    private static OptionalInt scale(Attribute attribute) {
+        if (attribute.type().kind() != Type.Kind.NUMERIC) {
+            return attribute.type().kind().integral() ? OptionalInt.of(0) : OptionalInt.empty();
+        }
+        return switch (attribute) {
+            case Attribute.Slot slot ->
+                slot.type().precision() == Type.UNCONSTRAINED
+                        ? OptionalInt.empty()
+                        : OptionalInt.of(Math.max(0, slot.type().scale()));
+            case Attribute.Passed passed -> TermLogic.scale(passed.term());
+            case Attribute.Choice choice -> {
+                List<OptionalInt> scales =
+                        choice.terms().stream().map(TermLogic::scale).distinct().toList();
+                yield scales.size() == 1 ? scales.getFirst() : OptionalInt.empty();
+            }
+            case Attribute.Rank _ -> OptionalInt.of(0);
+            case Measure measure ->
+                measure.kind() == Measure.Kind.TOTAL ? OptionalInt.empty() : TermLogic.scale(measure.argument());
+        };
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Instance instance && id.equals(instance.id);
+    }
+
+    @Override
+    public int hashCode() {
+        return id.hashCode();
+    }
+}

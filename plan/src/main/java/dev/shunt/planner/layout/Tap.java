@@ -1,0 +1,32 @@
+package dev.shunt.planner.layout;
+
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
+import dev.shunt.planner.form.Term;
+import dev.shunt.planner.form.Terms;
+import dev.shunt.planner.wiring.Edge;
+import dev.shunt.planner.wiring.Input;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** A way to read some rows, with the columns left open. Reading a leaf makes the stores above hold it. */
+record Tap(Input input, Expression filter, Expression copies, Function<Term.Leaf, Expression> leaves) {
+    Tap(Input input, Function<Term.Leaf, Expression> leaves) {
+        this(input, Expression.TRUE, Expression.ONE, leaves);
+    }
+
+    Expression read(Term term) {
+        return Terms.toExpression(term, leaves);
+    }
+
+    Tap where(List<Term> conjuncts) {
+        var all = new ArrayList<>(List.of(filter));
+        conjuncts.forEach(conjunct -> all.add(read(conjunct)));
+        return new Tap(input, Expressions.and(all), copies, leaves);
+    }
+
+    Edge edge(List<Term> columns) {
+        return new Edge(input, filter, columns.stream().map(this::read).toList(), copies);
+    }
+}

@@ -1,0 +1,149 @@
+package dev.shunt.planner.normalize;
+
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
+import dev.shunt.expression.Function;
+import dev.shunt.expression.logic.Facts;
+import dev.shunt.planner.form.Atom;
+import dev.shunt.planner.form.Attribute;
+import dev.shunt.planner.form.Attribute.Measure;
+import dev.shunt.planner.form.Term;
+import dev.shunt.planner.form.TermLogic;
+import dev.shunt.planner.form.Terms;
+import dev.shunt.value.Type;
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+
+/**
+ * Decides which expressions need watching. It knows more than {@link Facts} does: a group has at least one row, a count
+ * is under 10^13, and a sum of INTs is under 10^18, which takes 465 million of the largest to reach.
+ */
+final class Risks {
+    private static final int COUNT_DIGITS = 13;
+    private static final int INT_SUM_DIGITS = 18;
+
+    private final Map<Term, Integer> numbers = new HashMap<>();
+
+    private Risks() {}
+
+    /** What the views above compute is not counted, since they are watched themselves. */
+    static boolean canFail(Expression expression, Draft input) {
+        if (usesRisky(expression, input.risky())) {
+            return true;
+        }
+        if (!Facts.canFail(expression)) {
+            return false;
+        }
+        var risks = new Risks();
+        return Facts.canFail(Expressions.substitute(
+                expression, input.columns().stream().map(risks::standIn).toList()));
+    }
+
+    /** As {@link #canFail}, knowing nothing of the columns' values. */
+    static boolean mayFail(Expression expression, List<Boolean> risky) {
+        return usesRisky(expression, risky) || Facts.canFail(expression);
+    }
+
+    private static boolean usesRisky(Expression expression, List<Boolean> risky) {
+        return Expressions.columns(expression).stream().anyMatch(risky::get);
+    }
+
+    /**
+     * A term that fails for the same rows, without what cannot. So {@code ROUND(a / b, 2)} and {@code 100 * c / b} share a
+     * check.
+     */
+    static Term culprit(Term term) {
+        // Other functions may leave an argument unevaluated.
+        if (!(term instanceof Term.Call call)
+                || !call.function().propagatesNull()
+                || call.arguments().stream().anyMatch(Terms::isNull)) {
+            return term;
+        }
+        var risks = new Risks();
+        List<Term> failing = call.arguments().stream()
+                .filter(argument -> Facts.canFail(Terms.toExpression(argument, risks::bounded)))
+                .toList();
+        var ownStep = new Expression.Call(
+                call.function(), call.arguments().stream().map(risks::standIn).toList(), call.type());
+        if (failing.size() == 1 && !Facts.canFail(ownStep)) {
+            return culprit(failing.getFirst());
+        }
+        // A NUMERIC quotient cannot overflow, but NULL may be divided by zero.
+        boolean onlyDivisorMatters = failing.isEmpty()
+                && call.function() == Function.DIVIDE
+                && call.type().kind() == Type.Kind.NUMERIC
+                && TermLogic.neverNull(call.argument(0));
+        return onlyDivisorMatters
+                ? Terms.call(
+                        Function.DIVIDE, call.type(), Terms.literal(BigDecimal.ONE, Type.NUMERIC), call.argument(1))
+                : term;
+    }
+
+    /** Whether the term is either NULL or at least 1. */
+    static boolean isPositive(Term term) {
+        if (term instanceof Term.Call call) {
+            return call.function() == Function.CAST && call.type().equals(Type.NUMERIC) && isPositive(call.argument(0));
+        }
+        return term instanceof Term.Leaf leaf
+                && switch (leaf.attribute()) {
+                    case Attribute.Slot _, Attribute.Choice _ -> false;
+                    case Attribute.Rank _ -> true;
+                    case Attribute.Passed passed -> isPositive(passed.term());
+                    case Measure measure ->
+                        measure.kind() == Measure.Kind.COUNT
+                                ? measure.argument().equals(Terms.TRUE)
+                                        && leaf.instance().atom() instanceof Atom.Group group
+                                        && !group.global()
+                                : measure.kind() != Measure.Kind.TOTAL && isPositive(measure.argument());
+                };
+    }
+
+    private static OptionalInt digits(Term term) {
+        if (!(term instanceof Term.Leaf leaf)) {
+            return OptionalInt.empty();
+        }
+        return switch (leaf.attribute()) {
+            case Attribute.Slot _, Attribute.Choice _ -> OptionalInt.empty();
+            case Attribute.Rank _ -> OptionalInt.of(COUNT_DIGITS);
+            case Attribute.Passed passed -> digits(passed.term());
+            case Measure measure ->
+                switch (measure.kind()) {
+                    case COUNT -> OptionalInt.of(COUNT_DIGITS);
+                    case SUM ->
+                        measure.type().equals(Type.BIGINT) ? OptionalInt.of(INT_SUM_DIGITS) : OptionalInt.empty();
+                    case TOTAL -> OptionalInt.empty();
+                    case MIN, MAX -> digits(measure.argument());
+                };
+        };
+    }
+
+    /** An expression that cannot fail, and that takes at least the values that the term does. */
+    private Expression standIn(Term term) {
+        Expression whole = Terms.toExpression(term, this::bounded);
+        return Facts.canFail(whole) ? column(term, term.type()) : whole;
+    }
+
+    private Expression bounded(Term.Leaf leaf) {
+        Expression value = column(leaf, leaf.type());
+        OptionalInt digits = digits(leaf);
+        if (digits.isPresent()) {
+            Expression small = column(leaf, new Type(Type.Kind.NUMERIC, digits.getAsInt(), 0));
+            value = new Expression.Call(Function.CAST, List.of(small), leaf.type());
+        }
+        if (isPositive(leaf)) {
+            Expression one = leaf.type().kind().integral()
+                    ? Expression.ONE
+                    : new Expression.Constant(BigDecimal.ONE, Type.NUMERIC);
+            value = new Expression.Call(Function.GREATEST, List.of(value, one), leaf.type());
+        }
+        return value;
+    }
+
+    private Expression column(Term term, Type type) {
+        numbers.putIfAbsent(term, numbers.size());
+        return new Expression.Column(numbers.get(term), type);
+    }
+}

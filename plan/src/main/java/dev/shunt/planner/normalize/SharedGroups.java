@@ -1,0 +1,150 @@
+package dev.shunt.planner.normalize;
+
+import dev.shunt.planner.form.Atom;
+import dev.shunt.planner.form.Canonical;
+import dev.shunt.planner.form.Derivation;
+import dev.shunt.planner.form.Identity;
+import dev.shunt.planner.form.Rows;
+import dev.shunt.planner.form.Substitution;
+import dev.shunt.planner.form.Term;
+import dev.shunt.planner.form.TermLogic;
+import dev.shunt.planner.form.Terms;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Where a GROUP BY has several normal forms, takes one whose groups are stored. So the parts of a view that is split by a
+ * test on its keys read the groups of the whole.
+ *
+ * <p>Safety: such a test passes or fails each group whole, so it may be made before or after grouping. Made after, it
+ * keeps groups that the view does not show, and so that is chosen only where they are stored already.
+ */
+public final class SharedGroups {
+    /** {@code rows} tells the parts of one whole apart. */
+    record Use(String view, Identity rows, boolean isPart) {}
+
+    /** Which groups were asked for, with whether they were stored, and how they were then used. */
+    record Dealings(Map<Identity, Boolean> answers, Map<Identity, List<Use>> uses) {}
+
+    private final Predicate<Identity> isStored;
+    private final Map<Identity, Boolean> answers = new HashMap<>();
+    private final Map<Identity, List<Use>> uses = new HashMap<>();
+
+    public SharedGroups(Predicate<Identity> isStored) {
+        this.isStored = isStored;
+    }
+
+    /**
+     * The groups that were narrowed rather than split: all of their readers test them alike, and one is new to it. They
+     * had better lose the rest than keep it for good.
+     */
+    public Set<Identity> onlyNarrowed(Predicate<String> hasOtherRows) {
+        return uses.entrySet().stream()
+                .filter(whole ->
+                        whole.getValue().stream().map(Use::rows).distinct().count() == 1)
+                .filter(whole -> whole.getValue().stream().anyMatch(use -> use.isPart && hasOtherRows.test(use.view)))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+
+    /** Starts empty, so that its {@link #dealings} are one view's alone. */
+    SharedGroups forOneView() {
+        return new SharedGroups(isStored);
+    }
+
+    Dealings dealings() {
+        return new Dealings(answers, uses);
+    }
+
+    boolean agreesWith(Dealings earlier) {
+        return earlier.answers.entrySet().stream()
+                .allMatch(answer -> isStored.test(answer.getKey()) == answer.getValue());
+    }
+
+    void add(Dealings view) {
+        view.uses.forEach((group, more) ->
+                uses.computeIfAbsent(group, _ -> new ArrayList<>()).addAll(more));
+    }
+
+    NormalRelation aggregate(String view, Rows rows, List<Term> keys, List<Aggregation.Call> calls) {
+        NormalRelation written = Aggregation.of(rows, keys, calls);
+        if (readsStoredGroups(written)) {
+            return noted(view, written, false);
+        }
+        for (List<Term> test : testsOnKeys(rows, keys)) {
+            if (readsStoredGroups(Aggregation.filteredAfter(rows, keys, List.of(), test))) {
+                return noted(view, Aggregation.filteredAfter(rows, keys, calls, test), true);
+            }
+        }
+        return noted(
+                view,
+                mirrored(rows, keys, calls).filter(this::readsStoredGroups).orElse(written),
+                false);
+    }
+
+    /** The same, with the sides of a self-join exchanged. The normal form tells them apart unless they are used alike. */
+    private static Optional<NormalRelation> mirrored(Rows rows, List<Term> keys, List<Aggregation.Call> calls) {
+        if (rows.instances().stream().allMatch(instance -> instance.occurrence() == 0)) {
+            return Optional.empty();
+        }
+        Substitution mirror = Substitution.mirroring(rows.instances());
+        var canonical =
+                new Canonical(rows.instances().stream().map(mirror::apply).toList(), mirror.apply(rows.conjuncts()));
+        return Optional.of(Aggregation.of(
+                canonical.rows(),
+                canonical.restate(mirror.apply(keys)),
+                calls.stream()
+                        .map(call -> new Aggregation.Call(
+                                call.kind(),
+                                canonical.restate(mirror.apply(call.argument())),
+                                call.distinct(),
+                                call.type()))
+                        .toList()));
+    }
+
+    private NormalRelation noted(String view, NormalRelation block, boolean isPart) {
+        groupOf(block)
+                .ifPresent(group -> uses.computeIfAbsent(group, _ -> new ArrayList<>())
+                        .add(new Use(view, block.rows().id(), isPart)));
+        return block;
+    }
+
+    private boolean readsStoredGroups(NormalRelation block) {
+        return groupOf(block)
+                .filter(group -> answers.computeIfAbsent(group, isStored::test))
+                .isPresent();
+    }
+
+    private static Optional<Identity> groupOf(NormalRelation block) {
+        return block.rows().soleAtom().filter(Atom.Group.class::isInstance).map(Atom::id);
+    }
+
+    /** Each condition on the keys alone, and then all of them. */
+    private static List<List<Term>> testsOnKeys(Rows rows, List<Term> keys) {
+        List<Term> all = rows.conditions().stream()
+                .filter(condition -> isOnKeys(condition, keys))
+                .toList();
+        var tests = new ArrayList<List<Term>>();
+        all.forEach(condition -> tests.add(List.of(condition)));
+        if (all.size() > 1) {
+            tests.add(all);
+        }
+        return tests;
+    }
+
+    /** A key such as 1.0 stands for 1.00 too, which a test could tell from it. */
+    private static boolean isOnKeys(Term condition, List<Term> keys) {
+        return !Terms.leaves(condition).isEmpty()
+                && Derivation.derive(
+                                condition,
+                                part -> Optional.of(part).filter(keys::contains).filter(TermLogic::equalMeansSame))
+                        .isPresent();
+    }
+}

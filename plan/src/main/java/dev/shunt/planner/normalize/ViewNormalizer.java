@@ -1,0 +1,213 @@
+package dev.shunt.planner.normalize;
+
+import static dev.shunt.value.Lists.concatenate;
+
+import dev.shunt.algebra.AggregateCall;
+import dev.shunt.algebra.JoinKind;
+import dev.shunt.algebra.Relation;
+import dev.shunt.algebra.SortKey;
+import dev.shunt.algebra.ViewDefinition;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
+import dev.shunt.planner.form.Atom;
+import dev.shunt.planner.form.Rows;
+import dev.shunt.planner.form.Term;
+import dev.shunt.planner.form.TermLogic;
+import dev.shunt.planner.form.Terms;
+import dev.shunt.planner.normalize.NormalView.Hazard;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Walks one view's query from the bottom up. */
+final class ViewNormalizer {
+    private final ViewDefinition view;
+    private final Map<String, NormalRelation> readable;
+    private final SharedGroups sharedGroups;
+    private final List<Hazard> hazards = new ArrayList<>();
+    private final Set<String> inputs = new LinkedHashSet<>();
+    private final AntiJoins antiJoins = new AntiJoins();
+
+    ViewNormalizer(ViewDefinition view, Map<String, NormalRelation> readable, SharedGroups sharedGroups) {
+        this.view = view;
+        this.readable = readable;
+        this.sharedGroups = sharedGroups;
+    }
+
+    NormalView normalize() {
+        NormalRelation block = evaluated(view.query());
+        return new NormalView(view, block, List.copyOf(hazards), List.copyOf(inputs));
+    }
+
+    private Draft draft(Relation relation) {
+        return switch (relation) {
+            case Relation.Scan scan -> {
+                inputs.add(scan.name());
+                antiJoins.noteInput(readable.get(scan.name()).rows());
+                yield Draft.safe(readable.get(scan.name()));
+            }
+            case Relation.Values values -> values(values);
+            case Relation.Filter filter -> filter(draft(filter.input()), filter.condition());
+            case Relation.Project project -> project(draft(project.input()), project.columns());
+            case Relation.Join join ->
+                join.kind() == JoinKind.INNER
+                        ? filter(product(draft(join.left()), draft(join.right())), join.condition())
+                        : outerJoin(join);
+            case Relation.Aggregate aggregate -> aggregate(aggregate);
+            case Relation.Rank rank -> rank(rank);
+            case Relation.SetOperation set ->
+                Draft.safe(SetOperations.of(set, evaluated(set.left()), evaluated(set.right())));
+            case Relation.Sort sort -> sort(sort);
+        };
+    }
+
+    private Draft values(Relation.Values values) {
+        Draft unit = Draft.safe(new NormalRelation(Rows.UNIT, List.of()));
+        List<NormalRelation> rows =
+                values.rows().stream().map(row -> evaluated(project(unit, row))).toList();
+        return Draft.safe(Unions.of(rows, values.types()));
+    }
+
+    private static Draft project(Draft input, List<Expression> columns) {
+        return Draft.of(
+                input.block()
+                        .with(columns.stream()
+                                .map(column -> term(column, input))
+                                .toList()),
+                columns.stream().map(column -> Risks.canFail(column, input)).toList(),
+                input.pending());
+    }
+
+    private Draft filter(Draft input, Expression condition) {
+        antiJoins.noteFilter(condition, input.columns());
+        var safe = new ArrayList<Term>();
+        var pending = new ArrayList<>(input.pending());
+        for (Expression conjunct : Expressions.conjuncts(condition)) {
+            (Risks.canFail(conjunct, input) ? pending : safe).add(Terms.from(conjunct, input.columns()));
+        }
+        NormalRelation carried = Draft.of(input.block(), input.risky(), pending).carried();
+        return new Draft(carried.where(Terms.and(safe)), input.risky());
+    }
+
+    private static Draft product(Draft left, Draft right) {
+        NormalRelation product = Joins.product(left.carried(), right.carried());
+        int split = left.carried().columns().size();
+        var first = new Draft(product.with(product.columns().subList(0, split)), left.risky());
+        var second = new Draft(
+                product.with(product.columns().subList(split, product.columns().size())), right.risky());
+        return Draft.of(
+                product.with(concatenate(first.columns(), second.columns())),
+                concatenate(left.risky(), right.risky()),
+                concatenate(first.pending(), second.pending()));
+    }
+
+    private Draft outerJoin(Relation.Join join) {
+        Draft left = filtered(draft(join.left()));
+        Draft right = filtered(draft(join.right()));
+        List<Boolean> risky = concatenate(left.risky(), right.risky());
+        if (Risks.mayFail(join.condition(), risky)) {
+            // The condition is evaluated for the same pairs as in an inner join.
+            filtered(filter(product(left, right), join.condition()));
+        }
+        NormalRelation joined = join.kind() == JoinKind.FULL
+                ? Joins.full(left, right, join.condition())
+                : Joins.attach(join.kind(), left.block(), right, join.condition());
+        return new Draft(joined, join.kind().keepsRightColumns() ? risky : left.risky());
+    }
+
+    private Draft aggregate(Relation.Aggregate aggregate) {
+        Draft input = inputOf(aggregate);
+        List<Term> keys =
+                aggregate.keys().stream().map(key -> evaluate(key, input)).toList();
+        var calls = new ArrayList<Aggregation.Call>();
+        for (AggregateCall call : aggregate.calls()) {
+            Term argument =
+                    TermLogic.normalize(Terms.when(evaluate(call.filter(), input), term(call.argument(), input)));
+            if (Risks.canFail(call.argument(), input)) {
+                note(input.block().rows(), argument);
+            }
+            calls.add(new Aggregation.Call(call.kind(), argument, call.distinct(), call.type()));
+        }
+        return Draft.safe(sharedGroups.aggregate(view.name(), input.block().rows(), keys, calls));
+    }
+
+    private Draft inputOf(Relation.Aggregate aggregate) {
+        Draft input = filtered(draft(aggregate.input()));
+        var used = new ArrayList<>(aggregate.keys());
+        aggregate.calls().forEach(call -> used.addAll(List.of(call.argument(), call.filter())));
+        List<Term> terms =
+                used.stream().map(part -> Terms.from(part, input.columns())).toList();
+        return new Draft(antiJoins.recognize(input.block(), terms), input.risky());
+    }
+
+    private Draft rank(Relation.Rank rank) {
+        Draft input = Draft.safe(evaluated(rank.input()));
+        List<Term> partition =
+                rank.partition().stream().map(key -> evaluate(key, input)).toList();
+        return Draft.safe(Rankings.rank(input.block(), rank.kind(), partition, order(rank.order(), input)));
+    }
+
+    private Draft sort(Relation.Sort sort) {
+        if (sort.limit().isEmpty() && sort.offset() == 0) {
+            return draft(sort.input());
+        }
+        Draft input = Draft.safe(evaluated(sort.input()));
+        return Draft.safe(Rankings.slice(input.block(), order(sort.order(), input), sort.offset(), sort.limit()));
+    }
+
+    private List<Atom.Ranked.Order> order(List<SortKey> keys, Draft input) {
+        return keys.stream()
+                .map(key -> new Atom.Ranked.Order(evaluate(key.value(), input), key.descending(), key.nullsFirst()))
+                .toList();
+    }
+
+    /** Applies the conjuncts that were put off. */
+    private Draft filtered(Draft draft) {
+        NormalRelation block = draft.block();
+        if (!draft.pending().isEmpty()) {
+            Term condition = TermLogic.normalize(Terms.and(draft.pending()));
+            note(block.rows(), condition);
+            block = block.where(condition);
+        }
+        return new Draft(Unions.withFilterInBranches(block, draft.risky()), draft.risky());
+    }
+
+    private NormalRelation evaluated(Relation relation) {
+        return evaluated(draft(relation));
+    }
+
+    private NormalRelation evaluated(Draft draft) {
+        NormalRelation written = filtered(draft).block();
+        NormalRelation block = antiJoins.recognize(written, written.columns());
+        for (int i = 0; i < block.columns().size(); i++) {
+            if (draft.risky().get(i)) {
+                note(block.rows(), block.columns().get(i));
+            }
+        }
+        return block.trimmed();
+    }
+
+    private Term evaluate(Expression expression, Draft input) {
+        Term term = term(expression, input);
+        if (Risks.canFail(expression, input)) {
+            note(input.block().rows(), term);
+        }
+        return term;
+    }
+
+    private void note(Rows rows, Term value) {
+        if (value instanceof Term.Call) {
+            Term culprit = Risks.culprit(value);
+            hazards.add(new Hazard(rows.supplying(List.of(culprit)), culprit));
+        }
+    }
+
+    private static Term term(Expression expression, Draft input) {
+        Term term = Terms.from(expression, input.columns());
+        return expression instanceof Expression.Call
+                ? NormalGrouping.withoutIdleTruncation(TermLogic.normalize(term))
+                : term;
+    }
+}

@@ -1,0 +1,180 @@
+package dev.shunt.planner.reuse;
+
+import dev.shunt.algebra.JoinKind;
+import dev.shunt.dataflow.Store;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
+import dev.shunt.planner.wiring.Edge;
+import dev.shunt.planner.wiring.Input;
+import dev.shunt.planner.wiring.Part;
+import dev.shunt.planner.wiring.Port;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Restates old and new edges until they read the same stores, and can be compared row by row. Every step keeps the
+ * rows, so the search decides only what a patch costs.
+ */
+final class Alignment {
+    record Sides(Restatement before, Restatement after) {}
+
+    /** A chain of joins can be restated in very many ways. An edit of a few joins needs under a tenth of these. */
+    private static final int MOST_STEPS = 200;
+
+    private final ReuseState reuse;
+    private final String view;
+    private int stepsLeft;
+
+    private Alignment(ReuseState reuse, String view) {
+        this.reuse = reuse;
+        this.view = view;
+    }
+
+    /** Stores that the restatements need are put down to the view. */
+    static Sides of(List<Edge> before, List<Edge> after, ReuseState reuse, String view) {
+        var alignment = new Alignment(reuse, view);
+        Sides sides = alignment.towards(before, before, after);
+        boolean meet = sides.after.main().stream().anyMatch(edge -> alignment.matchesAny(sides.before.main(), edge));
+        // One join may have taken the place of another, and then both have to go.
+        return meet ? sides : alignment.towards(alignment.beneathJoins(before, after), before, after);
+    }
+
+    private Sides towards(List<Edge> models, List<Edge> before, List<Edge> after) {
+        Restatement newer = towards(models, after);
+        return new Sides(towards(newer.main(), before), newer);
+    }
+
+    /** Restates each edge that reads what no model does, towards the models that no edge matches. */
+    private Restatement towards(List<Edge> models, List<Edge> edges) {
+        List<Edge> open =
+                models.stream().filter(model -> !matchesAny(edges, model)).toList();
+        var parts = new ArrayList<Restatement>();
+        for (Edge edge : edges) {
+            stepsLeft = MOST_STEPS;
+            Optional<Restatement> found = open.isEmpty() || matchesAny(models, edge)
+                    ? Optional.empty()
+                    : search(edge, open, other -> keepsColumns(edge, other));
+            parts.add(found.orElseGet(() -> Restatement.of(List.of(edge))));
+        }
+        return Restatement.sum(parts);
+    }
+
+    /** What the old edges read but for their last join, unless a new edge keeps just the rows that this one drops. */
+    private List<Edge> beneathJoins(List<Edge> before, List<Edge> after) {
+        var beneath = new ArrayList<Edge>();
+        for (Edge old : before) {
+            if (old.input() instanceof Input.Join join) {
+                JoinLaws.withoutJoin(old, join, reuse)
+                        .filter(restated -> keepsColumns(old, restated.main().getFirst()))
+                        .filter(restated ->
+                                restated.removed().stream().noneMatch(dropped -> matchesAny(after, dropped)))
+                        .ifPresent(restated -> {
+                            beneath.addAll(restated.main());
+                            withoutIndex(restated.main().getFirst())
+                                    .ifPresent(inlined -> beneath.addAll(inlined.main()));
+                        });
+            }
+        }
+        return beneath;
+    }
+
+    /** A restatement whose main edges are all acceptable, and of which some read what a model does. */
+    Optional<Restatement> search(Edge edge, List<Edge> models, Predicate<Edge> acceptable) {
+        if (!acceptable.test(edge) || stepsLeft-- <= 0) {
+            return Optional.empty();
+        }
+        if (matchesAny(models, edge)) {
+            return Optional.of(Restatement.of(List.of(edge)));
+        }
+        var steps = new ArrayList<>(steps(edge, models));
+        if (edge.input() instanceof Input.Join join && join.kind() == JoinKind.INNER) {
+            Edge mirrored = JoinLaws.mirrored(edge, join);
+            if (matchesAny(models, mirrored)) {
+                return Optional.of(Restatement.of(List.of(mirrored)));
+            }
+            steps.addAll(steps(mirrored, models));
+        }
+        for (Supplier<Optional<Restatement>> step : steps) {
+            Optional<Restatement> found = step.get().flatMap(first -> goOn(first, models, acceptable));
+            if (found.isPresent()) {
+                return found;
+            }
+        }
+        return Optional.empty();
+    }
+
+    private Optional<Restatement> goOn(Restatement first, List<Edge> models, Predicate<Edge> acceptable) {
+        if (!first.main().stream().allMatch(acceptable)) {
+            return Optional.empty();
+        }
+        var parts = new ArrayList<Restatement>();
+        boolean matched = false;
+        for (Edge edge : first.main()) {
+            Optional<Restatement> found = search(edge, models, acceptable);
+            matched |= found.isPresent();
+            parts.add(found.orElseGet(() -> Restatement.of(List.of(edge))));
+        }
+        return matched ? Optional.of(first.then(Restatement.sum(parts))) : Optional.empty();
+    }
+
+    private List<Supplier<Optional<Restatement>>> steps(Edge edge, List<Edge> models) {
+        if (!(edge.input() instanceof Input.Join join)) {
+            return List.of(() -> withoutIndex(edge));
+        }
+        if (join.kind() == JoinKind.FULL) {
+            return List.of(() -> Optional.of(JoinLaws.inHalves(edge, join)));
+        }
+        var steps = new ArrayList<Supplier<Optional<Restatement>>>();
+        steps.add(() -> JoinLaws.withoutJoin(edge, join, reuse));
+        for (Edge model : models) {
+            if (model.input() instanceof Input.Join other && other.keyWidth() == join.keyWidth()) {
+                if (other.kind() == join.kind()) {
+                    steps.add(() -> withSideOf(other, edge, join));
+                } else if (other.kind() == JoinKind.INNER && join.kind() == JoinKind.LEFT) {
+                    steps.add(() -> Optional.of(JoinLaws.asInner(edge, join)));
+                }
+            }
+        }
+        return steps;
+    }
+
+    /** Exchanges the first side that is not the model's. */
+    private Optional<Restatement> withSideOf(Input.Join model, Edge edge, Input.Join join) {
+        int side = reuse.original(join.left()).equals(reuse.original(model.left())) ? Port.RIGHT : Port.LEFT;
+        return new SideExchange(reuse, edge, join, side)
+                .to(reuse.original(model.stores().get(side)), this, view);
+    }
+
+    /** An index holds just what it is fed, so a scan of it is the sum of its edges. */
+    private Optional<Restatement> withoutIndex(Edge edge) {
+        if (!(edge.input() instanceof Input.Scan scan)
+                || !(reuse.circuit().store(scan.store()) instanceof Store.Index)
+                || !edge.copies().equals(Expression.ONE)) {
+            return Optional.empty();
+        }
+        var inlined = new ArrayList<Edge>();
+        for (Edge input : reuse.circuit().edgesInto(Part.whole(scan.store()))) {
+            Edge over = edge.map(
+                    id -> id,
+                    each -> Port.substitute(
+                            each, Port.LEFT, (port, _) -> input.columns().get(port.column())));
+            Expression filter = Expressions.and(List.of(input.filter(), over.filter()));
+            inlined.add(new Edge(input.input(), filter, over.columns(), input.copies()));
+        }
+        return Optional.of(Restatement.of(inlined));
+    }
+
+    private boolean matchesAny(List<Edge> models, Edge edge) {
+        return models.stream().anyMatch(model -> Difference.readSameStores(model, edge, reuse));
+    }
+
+    private static boolean keepsColumns(Edge edge, Edge restated) {
+        return IntStream.range(0, edge.columns().size())
+                .noneMatch(i -> Restatement.LOST.equals(restated.columns().get(i))
+                        && !Restatement.LOST.equals(edge.columns().get(i)));
+    }
+}

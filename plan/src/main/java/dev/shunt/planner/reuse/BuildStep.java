@@ -1,0 +1,41 @@
+package dev.shunt.planner.reuse;
+
+import dev.shunt.planner.wiring.Edge;
+import dev.shunt.planner.wiring.Part;
+import java.util.List;
+
+/**
+ * How one part that is not live comes to be.
+ *
+ * @param view the view on whose account it does
+ * @param during its edges until the swap
+ */
+public record BuildStep(Part part, Method method, String view, List<Edge> during) {
+    public enum Method {
+        /** It starts as a fork of live state, and takes the rows that differ. */
+        PATCH,
+        /** It holds, until the swap, the rows by which a side of a join differs. */
+        SET_ASIDE,
+        /** It is computed from its inputs, but into a fork of live groups, so that only those that differ change. */
+        RECOMPUTE,
+        /** It is an accumulator for groups that are there without it. */
+        EXTEND,
+        /** It is added up from finer live groups. */
+        ROLL_UP,
+        /** It is added up from finer live groups of other rows, and takes the rows that differ. */
+        PATCHED_ROLL_UP,
+        /** It is a live index or ranking over again, with other columns. */
+        WIDEN,
+        /** It is an index of rows that other state already holds. */
+        INDEX,
+        /** It holds the rows that fail. */
+        CHECK,
+        /** It is computed from nothing but its inputs. */
+        BUILD;
+
+        /** Whether the part starts with the rows of a live one. */
+        boolean forks() {
+            return this == PATCH || this == RECOMPUTE;
+        }
+    }
+}

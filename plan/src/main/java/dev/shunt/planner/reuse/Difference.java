@@ -1,0 +1,153 @@
+package dev.shunt.planner.reuse;
+
+import dev.shunt.algebra.JoinKind;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
+import dev.shunt.expression.Function;
+import dev.shunt.expression.logic.Prover;
+import dev.shunt.planner.wiring.Edge;
+import dev.shunt.planner.wiring.Input;
+import dev.shunt.planner.wiring.Port;
+import dev.shunt.value.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * One new edge minus an old one that reads the same stores, or what they are forks of.
+ *
+ * @param moved the old edge, on the new one's stores
+ * @param corrections what must be added to {@code moved} to give the new edge. They pass only the rows that differ
+ */
+record Difference(Edge old, Edge moved, List<Edge> corrections, int distance) {
+    /** Empty if they are not alike enough for few rows to differ. */
+    static Optional<Difference> between(Edge old, Edge edge, int changeable, ReuseState reuse) {
+        if (!readSameStores(old, edge, reuse) || !old.copies().equals(edge.copies())) {
+            return Optional.empty();
+        }
+        Edge moved = old.withInput(edge.input().map(id -> id, _ -> condition(old)));
+        var changes = new ArrayList<Expression>();
+        for (int i = 0; i < edge.columns().size(); i++) {
+            Expression before = old.columns().get(i);
+            Expression after = edge.columns().get(i);
+            if (!before.equals(after)) {
+                if (i >= changeable || !new Resemblance(edge, reuse).holds(before, after)) {
+                    return Optional.empty();
+                }
+                changes.add(differ(before, after));
+            }
+        }
+        if (!reuse.canRead(moved)
+                || (!old.filter().equals(edge.filter()) && Prover.disjoint(old.filter(), edge.filter()))) {
+            return Optional.empty();
+        }
+        int distance =
+                changes.size() + distance(old.filter(), edge.filter()) + distance(condition(old), condition(edge));
+        if (Prover.equivalent(condition(old), condition(edge))) {
+            return Optional.of(new Difference(old, moved, rowByRow(moved, edge, changes), distance));
+        }
+        if (!changes.isEmpty() || !hasOneCandidate(edge, reuse)) {
+            return Optional.empty();
+        }
+        Edge refiltered = edge.withInput(moved.input());
+        var corrections = new ArrayList<>(rowByRow(moved, refiltered, changes));
+        corrections.addAll(rematched(refiltered, edge));
+        return Optional.of(new Difference(old, moved, corrections, distance));
+    }
+
+    boolean isEmpty() {
+        return corrections.isEmpty() && moved.equals(old);
+    }
+
+    static boolean readSameStores(Edge old, Edge edge, ReuseState reuse) {
+        return edge.input()
+                .map(reuse::original, _ -> Expression.TRUE)
+                .equals(old.input().map(reuse::original, _ -> Expression.TRUE));
+    }
+
+    private static List<Edge> rowByRow(Edge old, Edge edge, List<Expression> changes) {
+        var corrections = new ArrayList<Edge>();
+        onlyIn(old, edge, changes).ifPresent(removed -> corrections.add(removed.negated()));
+        onlyIn(edge, old, changes).ifPresent(corrections::add);
+        return corrections;
+    }
+
+    /** The first edge's rows that the second does not give, or gives with other values. */
+    private static Optional<Edge> onlyIn(Edge edge, Edge other, List<Expression> changes) {
+        var reasons = new ArrayList<>(changes);
+        failing(edge.filter(), other.filter()).ifPresent(reasons::add);
+        return reasons.isEmpty()
+                ? Optional.empty()
+                : Optional.of(edge.withFilter(Expressions.and(List.of(edge.filter(), Expressions.or(reasons)))));
+    }
+
+    /** Which of the rows that pass the first filter do not pass the second, for which it may be NULL. Empty if none. */
+    static Optional<Expression> failing(Expression passed, Expression filter) {
+        if (Prover.implies(passed, filter)) {
+            return Optional.empty();
+        }
+        return Optional.of(fails(Expressions.and(without(filter, passed))));
+    }
+
+    /** True where the filter is false or NULL. */
+    static Expression fails(Expression filter) {
+        return Expressions.not(new Expression.Call(Function.COALESCE, List.of(filter, Expression.FALSE), Type.BOOLEAN));
+    }
+
+    /** Equal values that look different, as 1.0 and 1.00 do, are different rows to a store. */
+    private static Expression differ(Expression before, Expression after) {
+        boolean asText = Set.of(Type.Kind.NUMERIC, Type.Kind.DOUBLE, Type.Kind.INTERVAL)
+                .contains(before.type().kind());
+        List<Expression> both = List.of(before, after).stream()
+                .map(value -> asText ? new Expression.Call(Function.CAST, List.of(value), Type.TEXT) : value)
+                .toList();
+        return Expressions.not(new Expression.Call(Function.NOT_DISTINCT, both, Type.BOOLEAN));
+    }
+
+    /** Whether it is a left, semi or anti join on a key of its right side. */
+    private static boolean hasOneCandidate(Edge edge, ReuseState reuse) {
+        return edge.input() instanceof Input.Join join && join.kind() != JoinKind.FULL && reuse.findsOne(join);
+    }
+
+    /** With one candidate for each left row, the rows that gain or lose their match are found by an inner join. */
+    private static List<Edge> rematched(Edge old, Edge edge) {
+        var corrections = new ArrayList<Edge>();
+        failing(condition(old), condition(edge)).ifPresent(lost -> {
+            Expression pairs = Expressions.and(List.of(condition(old), lost));
+            outcome(old, pairs, true).map(Edge::negated).ifPresent(corrections::add);
+            outcome(edge, pairs, false).ifPresent(corrections::add);
+        });
+        failing(condition(edge), condition(old)).ifPresent(gained -> {
+            Expression pairs = Expressions.and(List.of(condition(edge), gained));
+            outcome(old, pairs, false).map(Edge::negated).ifPresent(corrections::add);
+            outcome(edge, pairs, true).ifPresent(corrections::add);
+        });
+        return corrections;
+    }
+
+    /** What the edge gives for the left rows of these pairs, if they match or if they do not. */
+    static Optional<Edge> outcome(Edge edge, Expression pairs, boolean matched) {
+        var join = (Input.Join) edge.input();
+        if (join.kind() == (matched ? JoinKind.ANTI : JoinKind.SEMI)) {
+            return Optional.empty();
+        }
+        Edge settled = edge.map(id -> id, expression -> Port.settle(expression, Port.RIGHT, matched));
+        return Optional.of(settled.withInput(join.as(JoinKind.INNER, Expression.TRUE))
+                .withFilter(Expressions.and(List.of(pairs, settled.filter()))));
+    }
+
+    private static Expression condition(Edge edge) {
+        return edge.input() instanceof Input.Join join ? join.condition() : Expression.TRUE;
+    }
+
+    private static int distance(Expression first, Expression second) {
+        return without(first, second).size() + without(second, first).size();
+    }
+
+    private static List<Expression> without(Expression filter, Expression other) {
+        var conjuncts = new ArrayList<>(Expressions.conjuncts(filter));
+        conjuncts.removeAll(Expressions.conjuncts(other));
+        return conjuncts;
+    }
+}

@@ -1,0 +1,294 @@
+package dev.shunt.planner.reuse;
+
+import dev.shunt.dataflow.Accumulator;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Function;
+import dev.shunt.planner.layout.Cell;
+import dev.shunt.planner.layout.GroupDesign;
+import dev.shunt.planner.reuse.BuildStep.Method;
+import dev.shunt.planner.wiring.Edge;
+import dev.shunt.planner.wiring.Part;
+import dev.shunt.planner.wiring.Stores;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Places groups, one accumulator at a time.
+ *
+ * <p>Safety of adding an accumulator in place: it has its own edges and its own fill, it does not decide which groups
+ * exist, and nothing live reads it. So the live version sees no difference, and cancelling only drops it.
+ */
+final class GroupPlacer {
+    private record Match(Store.Groups store, Accumulator accumulator, Patch patch) {}
+
+    private final ReuseState reuse;
+    private final GroupDesign design;
+    private final List<GroupDesign.Column> columns;
+    /** For each column. */
+    private final List<List<Edge>> edges;
+
+    private final int keyWidth;
+    private final Accumulator[] placed;
+    private final List<Label.Column> contents = new ArrayList<>();
+
+    GroupPlacer(ReuseState reuse, GroupDesign design, List<List<Edge>> edges) {
+        this.reuse = reuse;
+        this.design = design;
+        this.columns = design.columns();
+        this.edges = edges;
+        this.keyWidth = design.shape().keyWidth();
+        this.placed = new Accumulator[columns.size()];
+        design.key().terms().forEach(key -> contents.add(new Label.Column(contents.size(), key.id())));
+    }
+
+    static Optional<Label> holderOf(GroupDesign design, LiveState live) {
+        return live.holding(design.id()).stream().findFirst();
+    }
+
+    PlacedStore reuse() {
+        Optional<Label> holder = holderOf(design, reuse.live());
+        if (holder.isPresent()) {
+            return wouldFeedItself(holder.get()) ? create(true) : keep(holder.get());
+        }
+        return nearestOf(reuse.counterparts(design, edges.getFirst()))
+                .map(this::patch)
+                .orElseGet(this::succeed);
+    }
+
+    /** No live groups read what these do, but some may have read the same rows with a join more or less. */
+    private PlacedStore succeed() {
+        List<Predecessor> predecessors = Predecessor.of(design, reuse);
+        return nearestOf(predecessors.stream().map(Predecessor::store).toList())
+                .map(this::patch)
+                .or(() -> Recomputation.of(design, predecessors, reuse.live())
+                        .filter(_ -> rolledUp(0).isEmpty())
+                        .map(this::recompute))
+                .orElseGet(() -> create(true));
+    }
+
+    private PlacedStore patch(Match nearest) {
+        Store.Groups store = nearest.store;
+        boolean inPlace = nearest.patch.isEmpty()
+                && edges.stream().noneMatch(column -> reuse.comesAfter(column, store.id()))
+                && reuse.claim(store.id());
+        return inPlace ? extend(store) : fork(store);
+    }
+
+    private Optional<Match> nearestOf(List<Store.Derived> stores) {
+        return stores.stream()
+                .map(Store.Groups.class::cast)
+                .flatMap(store -> match(store, store.accumulators().getFirst(), 0).stream())
+                .min(Comparator.comparingInt(match -> match.patch.distance()));
+    }
+
+    PlacedStore build() {
+        return create(false);
+    }
+
+    /** A new accumulator cannot be fed from state that is fed by its own groups, or is a fork of them. */
+    private boolean wouldFeedItself(Label label) {
+        return IntStream.range(0, columns.size())
+                .filter(i -> label.find(columns.get(i).cell().stateId()).isEmpty())
+                .anyMatch(i -> reuse.comesAfter(edges.get(i), label.store()));
+    }
+
+    private PlacedStore keep(Label label) {
+        var store = (Store.Groups) reuse.live().store(label);
+        contents.clear();
+        contents.addAll(label.columns());
+        for (int i = 0; i < columns.size(); i++) {
+            Cell cell = columns.get(i).cell();
+            OptionalInt sameState = label.find(cell.stateId());
+            // An extreme that is fed from the rows themselves can stay so, though finer groups could now feed it.
+            OptionalInt column = sameState.isPresent() ? sameState : label.find(cell.id());
+            if (column.isPresent()) {
+                placed[i] = new Accumulator(column.getAsInt() - keyWidth, cell.kind());
+            }
+            if (sameState.isPresent()) {
+                reuse.keep(new Part(store.id(), placed[i].id()), edges.get(i));
+            }
+        }
+        return extend(store);
+    }
+
+    private PlacedStore extend(Store.Groups store) {
+        var accumulators = new ArrayList<>(store.accumulators());
+        for (int i = 0; i < columns.size(); i++) {
+            if (placed[i] != null) {
+                continue;
+            }
+            Optional<Match> same = nearest(store, i).filter(match -> match.patch.isEmpty());
+            if (same.isPresent()) {
+                place(i, same.get().accumulator);
+                reuse.keep(new Part(store.id(), placed[i].id()), edges.get(i));
+            } else {
+                add(store.id(), i, Method.EXTEND, true);
+                accumulators.add(placed[i]);
+            }
+        }
+        return finish(Stores.withAccumulators(store, accumulators));
+    }
+
+    private PlacedStore fork(Store.Groups original) {
+        var id = new StoreId(reuse.nextNumber());
+        for (int i = 0; i < columns.size(); i++) {
+            Optional<Match> match = nearest(original, i);
+            if (match.isPresent()) {
+                place(i, match.get().accumulator);
+                reuse.add(
+                        new BuildStep(
+                                new Part(id, placed[i].id()),
+                                Method.PATCH,
+                                design.view(),
+                                match.get().patch.edges()),
+                        edges.get(i));
+            } else {
+                add(id, i, Method.EXTEND, true);
+            }
+        }
+        return finishFork(id, original);
+    }
+
+    private PlacedStore recompute(Recomputation recomputation) {
+        var id = new StoreId(reuse.nextNumber());
+        for (int i = 0; i < columns.size(); i++) {
+            Cell cell = columns.get(i).cell();
+            Optional<Accumulator> same = unplaced(recomputation.old(), i)
+                    .filter(each -> recomputation.predecessor().holds(each, cell))
+                    .findFirst();
+            if (same.isPresent()) {
+                place(i, same.get());
+                List<Edge> during = recomputation.edges(placed[i], cell, edges.get(i), reuse);
+                reuse.add(
+                        new BuildStep(new Part(id, placed[i].id()), Method.RECOMPUTE, design.view(), during),
+                        edges.get(i));
+            } else {
+                add(id, i, Method.EXTEND, true);
+            }
+        }
+        return finishFork(id, recomputation.old());
+    }
+
+    private PlacedStore finishFork(StoreId id, Store.Groups original) {
+        return finish(new Store.Groups(
+                id, keyWidth, original.partitionWidth(), List.of(placed), List.of(), Optional.of(original.id())));
+    }
+
+    private PlacedStore create(boolean mayRollUp) {
+        var id = new StoreId(reuse.nextNumber());
+        Method otherwise = Method.BUILD;
+        for (int i = 0; i < columns.size(); i++) {
+            if (!(mayRollUp && addPatchedRollUp(id, i))) {
+                add(id, i, otherwise, mayRollUp);
+            }
+            if (reuse.steps().get(new Part(id, placed[0].id())).method() != Method.BUILD) {
+                otherwise = Method.EXTEND;
+            }
+        }
+        return finish(new Store.Groups(
+                id, keyWidth, design.shape().partitionWidth(), List.of(placed), List.of(), Optional.empty()));
+    }
+
+    /** False if it cannot be done, or if a plain roll-up will do. */
+    private boolean addPatchedRollUp(StoreId store, int i) {
+        Optional<List<Edge>> during = RollUp.patched(design, columns.get(i).cell(), edges.get(i), reuse)
+                .filter(_ -> rolledUp(i).isEmpty());
+        if (during.isPresent()) {
+            place(i, new Accumulator(reuse.nextNumber(), columns.get(i).cell().kind()));
+            var part = new Part(store, placed[i].id());
+            reuse.add(new BuildStep(part, Method.PATCHED_ROLL_UP, design.view(), during.get()), edges.get(i));
+        }
+        return during.isPresent();
+    }
+
+    /** The live accumulator that is least work to turn into this column. */
+    private Optional<Match> nearest(Store.Groups store, int column) {
+        return unplaced(store, column)
+                .flatMap(accumulator -> match(store, accumulator, column).stream())
+                .min(Comparator.comparingInt(match -> match.patch.distance()));
+    }
+
+    /** The accumulators that the column could still take. The first has its own meaning, and stays first. */
+    private Stream<Accumulator> unplaced(Store.Groups store, int column) {
+        return store.accumulators().stream()
+                .limit(column == 0 ? 1 : Long.MAX_VALUE)
+                .filter(accumulator -> Arrays.stream(placed).noneMatch(accumulator::equals));
+    }
+
+    private Optional<List<Edge>> rolledUp(int column) {
+        return RollUp.of(design, columns.get(column).cell(), edges.get(column), reuse.live());
+    }
+
+    private Optional<Match> match(Store.Groups store, Accumulator accumulator, int column) {
+        if (accumulator.kind() != columns.get(column).cell().kind()) {
+            return Optional.empty();
+        }
+        List<Edge> before = reuse.circuit().edgesInto(new Part(store.id(), accumulator.id()));
+        return Patch.between(before, edges.get(column), keyWidth, reuse, design.view())
+                .map(patch -> new Match(store, accumulator, patch));
+    }
+
+    private void add(StoreId store, int i, Method method, boolean mayRollUp) {
+        GroupDesign.Column column = columns.get(i);
+        place(i, new Accumulator(reuse.nextNumber(), column.cell().kind()));
+        Optional<List<Edge>> rolledUp =
+                mayRollUp ? rolledUp(i).filter(finer -> !reuse.comesAfter(finer, store)) : Optional.empty();
+        List<Edge> during = rolledUp.orElse(edges.get(i)).stream()
+                .map(edge ->
+                        reuse.startsWithRows(store) && startsAtNothing(edge, column.cell()) ? edge : reuse.filled(edge))
+                .toList();
+        reuse.add(
+                new BuildStep(
+                        new Part(store, placed[i].id()),
+                        rolledUp.isPresent() ? Method.ROLL_UP : method,
+                        column.view(),
+                        during),
+                edges.get(i));
+    }
+
+    /**
+     * A total of an accumulator that starts at zero is owed nothing: all of it will arrive as changes. That saves a
+     * scan for groups that exist. New groups scan their input anyway, and would only be rewritten with each piece.
+     */
+    private boolean startsAtNothing(Edge edge, Cell cell) {
+        Expression value = edge.columns().getLast();
+        while (value instanceof Expression.Call call
+                && (call.function() == Function.ROUND || call.function() == Function.EXACT_NUMERIC)) {
+            value = call.argument(0);
+        }
+        return cell.isTotal()
+                && reuse.accumulatorRead(edge, value).filter(reuse::startsEmpty).isPresent();
+    }
+
+    private void place(int i, Accumulator accumulator) {
+        placed[i] = accumulator;
+        contents.removeIf(content -> content.number() == keyWidth + accumulator.id());
+        contents.add(new Label.Column(
+                keyWidth + accumulator.id(), columns.get(i).cell().stateId()));
+    }
+
+    private PlacedStore finish(Store.Groups store) {
+        reuse.put(
+                store,
+                new Label(
+                        store.id(),
+                        design.id(),
+                        design.view(),
+                        Optional.of(Label.grouped(design.input())),
+                        List.copyOf(contents)));
+        IntStream accumulators = Arrays.stream(placed).mapToInt(accumulator -> keyWidth + accumulator.id());
+        return new PlacedStore(
+                store.id(),
+                IntStream.concat(IntStream.range(0, keyWidth), accumulators)
+                        .boxed()
+                        .toList());
+    }
+}

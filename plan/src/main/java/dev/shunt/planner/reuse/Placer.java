@@ -1,0 +1,103 @@
+package dev.shunt.planner.reuse;
+
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.planner.layout.Design;
+import dev.shunt.planner.layout.GroupDesign;
+import dev.shunt.planner.layout.RowDesign;
+import dev.shunt.planner.wiring.Edge;
+import dev.shunt.planner.wiring.Part;
+import dev.shunt.planner.wiring.Port;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntSupplier;
+
+/** Gives each design a real store, after those that it reads. */
+public final class Placer {
+    private final ReuseState reuse;
+    private final Set<String> refreshed;
+    private final Map<StoreId, Design> designs = new HashMap<>();
+    private final Map<StoreId, PlacedStore> placements = new HashMap<>();
+
+    /** The stores of the {@code refreshed} views are built anew, whatever is live. The {@code unpatched} get no forks. */
+    public Placer(
+            LiveState live,
+            Collection<Store.Table> tables,
+            List<Design> all,
+            Set<String> refreshed,
+            Set<String> unpatched,
+            IntSupplier numbers) {
+        this.reuse = new ReuseState(live, unpatched, numbers);
+        this.refreshed = refreshed;
+        for (Store.Table table : tables) {
+            reuse.circuit().put(table);
+            reuse.circuit().connect(Part.whole(table.id()), List.of());
+        }
+        for (Design design : all) {
+            designs.put(design.shape().id(), design);
+            holderOf(design).ifPresent(label -> reuse.claim(label.store()));
+        }
+        all.forEach(design -> place(design.shape().id()));
+    }
+
+    /** The real store for a placeholder. */
+    public StoreId bind(StoreId store) {
+        return designs.containsKey(store) ? place(store).store() : store;
+    }
+
+    /** The same edges, over real stores. */
+    public List<Edge> bind(List<Edge> edges) {
+        return edges.stream()
+                .map(edge -> edge.map(
+                        this::bind, expression -> Port.move(expression, port -> bind(edge.storeAt(port), port))))
+                .toList();
+    }
+
+    /** The dataflows that serve these bound readers and checks, and if asked, keep the live state fresh too. */
+    public Transition transition(List<Edge> readers, Collection<StoreId> checks, boolean retain) {
+        return new Transition(reuse, readers, checks, retain);
+    }
+
+    private Port bind(StoreId store, Port port) {
+        return designs.containsKey(store) ? new Port(port.side(), place(store).column(port.column())) : port;
+    }
+
+    private Optional<Label> holderOf(Design design) {
+        return switch (design) {
+            case GroupDesign groups -> GroupPlacer.holderOf(groups, reuse.live());
+            case RowDesign rows -> RowPlacer.holderOf(rows, reuse.live());
+        };
+    }
+
+    private PlacedStore place(StoreId placeholder) {
+        PlacedStore placement = placements.get(placeholder);
+        if (placement == null) {
+            placement = place(designs.get(placeholder));
+            placements.put(placeholder, placement);
+        }
+        return placement;
+    }
+
+    private PlacedStore place(Design design) {
+        boolean anew = refreshed.contains(design.view());
+        return switch (design) {
+            case GroupDesign groups -> {
+                var placer = new GroupPlacer(
+                        reuse,
+                        groups,
+                        groups.columns().stream()
+                                .map(column -> bind(column.edges()))
+                                .toList());
+                yield anew ? placer.build() : placer.reuse();
+            }
+            case RowDesign rows -> {
+                var placer = new RowPlacer(reuse, rows, bind(rows.edges()));
+                yield anew ? placer.build() : placer.reuse();
+            }
+        };
+    }
+}

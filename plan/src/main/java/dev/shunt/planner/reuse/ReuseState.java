@@ -1,0 +1,211 @@
+package dev.shunt.planner.reuse;
+
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.expression.Expression;
+import dev.shunt.planner.layout.Design;
+import dev.shunt.planner.wiring.Circuit;
+import dev.shunt.planner.wiring.Edge;
+import dev.shunt.planner.wiring.Input;
+import dev.shunt.planner.wiring.Part;
+import dev.shunt.planner.wiring.Port;
+import dev.shunt.planner.wiring.Stores;
+import dev.shunt.planner.wiring.Uniqueness;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntSupplier;
+import java.util.stream.Stream;
+
+/** The live state, with all that has been decided so far. */
+final class ReuseState {
+    private record Aside(StoreId model, List<Edge> edges, String view) {}
+
+    private final LiveState live;
+    private final Set<String> unpatched;
+    private final IntSupplier numbers;
+    /** Live parts have their live edges, and new parts those that they will have after the swap. */
+    private final Circuit circuit;
+
+    private final Map<Part, BuildStep> steps = new LinkedHashMap<>();
+    private final Map<Part, List<Edge>> rewirings = new LinkedHashMap<>();
+    private final Map<StoreId, Label> labels;
+    private final Set<StoreId> claimed = new HashSet<>();
+    private final Set<StoreId> filling = new HashSet<>();
+    private final Map<Aside, StoreId> setAside = new HashMap<>();
+
+    ReuseState(LiveState live, Set<String> unpatched, IntSupplier numbers) {
+        this.unpatched = unpatched;
+        this.live = live;
+        this.numbers = numbers;
+        this.circuit = live.circuit().copy();
+        this.labels = new HashMap<>(live.labels());
+    }
+
+    LiveState live() {
+        return live;
+    }
+
+    Circuit circuit() {
+        return circuit;
+    }
+
+    Map<Part, BuildStep> steps() {
+        return steps;
+    }
+
+    /** For live parts, the edges that their new definitions would give them. */
+    Map<Part, List<Edge>> rewirings() {
+        return rewirings;
+    }
+
+    Map<StoreId, Label> labels() {
+        return labels;
+    }
+
+    int nextNumber() {
+        return numbers.getAsInt();
+    }
+
+    /** Takes a live store for one design. False if another has it. */
+    boolean claim(StoreId store) {
+        return claimed.add(store);
+    }
+
+    boolean isClaimed(StoreId store) {
+        return claimed.contains(store);
+    }
+
+    void put(Store store, Label label) {
+        circuit.put(store);
+        labels.put(store.id(), label);
+    }
+
+    void keep(Part part, List<Edge> preferred) {
+        rewirings.put(part, preferred);
+    }
+
+    void add(BuildStep step, List<Edge> after) {
+        steps.put(step.part(), step);
+        if (step.during().stream().anyMatch(Edge::fill)) {
+            filling.add(step.part().store());
+        }
+        circuit.connect(step.part(), after);
+    }
+
+    /** The store that this one is a fork of, or else itself. */
+    StoreId original(StoreId id) {
+        return circuit.store(id) instanceof Store.Derived derived
+                ? derived.forkOf().orElse(id)
+                : id;
+    }
+
+    /** Whether the edges depend on the store, before or after the swap, so that they cannot also feed it. */
+    boolean comesAfter(List<Edge> edges, StoreId store) {
+        var seen = new HashSet<StoreId>();
+        var open = new ArrayDeque<StoreId>();
+        edges.forEach(edge -> open.addAll(edge.input().stores()));
+        while (!open.isEmpty()) {
+            StoreId next = open.remove();
+            if (seen.add(next)) {
+                open.add(original(next));
+                for (Part part : Part.of(circuit.store(next))) {
+                    List<Edge> during =
+                            steps.containsKey(part) ? steps.get(part).during() : List.of();
+                    Stream.concat(circuit.edgesInto(part).stream(), during.stream())
+                            .forEach(edge -> open.addAll(edge.input().stores()));
+                }
+            }
+        }
+        return seen.contains(store);
+    }
+
+    /** False if the edge names an accumulator that a fork has left behind. */
+    boolean canRead(Edge edge) {
+        return circuit.readBy(List.of(edge)).stream().allMatch(circuit::has);
+    }
+
+    /** Live stores that the design could start from: its view's own, and those that nothing else is to use. */
+    List<Store.Derived> counterparts(Design design, List<Edge> edges) {
+        if (!mayFork(design.view())) {
+            return List.of();
+        }
+        return edges.stream()
+                .map(edge -> edge.input().stores().stream().map(this::original).toList())
+                .distinct()
+                .flatMap(input -> live.fedBy(input).stream())
+                .filter(store -> Stores.sameShape(store, design.shape()))
+                .filter(store -> !isClaimed(store.id()) || live.serves(store.id(), design.view()))
+                .toList();
+    }
+
+    boolean mayFork(String view) {
+        return !unpatched.contains(view);
+    }
+
+    /**
+     * With a fill, unless the input has no rows yet to give. An input that is itself being filled could pass its rows
+     * on as changes, but then nothing would pace them, and each piece would rewrite all the stores below.
+     */
+    Edge filled(Edge edge) {
+        return edge.withFill(
+                switch (edge.input()) {
+                    case Input.Unit _, Input.FedValues _ -> true;
+                    case Input.Scan scan -> owesRows(scan.store());
+                    case Input.Join join ->
+                        switch (join.kind()) {
+                            case INNER, SEMI -> owesRows(join.left()) && owesRows(join.right());
+                            case LEFT, ANTI -> owesRows(join.left());
+                            case FULL -> owesRows(join.left()) || owesRows(join.right());
+                        };
+                });
+    }
+
+    /** The accumulator that the expression reads, if that is all that it does. */
+    Optional<Part> accumulatorRead(Edge edge, Expression expression) {
+        if (!(expression instanceof Expression.Column column)) {
+            return Optional.empty();
+        }
+        Port port = Port.at(column.index());
+        return circuit.store(edge.storeAt(port)) instanceof Store.Groups groups && port.column() >= groups.keyWidth()
+                ? Optional.of(Part.holding(groups, port.column()))
+                : Optional.empty();
+    }
+
+    boolean findsOne(Input.Join join) {
+        return new Uniqueness(circuit).findsOne(join);
+    }
+
+    /** An index like the model, of just these edges' rows. It comes to be only if a step reads it. */
+    StoreId setAside(Store.Index model, List<Edge> edges, String view) {
+        return setAside.computeIfAbsent(new Aside(model.id(), edges, view), _ -> {
+            var id = new StoreId(nextNumber());
+            circuit.put(Stores.like(model, id, List.of(), Optional.empty()));
+            add(
+                    new BuildStep(
+                            Part.whole(id),
+                            BuildStep.Method.SET_ASIDE,
+                            view,
+                            edges.stream().map(this::filled).toList()),
+                    edges);
+            return id;
+        });
+    }
+
+    boolean startsEmpty(Part part) {
+        return steps.containsKey(part) && !steps.get(part).method().forks();
+    }
+
+    boolean startsWithRows(StoreId store) {
+        return live.circuit().has(original(store));
+    }
+
+    private boolean owesRows(StoreId store) {
+        return startsWithRows(store) || filling.contains(store);
+    }
+}

@@ -1,0 +1,51 @@
+package dev.shunt.planner.wiring;
+
+import dev.shunt.dataflow.Accumulator;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.dataflow.StoreInput;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** Copies stores with some of their fields changed. */
+public final class Stores {
+    private Stores() {}
+
+    public static Store.Derived like(
+            Store.Derived model, StoreId id, List<StoreInput> inputs, Optional<StoreId> forkOf) {
+        return switch (model) {
+            case Store.Groups groups ->
+                new Store.Groups(id, groups.keyWidth(), groups.partitionWidth(), groups.accumulators(), inputs, forkOf);
+            case Store.Index index -> new Store.Index(id, index.keyWidth(), index.partitionWidth(), inputs, forkOf);
+            case Store.Ranking ranking ->
+                new Store.Ranking(
+                        id, ranking.keyWidth(), ranking.kind(), ranking.order(), ranking.limit(), inputs, forkOf);
+            case Store.Check _ -> new Store.Check(id, inputs, forkOf);
+        };
+    }
+
+    public static Store.Groups withAccumulators(Store.Groups model, List<Accumulator> accumulators) {
+        return new Store.Groups(
+                model.id(), model.keyWidth(), model.partitionWidth(), accumulators, model.inputs(), model.forkOf());
+    }
+
+    static Store.Ranking withLimit(Store.Ranking model, OptionalLong limit) {
+        return new Store.Ranking(
+                model.id(), model.keyWidth(), model.kind(), model.order(), limit, model.inputs(), model.forkOf());
+    }
+
+    /** Whether one could be a fork of the other. */
+    public static boolean sameShape(Store.Derived first, Store.Derived second) {
+        return bare(first, first.id()).equals(bare(second, first.id()));
+    }
+
+    private static Store bare(Store.Derived store, StoreId id) {
+        Store.Derived unfed = like(store, id, List.of(), Optional.empty());
+        return switch (unfed) {
+            case Store.Groups groups -> withAccumulators(groups, List.of());
+            case Store.Ranking ranking -> withLimit(ranking, OptionalLong.empty());
+            case Store.Index _, Store.Check _ -> unfed;
+        };
+    }
+}

@@ -1,0 +1,78 @@
+package dev.shunt.console.api;
+
+import dev.shunt.admin.Expectation;
+import dev.shunt.admin.Json;
+import dev.shunt.admin.Protocol;
+import dev.shunt.admin.Protocol.ApplyReply;
+import dev.shunt.admin.Protocol.ApplyRequest;
+import dev.shunt.admin.Protocol.Explanation;
+import dev.shunt.admin.Protocol.PlanRequest;
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.Budget;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.console.http.HttpRefusal;
+import dev.shunt.console.http.Status;
+import dev.shunt.database.Database;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.UUID;
+
+/**
+ * A revert in two calls: one shows the plan, and the other starts exactly that plan or nothing. It never stops a view or
+ * drops data; those take the command line's flags.
+ */
+final class Reverts {
+    private static final int PLANS_KEPT = 4;
+    private static final Duration RETAIN = Duration.ofMinutes(5);
+    private static final PlanOptions OPTIONS =
+            new PlanOptions(false, false, false, Optional.of(Budget.UNLIMITED), RETAIN.toMillis());
+
+    /** There is a token if the plan can be started. */
+    record Offer(Protocol.PlanReply plan, Optional<String> token) {}
+
+    private final String author;
+    private final SequencedMap<String, ApplyRequest> offered = new LinkedHashMap<>();
+
+    Reverts(String author) {
+        this.author = author;
+    }
+
+    Offer plan(Database cluster) {
+        List<SourceFile> prior = Json.read(cluster.administer(Protocol.PRIOR, "{}"), Protocol.Sources.class)
+                .files()
+                .orElseThrow(() -> new HttpRefusal(Status.CONFLICT, "There is no earlier version."));
+        var request = new PlanRequest(prior, OPTIONS);
+        Explanation shown = Json.read(cluster.administer(Protocol.EXPLAIN, Json.write(request)), Explanation.class);
+        return new Offer(shown.plan(), shown.expectation().map(expected -> offer(request, expected)));
+    }
+
+    /** May be repeated: the token finds the migration that it started. */
+    ApplyReply start(String token, Database cluster) {
+        ApplyReply reply = Json.read(cluster.administer(Protocol.APPLY, Json.write(find(token))), ApplyReply.class);
+        if (reply.mustFollow().isPresent()) {
+            throw new HttpRefusal(Status.CONFLICT, "Another migration has run since this plan. Nothing was changed.");
+        }
+        return reply;
+    }
+
+    private synchronized String offer(PlanRequest request, Expectation expected) {
+        String token = UUID.randomUUID().toString();
+        offered.put(
+                token,
+                new ApplyRequest(
+                        request, token, author, Optional.of(expected), true, Optional.of(expected.lastMigration())));
+        if (offered.size() > PLANS_KEPT) {
+            offered.pollFirstEntry();
+        }
+        return token;
+    }
+
+    private synchronized ApplyRequest find(String token) {
+        return Optional.ofNullable(offered.get(token))
+                .orElseThrow(
+                        () -> new HttpRefusal(Status.CONFLICT, "That plan is no longer known. Nothing was changed."));
+    }
+}

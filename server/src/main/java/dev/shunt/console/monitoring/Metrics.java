@@ -1,0 +1,172 @@
+package dev.shunt.console.monitoring;
+
+import dev.shunt.admin.Protocol;
+import dev.shunt.admin.Protocol.NodeStatus;
+import dev.shunt.admin.SourceStatus;
+import dev.shunt.admin.Vitals;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
+import dev.shunt.console.http.Response;
+import dev.shunt.console.http.Status;
+import dev.shunt.database.Database;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.topology.MembershipState;
+import io.prometheus.metrics.model.snapshots.Labels;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Every node gives the whole cluster's figures, and its own process's. docs/operations.md lists them. */
+public final class Metrics {
+    private final Sheet sheet = new Sheet();
+
+    private Metrics() {}
+
+    public static Response scrape(Database cluster) {
+        return Response.of(Status.OK, "text/plain; version=0.0.4", of(Reading.of(cluster), cluster.recentCatalog()));
+    }
+
+    static String of(Optional<Vitals> reading, Catalog catalog) {
+        var metrics = new Metrics();
+        metrics.process(reading.isPresent());
+        reading.ifPresent(vitals -> {
+            metrics.cluster(vitals);
+            metrics.flow(vitals);
+            metrics.views(vitals.status(), catalog);
+            metrics.nodes(vitals);
+            metrics.migration(vitals);
+            metrics.sources(vitals.status().sources());
+        });
+        return metrics.sheet.text();
+    }
+
+    private void process(boolean inTouch) {
+        Runtime runtime = Runtime.getRuntime();
+        sheet.gauge("coordinator_reachable", "Whether this node has a coordinator.", one(inTouch));
+        sheet.gauge(
+                "process_start_time_seconds",
+                "When this node started.",
+                ManagementFactory.getRuntimeMXBean().getStartTime() / 1000.0);
+        sheet.gauge(
+                "process_heap_used_bytes", "This node's heap in use.", runtime.totalMemory() - runtime.freeMemory());
+        sheet.gauge("process_heap_limit_bytes", "The most that it may be.", runtime.maxMemory());
+        long collecting = ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                .sum();
+        sheet.counter("process_gc_seconds", "This node's time spent collecting garbage.", collecting / 1000.0);
+    }
+
+    private void cluster(Vitals vitals) {
+        Protocol.Status status = vitals.status();
+        sheet.gauge("healthy", "Whether every node is up and every replica has caught up.", one(status.healthy()));
+        sheet.gauge("serving", "Whether reads can be answered.", one(vitals.serving()));
+        sheet.gauge("coordinator", "The coordinator's node number.", status.coordinator());
+        sheet.gauge("term", "The coordinator's term.", status.term());
+        sheet.gauge("generation", "Rises whenever the shards go back to a checkpoint.", status.generation());
+        sheet.gauge("graph_version", "The live version of the graph.", status.liveVersion());
+        sheet.gauge("failing_checks", "Checks that hold a row on which a view fails.", vitals.failingChecks());
+        sheet.counter("fenced_steps", "Steps of deposed coordinators that were refused.", vitals.fencedSteps());
+    }
+
+    private void flow(Vitals vitals) {
+        Vitals.Flow flow = vitals.flow();
+        sheet.gauge(
+                "lag_seconds",
+                "How long the oldest unreadable write has waited.",
+                vitals.status().lagSeconds());
+        sheet.counter("ingested_rows", "Rows written or deleted by committed transactions.", flow.committedRows());
+        sheet.gauge("unpublished_rows", "Those of them that cannot be read yet.", flow.unpublishedRows());
+        sheet.gauge("backlog_bytes", "Writes that no checkpoint holds yet.", flow.backlogBytes());
+        sheet.counter("epochs", "Epochs computed in this generation.", flow.epoch());
+        sheet.gauge("epoch_duration_seconds", "What the last few epochs of writes took.", flow.epochSeconds());
+        sheet.counter("checkpoints", "Checkpoints recorded.", vitals.status().checkpoint());
+    }
+
+    private void views(Protocol.Status status, Catalog catalog) {
+        Set<String> stopped =
+                Set.copyOf(status.catchingUp().map(Protocol.CatchingUp::views).orElse(List.of()));
+        List<String> names = catalog.relations().keySet().stream()
+                .filter(name -> !catalog.tables().containsKey(name) && !name.startsWith(Catalog.held("")))
+                .toList();
+        Sheet.Series<String> views = sheet.each(names, name -> Labels.of("view", name));
+        views.gauge(
+                "view_lag_seconds",
+                "How far the view is behind the writes.",
+                name -> stopped.contains(name) ? status.stoppedSeconds() : status.lagSeconds());
+        views.gauge("view_catching_up", "Whether a rebuild has stopped it.", name -> one(stopped.contains(name)));
+    }
+
+    private void nodes(Vitals vitals) {
+        List<NodeStatus> present = vitals.status().nodes().stream()
+                .filter(node -> node.membershipState() != MembershipState.REMOVED)
+                .toList();
+        Sheet.Series<NodeStatus> nodes = sheet.each(present, node -> Labels.of("node", String.valueOf(node.node())));
+        nodes.gauge("node_up", "Whether the node answers the coordinator.", node -> one(node.up()));
+        nodes.gauge("node_shards_led", "Shards that it computes.", NodeStatus::shardsLed);
+        nodes.gauge("node_replicas", "Shards of which it should have a copy.", NodeStatus::replicas);
+        nodes.gauge("node_replicas_behind", "Those that lack the last checkpoint.", NodeStatus::replicasBehind);
+        sheet.each(vitals.disks(), disk -> Labels.of("node", String.valueOf(disk.node())))
+                .gauge("node_disk_free_bytes", "Free space where it keeps its data.", Vitals.Disk::freeBytes);
+    }
+
+    private void migration(Vitals vitals) {
+        Optional<MigrationReport> running = vitals.status().migration();
+        sheet.counter("migrations", "Migrations begun.", vitals.lastMigration());
+        sheet.each(
+                        Stream.of(Phase.values())
+                                .filter(phase -> !phase.hasEnded())
+                                .toList(),
+                        phase -> Labels.of("phase", lower(phase)))
+                .gauge(
+                        "migration_phase",
+                        "Whether a migration is in this phase.",
+                        phase -> one(running.filter(report -> report.phase() == phase)
+                                .isPresent()));
+        running.ifPresent(report -> {
+            long expected = report.estimate().rowsRead() + report.estimate().rowsWritten();
+            sheet.gauge("migration_done_rows", "Rows that it has read and written.", report.rowsDone(_ -> true));
+            sheet.gauge("migration_estimated_rows", "Rows that it was expected to.", expected);
+            sheet.gauge("migration_elapsed_seconds", "How long it has worked.", report.elapsedMillis() / 1000.0);
+            sheet.gauge(
+                    "migration_estimated_seconds",
+                    "How long it was expected to.",
+                    report.estimate().seconds());
+            sheet.gauge("migration_late", "Whether it has passed its estimate's upper bound.", one(report.late()));
+            sheet.gauge("migration_disk_bytes", "What it has saved on the fullest node.", report.diskBytes());
+        });
+    }
+
+    private void sources(List<SourceStatus> all) {
+        record InState(SourceStatus source, SourceStatus.State state) {}
+        List<InState> states = all.stream()
+                .flatMap(source -> Stream.of(SourceStatus.State.values()).map(state -> new InState(source, state)))
+                .toList();
+        sheet.each(states, pair -> Labels.of("source", pair.source.name(), "state", lower(pair.state)))
+                .gauge(
+                        "source_state",
+                        "Whether the source is in this state.",
+                        pair -> one(pair.source.state() == pair.state));
+        Sheet.Series<SourceStatus> sources = sheet.each(all, source -> Labels.of("source", source.name()));
+        sources.counter("source_changes", "Rows that it has written or deleted.", SourceStatus::changes);
+        sources.counter("source_rejected", "Records that it has put among the rejects.", SourceStatus::rejected);
+        sheet.each(
+                        all.stream().filter(source -> source.lag().isPresent()).toList(),
+                        source -> Labels.of("source", source.name(), "kind", lower(source.kind())))
+                .gauge(
+                        "source_lag",
+                        "Unread records of Kafka, or bytes of PostgreSQL's log.",
+                        source -> source.lag().orElseThrow());
+    }
+
+    private static double one(boolean holds) {
+        return holds ? 1 : 0;
+    }
+
+    private static String lower(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+}

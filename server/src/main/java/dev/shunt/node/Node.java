@@ -1,0 +1,178 @@
+package dev.shunt.node;
+
+import dev.shunt.change.Units;
+import dev.shunt.console.Console;
+import dev.shunt.coordinator.CoordinatorService;
+import dev.shunt.gateway.Gateway;
+import dev.shunt.load.FolderLoadDisk;
+import dev.shunt.load.LoadFiles;
+import dev.shunt.log.RatisLog;
+import dev.shunt.loop.ThreadLoop;
+import dev.shunt.loop.Urgency;
+import dev.shunt.pgwire.SqlServer;
+import dev.shunt.query.spill.SpillSpace;
+import dev.shunt.replica.DiskReplicas;
+import dev.shunt.security.Logins;
+import dev.shunt.security.UserSource;
+import dev.shunt.security.Users;
+import dev.shunt.security.tls.Credentials;
+import dev.shunt.sources.Sources;
+import dev.shunt.topology.ClusterShape;
+import dev.shunt.topology.MembershipState;
+import dev.shunt.topology.Peer;
+import dev.shunt.transport.NettyTransport;
+import dev.shunt.worker.Worker;
+import java.io.IOException;
+import java.lang.ref.Reference;
+import java.net.InetSocketAddress;
+import java.nio.channels.FileLock;
+import java.security.SecureRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node: gateway, worker, perhaps a voter in the log, and the coordinator while it leads. It has no gentle way to stop. */
+public final class Node {
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+    private static final int EXIT_ON_BUG = 70;
+    private static final long MOST_OUTPUT_BYTES = 16 << 20;
+
+    private Node() {}
+
+    /** Serves until the process is ended, and ends it once the node has been drained. */
+    public static void run(NodeSettings settings) throws IOException {
+        Thread.setDefaultUncaughtExceptionHandler(Node::halt);
+        Urgency.PROMPT.adopt();
+        var folder = new NodeFolder(settings.folder());
+        FileLock lock = folder.claim(settings);
+        new OutputRotation(folder.output(), MOST_OUTPUT_BYTES).repeatOn(new ThreadLoop("output"));
+        try {
+            start(settings, folder).join();
+        } finally {
+            Reference.reachabilityFence(lock);
+        }
+        LOG.info("{} has been drained, and stops. Its folder can be deleted.", settings.self());
+        Runtime.getRuntime().halt(0);
+    }
+
+    /** The future completes when the node has been removed from the cluster. */
+    private static CompletableFuture<Void> start(NodeSettings settings, NodeFolder folder) throws IOException {
+        ClusterShape shape = settings.founding();
+        MemoryBudget memory = MemoryBudget.ofThisProcess();
+        int cores = Runtime.getRuntime().availableProcessors();
+        LOG.info(
+                "starting {} of {}, in {}, with {} cores and {} of heap",
+                settings.self(),
+                settings.clusterIdentity(),
+                folder.path(),
+                cores,
+                Units.size(memory.heapBytes()));
+        long incarnation = new SecureRandom().nextLong();
+        ExecutorService background = Executors.newCachedThreadPool(Urgency.PROMPT.daemons("background-"));
+        ExecutorService compute = Executors.newFixedThreadPool(cores, Urgency.BULK.daemons("shard-"));
+
+        var transport = new NettyTransport(
+                settings.self(),
+                settings.peers(),
+                settings.listenAddress(),
+                settings.clusterId(),
+                settings.credentials());
+        var replicas =
+                new DiskReplicas(folder.shards(), transport, memory.shardHeapBytes(), memory.shardNativeBytes(), cores);
+        var loadFiles = new LoadFiles(transport, new FolderLoadDisk(folder.loads()), background);
+        var gateway =
+                new Gateway(incarnation, transport, loadFiles, memory.maxWriteBytes(), new SpillSpace(folder.path()));
+        new Worker(
+                        incarnation,
+                        new Worker.Threads(new ThreadLoop("worker"), compute, background),
+                        transport,
+                        replicas,
+                        loadFiles,
+                        gateway)
+                .start();
+
+        var coordinator = new CoordinatorService(new ThreadLoop("coordinator"));
+        var log = new RatisLog(
+                folder.log(),
+                transport,
+                settings.peers(),
+                shape.firstVoters(),
+                settings.firstStart(),
+                coordinator.ledger(),
+                memory.logBytes());
+        coordinator.attach(
+                log,
+                transport,
+                shape,
+                memory.limits(folder.shape().orElse(shape)),
+                background,
+                new Sources(gateway, coordinator.ledger()::sourceOffsets));
+
+        CompletableFuture<Void> removed = new Directory(
+                        settings, new ThreadLoop("directory"), transport, known -> connect(known, transport, log))
+                .start();
+        if (removed.isDone()) {
+            return removed;
+        }
+        transport.start();
+        log.start();
+        var logins =
+                new Logins(usersOf(gateway, settings), settings.credentials().map(Credentials::firstPassword));
+        var sqlAddress =
+                new InetSocketAddress(settings.listenAddress(), settings.peer().sqlPort());
+        new SqlServer(gateway, logins, settings.credentials(), sqlAddress).start();
+        LOG.info(
+                "{} serves SQL on {}:{}",
+                settings.self(),
+                settings.listenAddress(),
+                settings.peer().sqlPort());
+        serveConsole(settings, new Console(settings.self(), gateway, logins, settings.credentials()));
+        return removed;
+    }
+
+    /** A node is of use without its console, and whoever scrapes its metrics will notice. */
+    private static void serveConsole(NodeSettings settings, Console console) {
+        int port = Peer.consolePort(settings.peer().sqlPort());
+        try {
+            console.serve(new InetSocketAddress(settings.listenAddress(), port));
+            LOG.info("{} serves the console on {}:{}", settings.self(), settings.listenAddress(), port);
+        } catch (IOException e) {
+            LOG.error("{} has no console, metrics or health checks: {}", settings.self(), e.getMessage());
+        }
+    }
+
+    private static UserSource usersOf(Gateway gateway, NodeSettings settings) {
+        if (!settings.allowFirstPassword()) {
+            return gateway.users();
+        }
+        LOG.warn(
+                "user {} logs in here with the first password; restart without --allow-first-password when done",
+                Users.FOUNDER);
+        return age -> gateway.users().noOlderThan(age).withFirstPassword();
+    }
+
+    /** An address on the command line wins over the log's, so that a node can be moved by restarting the others. */
+    private static void connect(ClusterShape shape, NettyTransport transport, RatisLog log) {
+        for (ClusterShape.Place place : shape.places()) {
+            if (place.membershipState() == MembershipState.REMOVED) {
+                transport.removePeer(place.peer().id());
+                log.removePeer(place.peer().id());
+            } else {
+                transport.addPeer(place.peer());
+                log.addPeer(place.peer().id());
+            }
+        }
+    }
+
+    /** The other nodes carry on without a dead one, but cannot tell a half-working one from a sound one. */
+    private static void halt(Thread thread, Throwable bug) {
+        try {
+            LOG.error("stopping, because thread {} failed", thread.getName(), bug);
+        } finally {
+            Runtime.getRuntime().halt(EXIT_ON_BUG);
+        }
+    }
+}

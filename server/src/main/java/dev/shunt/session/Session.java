@@ -1,0 +1,202 @@
+package dev.shunt.session;
+
+import dev.shunt.admin.Protocol;
+import dev.shunt.algebra.Field;
+import dev.shunt.security.Role;
+import dev.shunt.security.UserChange;
+import dev.shunt.session.syntax.Command;
+import dev.shunt.session.transaction.Cancellation;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import dev.shunt.value.Type;
+import dev.shunt.value.ValueText;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * One connection's state, and the running of its statements. Only {@link #cancel} may come from another thread.
+ *
+ * <p>Statements come in batches. Those outside BEGIN and COMMIT form one transaction, which {@link #endBatch} commits.
+ * After any error the caller must call {@link #fail}.
+ */
+public final class Session implements AutoCloseable {
+    public enum Status {
+        IDLE,
+        IN_TRANSACTION,
+        FAILED
+    }
+
+    private static final List<Field> REPLY_FIELDS = textFields(Stream.of("reply"));
+    private static final List<Field> TABLE_FIELDS = textFields(Stream.of("name", "kind", "columns"));
+    private static final List<Field> USER_FIELDS = textFields(Stream.of("name", "role"));
+
+    private final GuardedDatabase database;
+    private final UserStatements users;
+    private final Client client;
+    private final TransactionBlock block;
+    private final DataStatements data;
+    private final Settings settings;
+    private final Cancellation cancellation;
+
+    Session(
+            GuardedDatabase database,
+            Client client,
+            TransactionBlock block,
+            DataStatements data,
+            Settings settings,
+            Cancellation cancellation) {
+        this.database = database;
+        this.users = new UserStatements(database, database.login());
+        this.client = client;
+        this.block = block;
+        this.data = data;
+        this.settings = settings;
+        this.cancellation = cancellation;
+    }
+
+    public Status status() {
+        return block.status();
+    }
+
+    public Settings settings() {
+        return settings;
+    }
+
+    /** Finds the errors that do not depend on rows, and settles the types of the parameters. */
+    public void check(Prepared statement) {
+        admit(statement);
+        if (statement.command() instanceof Command.Data) {
+            data.bindRecent(statement);
+        }
+    }
+
+    /** The columns, if the statement gives rows. Running it fails if they have changed since. */
+    public Optional<List<Field>> describe(Prepared statement) {
+        admit(statement);
+        return switch (statement.command()) {
+            case Command.Query _, Command.Modify _ -> statement.promise(data.bindRecent(statement));
+            case Command.Show show -> Optional.of(fieldsOf(show));
+            case Command.ShowTables _ -> Optional.of(TABLE_FIELDS);
+            case Command.ShowUsers _ -> Optional.of(USER_FIELDS);
+            case Command.Administer _ -> Optional.of(REPLY_FIELDS);
+            default -> Optional.empty();
+        };
+    }
+
+    /** A write that is a transaction by itself, as it {@code endsBatch}, is committed here, and retried if need be. */
+    public Result execute(Prepared statement, List<Object> parameters, boolean endsBatch) {
+        admit(statement);
+        return switch (statement.command()) {
+            case Command.Empty _ -> new Result.Empty();
+            case Command.Query _ -> data.query(statement, parameters);
+            case Command.Modify _ ->
+                endsBatch && block.hasNothingPending()
+                        ? data.modifyAndCommit(statement, parameters)
+                        : data.modify(statement, parameters);
+            case Command.CopyFrom copy -> data.copyFrom(copy);
+            case Command.CopyTo copy -> data.copyTo(statement, copy.format(), parameters);
+            case Command.Begin begin -> block.begin(begin.modes());
+            case Command.Commit _ -> block.commit();
+            case Command.Rollback _ -> block.rollback();
+            case Command.Assign assign -> done(assign.tag(), () -> block.assign(assign.assignments(), assign.local()));
+            case Command.ResetAll _ -> done("RESET", settings::resetAll);
+            case Command.DiscardAll _ -> done("DISCARD ALL", this::discardAll);
+            case Command.Deallocate(Optional<String> name) ->
+                done(name.isEmpty() ? "DEALLOCATE ALL" : "DEALLOCATE", () -> client.deallocate(name));
+            case Command.Show show ->
+                oneRow(fieldsOf(show), show.columns().stream().map(column -> block.show(column.setting())), show.tag());
+            case Command.ShowTables _ -> Result.Rows.of(TABLE_FIELDS, data.listRelations(), "SHOW");
+            case Command.Administer call -> oneRow(REPLY_FIELDS, Stream.of(administer(call, parameters)), "CALL");
+            case Command.ChangeUser user -> done(user.tag(), () -> changeUser(user.change()));
+            case Command.ShowUsers _ -> Result.Rows.of(USER_FIELDS, users.list(), "SHOW");
+            case Command.Flush _ -> done("FLUSH", this::flush);
+        };
+    }
+
+    /** Starts the time limit afresh, before more rows are fetched from a result. */
+    public void resume() {
+        cancellation.restart(settings.statementTimeout());
+    }
+
+    /** Commits what ran outside BEGIN and COMMIT. */
+    public void endBatch() {
+        block.endBatch();
+    }
+
+    public void fail() {
+        block.fail();
+    }
+
+    public void cancel() {
+        cancellation.request();
+    }
+
+    @Override
+    public void close() {
+        block.fail();
+    }
+
+    private void admit(Prepared statement) {
+        block.admit(statement.command());
+        // The database would refuse the commit, but the client should hear before it has sent all its rows.
+        if (statement.command() instanceof Command.Modify || statement.command() instanceof Command.CopyFrom) {
+            database.login().require(Role.WRITE, "writing");
+        }
+        resume();
+    }
+
+    /** Whoever sends {@code INSERT ...; FLUSH} in one string means that write too, so it is committed first. */
+    private void flush() {
+        endBatch();
+        data.flush();
+    }
+
+    /** It could not be rolled back. */
+    private void changeUser(UserChange change) {
+        if (status() != Status.IDLE) {
+            throw new SqlException(SqlState.TRANSACTION_ACTIVE, "users cannot be changed inside a transaction block");
+        }
+        users.change(change);
+    }
+
+    private void discardAll() {
+        if (status() != Status.IDLE) {
+            throw new SqlException(SqlState.TRANSACTION_ACTIVE, "DISCARD ALL cannot run inside a transaction block");
+        }
+        settings.resetAll();
+        client.deallocate(Optional.empty());
+    }
+
+    private String administer(Command.Administer call, List<Object> parameters) {
+        String request = call.request()
+                .or(() -> parameters.stream()
+                        .filter(Objects::nonNull)
+                        .map(ValueText::format)
+                        .findFirst())
+                .orElseThrow(() -> new SqlException(SqlState.INVALID_PARAMETER_VALUE, "the request must be JSON text"));
+        // The others may be committing a step, whose outcome an interrupt would leave unknown.
+        return Protocol.INSPECTIONS.contains(call.command())
+                ? cancellation.interruptibly(() -> database.administer(call.command(), request))
+                : database.administer(call.command(), request);
+    }
+
+    private static Result done(String tag, Runnable action) {
+        action.run();
+        return new Result.Done(tag);
+    }
+
+    private static Result oneRow(List<Field> fields, Stream<String> values, String tag) {
+        return Result.Rows.of(fields, Collections.singleton(values.toArray()).iterator(), tag);
+    }
+
+    private static List<Field> fieldsOf(Command.Show show) {
+        return textFields(show.columns().stream().map(Command.Shown::label));
+    }
+
+    private static List<Field> textFields(Stream<String> names) {
+        return names.map(name -> new Field(name, Type.TEXT)).toList();
+    }
+}

@@ -1,0 +1,151 @@
+package dev.shunt.sources;
+
+import dev.shunt.admin.Backup;
+import dev.shunt.admin.Json;
+import dev.shunt.admin.Protocol.DeclareSources;
+import dev.shunt.admin.Protocol.SourceChanges;
+import dev.shunt.admin.SourceHost;
+import dev.shunt.admin.SourceSpec;
+import dev.shunt.admin.SourceStatus;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Database;
+import dev.shunt.database.Snapshot;
+import dev.shunt.database.SourceOffset;
+import dev.shunt.sources.kafka.KafkaReader;
+import dev.shunt.sources.postgres.KeptSlots;
+import dev.shunt.sources.postgres.PostgresReader;
+import dev.shunt.sources.sink.Register;
+import dev.shunt.sources.sink.SourceRecord;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/** Keeps a {@link Runner} going for each source in the log, and changes which sources there are. */
+public final class Sources implements SourceHost {
+    private final Database database;
+    private final Register register;
+    private final Map<String, Runner> runners = new ConcurrentHashMap<>();
+
+    /** {@code sourceOffsets} gives those of this node's ledger. */
+    public Sources(Database database, Supplier<List<SourceOffset>> sourceOffsets) {
+        this.database = database;
+        register = new Register(database, sourceOffsets);
+    }
+
+    @Override
+    public void review() {
+        runners.values().removeIf(Runner::hasEnded);
+        for (String name : register.names()) {
+            runners.computeIfAbsent(name, _ -> Runner.start(name, database, register));
+        }
+    }
+
+    @Override
+    public void stop() {
+        runners.values().forEach(Runner::stop);
+        runners.clear();
+    }
+
+    @Override
+    public List<SourceStatus> status() {
+        review();
+        return register.names().stream()
+                .flatMap(name -> Optional.ofNullable(runners.get(name)).flatMap(Runner::status).stream())
+                .toList();
+    }
+
+    @Override
+    public SourceChanges declare(DeclareSources request) {
+        var names = new TreeSet<>(register.names());
+        names.addAll(request.sources().keySet());
+        var changes = new ArrayList<String>();
+        for (String name : names) {
+            Optional<SourceSpec> wanted = Optional.ofNullable(request.sources().get(name));
+            Optional<SourceSpec> live = register.read(name)
+                    .record()
+                    .filter(record -> !record.removed())
+                    .map(SourceRecord::spec);
+            if (wanted.equals(live)) {
+                continue;
+            }
+            changes.add(
+                    "%s source %s.".formatted(wanted.isEmpty() ? "Remove" : live.isEmpty() ? "Add" : "Change", name));
+            if (!request.dryRun()) {
+                register.update(name, record -> redeclare(name, record, wanted));
+            }
+        }
+        return new SourceChanges(changes);
+    }
+
+    @Override
+    public SourceChanges reset(String name) {
+        SourceRecord before = register.update(
+                        name, record -> record.filter(found -> !found.removed()).map(SourceRecord::reset))
+                .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_OBJECT, "there is no source " + name));
+        var changes = new ArrayList<String>();
+        changes.add("Source %s %s.".formatted(name, before.removed() ? "is forgotten" : "starts from the beginning"));
+        before.spec()
+                .postgres()
+                .flatMap(server -> PostgresReader.release(server, before))
+                .ifPresent(changes::add);
+        return new SourceChanges(changes);
+    }
+
+    @Override
+    public Backup.Slots keepSlots(Backup.KeepSlots request) {
+        var copies = new TreeMap<String, String>();
+        for (String name : register.names()) {
+            register.read(name)
+                    .record()
+                    .filter(record -> record.spec().kind() == SourceSpec.Kind.POSTGRES)
+                    .ifPresent(record -> copies.putAll(KeptSlots.keep(name, record, request)));
+        }
+        return new Backup.Slots(copies);
+    }
+
+    @Override
+    public SourceChanges restore(Backup.RestoreSources request) {
+        var numbers = new HashMap<Integer, Integer>();
+        try (Snapshot snapshot = database.snapshot(CommitPoint.START)) {
+            snapshot.catalog()
+                    .tables()
+                    .forEach((name, table) -> Optional.ofNullable(
+                                    request.tables().get(name))
+                            .ifPresent(former ->
+                                    numbers.put(former, table.store().id().number())));
+        }
+        var changes = new ArrayList<String>();
+        request.sources().forEach((name, text) -> {
+            SourceRecord saved = Json.read(text, SourceRecord.class);
+            SourceRecord restored = switch (saved.spec().kind()) {
+                case POSTGRES -> KeptSlots.restore(name, saved, numbers, request.slots());
+                case KAFKA -> KafkaReader.restore(saved, numbers);
+            };
+            register.update(name, record -> record.or(() -> Optional.of(restored)));
+            changes.add("Restored source %s.".formatted(name));
+        });
+        return new SourceChanges(changes);
+    }
+
+    private static Optional<SourceRecord> redeclare(
+            String name, Optional<SourceRecord> record, Optional<SourceSpec> wanted) {
+        if (wanted.isEmpty()) {
+            return record.map(SourceRecord::remove);
+        }
+        if (record.isPresent() && record.get().spec().kind() != wanted.get().kind()) {
+            throw new SqlException(
+                    SqlState.NOT_IN_PREREQUISITE_STATE,
+                    "source %s has a position in another kind of system; give the new source another name"
+                            .formatted(name));
+        }
+        return Optional.of(record.map(found -> found.declare(wanted.get())).orElse(SourceRecord.of(wanted.get())));
+    }
+}

@@ -1,0 +1,127 @@
+package dev.shunt.sources.postgres;
+
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.sources.postgres.Position.Copy;
+import dev.shunt.sources.sink.Halt;
+import dev.shunt.sources.sink.Sink;
+import dev.shunt.sources.sink.Target;
+import dev.shunt.sources.sink.Unreadable;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Turns the server's messages into changes of rows. */
+final class Changes {
+    /** {@code lost} is a column that both sides had at the copy, and that the server has dropped or renamed since. */
+    private record Table(Target target, long copiedAt, RowLayout layout, Optional<String> lost) {}
+
+    private final Sink sink;
+    private final Position start;
+    private final List<Origin> origins;
+    private final Map<Long, Table> tables = new HashMap<>();
+    private long commitLsn;
+    private long transaction;
+    private int changeNumber;
+    private boolean inTransaction;
+    private long appliedUpTo;
+
+    Changes(Sink sink, Position position, List<Origin> origins) {
+        this.sink = sink;
+        this.origins = origins;
+        start = position;
+        appliedUpTo = position.lsn();
+    }
+
+    boolean inTransaction() {
+        return inTransaction;
+    }
+
+    /** The server's number for the one that began last. */
+    long transaction() {
+        return transaction;
+    }
+
+    /** The sink has every transaction that committed before this. */
+    long appliedUpTo() {
+        return appliedUpTo;
+    }
+
+    /** Between transactions, the server has sent all that committed before any place that it names. */
+    void heardOf(long lsn) {
+        if (!inTransaction) {
+            appliedUpTo = Math.max(appliedUpTo, lsn);
+        }
+    }
+
+    void apply(PgOutputMessage message) {
+        switch (message) {
+            case PgOutputMessage.Begin(long lsn, long id) -> {
+                transaction = id;
+                commitLsn = lsn;
+                changeNumber = 0;
+                inTransaction = true;
+            }
+            case PgOutputMessage.Commit(long endLsn) -> {
+                sink.endTransaction();
+                inTransaction = false;
+                heardOf(endLsn);
+            }
+            case PgOutputMessage.Relation relation ->
+                origins.stream()
+                        .filter(origin -> origin.oid() == relation.oid())
+                        .forEach(origin -> tables.put(relation.oid(), match(origin.target(), relation.columns())));
+            case PgOutputMessage.Insert(long oid, Tuple row) ->
+                change(oid, "insert", row, table -> sink.add(table.target.upsert(table.layout.row(row))));
+            case PgOutputMessage.Update update ->
+                change(update.oid(), "update", update.row(), table -> update(table, update));
+            case PgOutputMessage.Delete(long oid, Tuple old) ->
+                change(oid, "delete", old, table -> sink.add(table.target.delete(table.layout.key(old))));
+            case PgOutputMessage.Truncate(List<Long> oids) ->
+                oids.forEach(oid -> followed(oid).ifPresent(table -> sink.truncate(table.target)));
+            case PgOutputMessage.Aside _ -> {}
+        }
+    }
+
+    private Table match(Target target, List<String> sent) {
+        Copy copy = start.copyOf(target);
+        Optional<String> lost = copy.columns().stream()
+                .filter(column -> target.columnNames().contains(column) && !sent.contains(column))
+                .findFirst();
+        return new Table(target, copy.lsn().orElseThrow(), new RowLayout(target, sent), lost);
+    }
+
+    private Optional<Table> followed(long oid) {
+        return Optional.ofNullable(tables.get(oid)).filter(table -> commitLsn >= table.copiedAt);
+    }
+
+    private void change(long oid, String operation, Tuple tuple, Consumer<Table> action) {
+        changeNumber++;
+        followed(oid).ifPresent(table -> {
+            if (table.lost.isPresent()) {
+                throw Halt.stopped("the server no longer sends column %s of %s; drop it here too"
+                        .formatted(table.lost.get(), table.target.name()));
+            }
+            try {
+                action.accept(table);
+            } catch (Unreadable why) {
+                String place = "%s, change %d of transaction %s"
+                        .formatted(table.target.name(), changeNumber, Server.show(commitLsn));
+                sink.reject(place, table.layout.describe(operation, tuple), why);
+            }
+        });
+    }
+
+    private void update(Table table, PgOutputMessage.Update update) {
+        Tuple row = update.old().map(update.row()::completedFrom).orElse(update.row());
+        Object[] oldKey = table.layout.key(update.old().orElse(row));
+        RowChange arrival = table.target.upsert(table.layout.row(row, () -> sink.current(table.target, oldKey)));
+        RowChange departure = table.target.delete(oldKey);
+        if (!Arrays.equals(departure.key(), arrival.key())) {
+            sink.add(departure);
+        }
+        sink.add(arrival);
+    }
+}

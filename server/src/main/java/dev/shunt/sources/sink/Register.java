@@ -1,0 +1,99 @@
+package dev.shunt.sources.sink;
+
+import dev.shunt.admin.Json;
+import dev.shunt.database.Database;
+import dev.shunt.database.Database.Outcome;
+import dev.shunt.database.SourceOffset;
+import dev.shunt.database.Write;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/**
+ * The sources' records, each a source offset under the source's name. Reads are of this node's ledger and may be stale,
+ * which is harmless: a write that follows a stale read is refused.
+ */
+public final class Register {
+    /** A forgotten source leaves an empty source offset, so that its versions are never used twice. */
+    public record Entry(String name, long version, Optional<SourceRecord> record) {
+        Entry next(Optional<SourceRecord> changed) {
+            return new Entry(name, version + 1, changed);
+        }
+    }
+
+    private final Database database;
+    private final Supplier<List<SourceOffset>> sourceOffsets;
+    /** Fair, or a command would seldom get in between a busy reader's commits. */
+    private final Map<String, ReentrantLock> turns = new ConcurrentHashMap<>();
+
+    public Register(Database database, Supplier<List<SourceOffset>> sourceOffsets) {
+        this.database = database;
+        this.sourceOffsets = sourceOffsets;
+    }
+
+    public List<String> names() {
+        return sourceOffsets.get().stream()
+                .filter(sourceOffset -> !sourceOffset.text().isEmpty())
+                .map(SourceOffset::name)
+                .toList();
+    }
+
+    public long version(String name) {
+        return sourceOffset(name).version();
+    }
+
+    public Entry read(String name) {
+        SourceOffset sourceOffset = sourceOffset(name);
+        return new Entry(
+                name,
+                sourceOffset.version(),
+                Optional.of(sourceOffset.text())
+                        .filter(text -> !text.isEmpty())
+                        .map(text -> Json.read(text, SourceRecord.class)));
+    }
+
+    /** Gives the record as it was before. */
+    public Optional<SourceRecord> update(String name, UnaryOperator<Optional<SourceRecord>> change) {
+        return inTurn(name, () -> {
+            Entry entry = read(name);
+            Optional<SourceRecord> changed = change.apply(entry.record);
+            if (!changed.equals(entry.record) && !write(entry.next(changed), List.of(), List.of())) {
+                throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "another node has changed source " + name);
+            }
+            return entry.record;
+        });
+    }
+
+    /** False, with nothing written, if the entry is not the next one or a table has been redefined. */
+    boolean write(Entry entry, List<Catalog.Writable> tables, List<RowChange> changes) {
+        var sourceOffset = new SourceOffset(
+                entry.name, entry.version, entry.record.map(Json::write).orElse(""));
+        var write = new Write(tables, changes, List.of(), Optional.of(sourceOffset));
+        return inTurn(entry.name, () -> database.commit(write)) instanceof Outcome.Committed;
+    }
+
+    private SourceOffset sourceOffset(String name) {
+        return sourceOffsets.get().stream()
+                .filter(sourceOffset -> sourceOffset.name().equals(name))
+                .findFirst()
+                .orElseGet(() -> new SourceOffset(name, 0, ""));
+    }
+
+    private <T> T inTurn(String name, Supplier<T> action) {
+        ReentrantLock turn = turns.computeIfAbsent(name, _ -> new ReentrantLock(true));
+        turn.lock();
+        try {
+            return action.get();
+        } finally {
+            turn.unlock();
+        }
+    }
+}

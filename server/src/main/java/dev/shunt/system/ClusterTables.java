@@ -1,0 +1,109 @@
+package dev.shunt.system;
+
+import dev.shunt.admin.Json;
+import dev.shunt.admin.Protocol;
+import dev.shunt.admin.Protocol.Status;
+import dev.shunt.change.Lineage;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.TableWork;
+import dev.shunt.database.Database;
+import dev.shunt.estimate.Sizes;
+import dev.shunt.value.Timestamp;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The rows of the tables in {@code shunt.sql}. Those about the cluster are as of now, and not of the snapshot. */
+record ClusterTables(CatalogTables listing, Database database) {
+    List<Object[]> rowsOf(String table) {
+        Stream<Object[]> rows = switch (table) {
+            case "shunt.relations" -> listing.relations();
+            case "shunt.columns" -> listing.columns();
+            case "shunt.definitions" ->
+                ask(Protocol.LINEAGE, Lineage.class).relations().stream()
+                        .map(relation -> row(relation.name(), relation.path(), relation.sql()));
+            case "shunt.freshness" -> freshness(ask(Protocol.STATUS, Status.class));
+            case "shunt.sizes" ->
+                ask(Protocol.SIZES, Sizes.class).relations().stream()
+                        .map(size -> row(size.name(), size.rows(), size.bytes()));
+            case "shunt.nodes" -> nodes(ask(Protocol.STATUS, Status.class));
+            case "shunt.migrations" -> migrations().map(ClusterTables::migration);
+            case "shunt.changes" ->
+                migrations()
+                        .flatMap(migration -> migration.tables().stream()
+                                .map(change -> row(
+                                        migration.id(),
+                                        change.name(),
+                                        change.action(),
+                                        change.changeClass(),
+                                        change.reason())));
+            default -> throw new IllegalArgumentException("Nothing fills " + table);
+        };
+        return rows.toList();
+    }
+
+    /** Takes Java's values, and gives SQL's. */
+    static Object[] row(Object... values) {
+        return Arrays.stream(values).map(ClusterTables::value).toArray();
+    }
+
+    private static Object value(Object value) {
+        return switch (value) {
+            case Optional<?> optional -> optional.map(ClusterTables::value).orElse(null);
+            case Integer number -> number.longValue();
+            case Enum<?> constant -> constant.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+            default -> value;
+        };
+    }
+
+    /** All that is not being rebuilt is published together, and so is equally fresh. */
+    private Stream<Object[]> freshness(Status status) {
+        double stoppedSeconds = status.stoppedSeconds();
+        return listing.names()
+                .map(name -> status.catchingUp()
+                        .filter(frozen -> frozen.views().contains(name))
+                        .map(frozen -> row(name, "catching up", frozen.point(), stoppedSeconds, frozen.secondsLeft()))
+                        .orElseGet(() ->
+                                row(name, "fresh", status.publishedPoint(), status.lagSeconds(), Optional.empty())));
+    }
+
+    private static Stream<Object[]> nodes(Status status) {
+        return status.nodes().stream()
+                .map(node -> row(
+                        node.node(),
+                        node.host(),
+                        node.endpoint(),
+                        node.membershipState(),
+                        node.up(),
+                        node.node() == status.coordinator(),
+                        node.voter(),
+                        node.shardsLed(),
+                        node.replicas(),
+                        node.replicasBehind(),
+                        node.membershipState(),
+                        node.voter()));
+    }
+
+    private Stream<MigrationReport> migrations() {
+        return ask(Protocol.HISTORY, Protocol.History.class).migrations().stream();
+    }
+
+    private static Object[] migration(MigrationReport report) {
+        return row(
+                report.id(),
+                report.author(),
+                report.phase(),
+                new Timestamp(1000 * report.startedAtMillis()),
+                report.elapsedMillis() / 1000.0,
+                Math.round(1000 * report.estimate().seconds()) / 1000.0,
+                report.work().stream().mapToLong(TableWork::rowsRead).sum(),
+                report.work().stream().mapToLong(TableWork::rowsWritten).sum(),
+                report.detail());
+    }
+
+    private <T> T ask(String command, Class<T> reply) {
+        return Json.read(database.administer(command, "{}"), reply);
+    }
+}

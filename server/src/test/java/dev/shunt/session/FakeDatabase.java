@@ -1,0 +1,326 @@
+package dev.shunt.session;
+
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.algebra.TableDefinition;
+import dev.shunt.algebra.TableDefinition.ColumnDefinition;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Database;
+import dev.shunt.database.Freeze;
+import dev.shunt.database.Load;
+import dev.shunt.database.Snapshot;
+import dev.shunt.database.SourceOffset;
+import dev.shunt.database.Write;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.RowFailure;
+import dev.shunt.dataflow.Source;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.expression.Evaluator;
+import dev.shunt.expression.Expression;
+import dev.shunt.sql.GraphReader;
+import dev.shunt.value.KeyCodec;
+import dev.shunt.value.RowCodec;
+import dev.shunt.value.RowCursor;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import dev.shunt.value.Type;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Base tables in memory, as awkward as the interface allows: a commit is published only when a reader insists, every
+ * store has a dropped slot, and the recent catalog lags until a snapshot is taken. Each table {@code t} has a view
+ * {@code t_view} that is computed on read.
+ */
+public final class FakeDatabase implements Database {
+    private static final long MAX_WRITE_BYTES = 8 << 20;
+
+    private record Key(StoreId table, ByteBuffer bytes) {}
+
+    private record Row(RowChange change, long writtenAt) {}
+
+    private final Map<String, SourceOffset> sourceOffsets = new HashMap<>();
+    private final AtomicInteger openSnapshots = new AtomicInteger();
+    private final AtomicInteger openLoads = new AtomicInteger();
+    private final AtomicInteger snapshotsTaken = new AtomicInteger();
+    private final AtomicLong rowsScanned = new AtomicLong();
+    private final Map<String, StoreId> storeIds = new HashMap<>();
+    private Map<Key, Row> committed = Map.of();
+    private long position;
+    private Map<Key, Row> published = Map.of();
+    private long publishedPosition;
+    private Catalog catalog = Catalog.EMPTY;
+    private Catalog recent;
+    private Write lastWrite;
+    private Runnable beforeCommit = () -> {};
+
+    public FakeDatabase(String tables) {
+        define(tables);
+        recent = catalog;
+    }
+
+    /** A table keeps its rows if it only gains columns at its end. */
+    public synchronized void define(String sql) {
+        var tables = new HashMap<String, Catalog.Writable>();
+        var relations = new HashMap<String, Catalog.Readable>();
+        for (TableDefinition table : new GraphReader()
+                .read(List.of(new SourceFile("tables.sql", sql)))
+                .tables()) {
+            StoreId id = storeIds.computeIfAbsent(table.name(), _ -> new StoreId(storeIds.size()));
+            List<Integer> slots =
+                    IntStream.rangeClosed(1, table.columns().size()).boxed().toList();
+            var missing = new ArrayList<>(List.of(new Expression.Constant(null, Type.INT)));
+            table.columns().stream().map(ColumnDefinition::defaultValue).forEach(missing::add);
+            var store = new Store.Table(
+                    id, table.primaryKey().stream().map(slots::get).toList(), missing);
+            List<Expression> columns = slots.stream()
+                    .<Expression>map(slot ->
+                            new Expression.Column(slot, missing.get(slot).type()))
+                    .toList();
+            var flow = new Flow(new Source.Stored(id), Expression.TRUE, columns, Expression.ONE);
+            var readable = new Catalog.Readable(table.fields(), List.of(flow), List.of());
+            tables.put(table.name(), new Catalog.Writable(table, store, slots));
+            relations.put(table.name(), readable);
+            relations.put(table.name() + "_view", readable);
+        }
+        catalog = new Catalog(tables, relations);
+    }
+
+    public synchronized void beforeCommit(Runnable action) {
+        beforeCommit = action;
+    }
+
+    public synchronized Write lastWrite() {
+        return lastWrite;
+    }
+
+    public synchronized List<SourceOffset> sourceOffsets() {
+        return List.copyOf(sourceOffsets.values());
+    }
+
+    private long versionOf(String sourceOffset) {
+        return sourceOffsets.containsKey(sourceOffset)
+                ? sourceOffsets.get(sourceOffset).version()
+                : 0;
+    }
+
+    public int openSnapshots() {
+        return openSnapshots.get();
+    }
+
+    public int snapshotsTaken() {
+        return snapshotsTaken.get();
+    }
+
+    public long rowsScanned() {
+        return rowsScanned.get();
+    }
+
+    @Override
+    public synchronized Catalog recentCatalog() {
+        return recent;
+    }
+
+    @Override
+    public synchronized Snapshot snapshot(CommitPoint atLeast) {
+        if (atLeast.position() > publishedPosition) {
+            published = committed;
+            publishedPosition = position;
+        }
+        recent = catalog;
+        openSnapshots.incrementAndGet();
+        snapshotsTaken.incrementAndGet();
+        return new Pinned(new CommitPoint(publishedPosition), catalog, published);
+    }
+
+    @Override
+    public synchronized Snapshot flushedSnapshot() {
+        return snapshot(new CommitPoint(position));
+    }
+
+    @Override
+    public synchronized Outcome commit(Write write) {
+        beforeCommit.run();
+        if (!catalog.tables().values().containsAll(write.tables())) {
+            return new Outcome.StaleCatalog();
+        }
+        if (write.sourceOffset()
+                .filter(next -> next.version() != versionOf(next.name()) + 1)
+                .isPresent()) {
+            return new Outcome.Conflict();
+        }
+        for (Write.KeyRead read : write.reads()) {
+            Row row = committed.get(new Key(read.table(), ByteBuffer.wrap(read.key())));
+            if (row != null && row.writtenAt() > read.readAt().position()) {
+                return new Outcome.Conflict();
+            }
+        }
+        position++;
+        lastWrite = write;
+        committed = new HashMap<>(committed);
+        for (RowChange change : write.changes()) {
+            committed.put(new Key(change.table(), ByteBuffer.wrap(change.key())), new Row(change, position));
+        }
+        write.sourceOffset().ifPresent(next -> sourceOffsets.put(next.name(), next));
+        return new Outcome.Committed(new CommitPoint(position));
+    }
+
+    @Override
+    public Load beginLoad() {
+        return new ListLoad();
+    }
+
+    public int openLoads() {
+        return openLoads.get();
+    }
+
+    @Override
+    public long maxWriteBytes() {
+        return MAX_WRITE_BYTES;
+    }
+
+    @Override
+    public String administer(String command, String request) {
+        return command + ":" + request;
+    }
+
+    private final class ListLoad implements Load {
+        private final List<RowChange> changes = new ArrayList<>();
+        private long bytes;
+
+        ListLoad() {
+            openLoads.incrementAndGet();
+        }
+
+        @Override
+        public long memoryBytes() {
+            return 0;
+        }
+
+        @Override
+        public void add(RowChange change) {
+            bytes += change.key().length + change.row().length;
+            if (bytes > MAX_WRITE_BYTES) {
+                throw new SqlException(SqlState.LIMIT_EXCEEDED, "the load is too large");
+            }
+            changes.add(change);
+        }
+
+        @Override
+        public void recall(List<Catalog.Writable> tables, Consumer<RowChange> action) {
+            changes.forEach(action);
+        }
+
+        @Override
+        public Outcome commit(List<Catalog.Writable> tables, List<Write.KeyRead> reads) {
+            return FakeDatabase.this.commit(new Write(tables, changes, reads, Optional.empty()));
+        }
+
+        @Override
+        public void close() {
+            openLoads.decrementAndGet();
+        }
+    }
+
+    private final class Pinned implements Snapshot {
+        private final CommitPoint point;
+        private final Catalog version;
+        private final Map<Key, Row> rows;
+
+        Pinned(CommitPoint point, Catalog version, Map<Key, Row> rows) {
+            this.point = point;
+            this.version = version;
+            this.rows = rows;
+        }
+
+        @Override
+        public CommitPoint point() {
+            return point;
+        }
+
+        @Override
+        public Catalog catalog() {
+            return version;
+        }
+
+        @Override
+        public Store.Table store(StoreId id) {
+            return version.tables().values().stream()
+                    .map(Catalog.Writable::store)
+                    .filter(store -> store.id().equals(id))
+                    .findAny()
+                    .orElseThrow();
+        }
+
+        @Override
+        public Optional<Freeze> freeze() {
+            return Optional.empty();
+        }
+
+        @Override
+        public List<RowFailure> failures() {
+            return List.of();
+        }
+
+        @Override
+        public RowCursor scan(Flow flow, List<Object> keyPrefix) {
+            Store.Table store = store(((Source.Stored) flow.source()).store());
+            byte[] prefix = KeyCodec.encode(keyPrefix);
+            List<Evaluator> columns =
+                    flow.columns().stream().map(Evaluator::lenient).toList();
+            Iterator<Object[]> found = rows.entrySet().stream()
+                    .filter(row -> row.getKey().table().equals(store.id())
+                            && !row.getValue().change().deletes())
+                    .filter(row ->
+                            Arrays.equals(Arrays.copyOf(row.getKey().bytes().array(), prefix.length), prefix))
+                    .map(row -> padded(RowCodec.decode(row.getValue().change().row()), store))
+                    .filter(Evaluator.lenient(flow.filter())::test)
+                    .map(slots -> columns.stream()
+                            .map(column -> column.evaluate(slots))
+                            .toArray())
+                    .iterator();
+            return new RowCursor() {
+                @Override
+                public Object[] next() {
+                    rowsScanned.incrementAndGet();
+                    return found.hasNext() ? found.next() : null;
+                }
+
+                @Override
+                public void close() {}
+            };
+        }
+
+        @Override
+        public void close() {
+            openSnapshots.decrementAndGet();
+        }
+
+        private static Object[] padded(Object[] slots, Store.Table store) {
+            var all = new Object[store.missingValues().size()];
+            Arrays.setAll(
+                    all,
+                    slot -> slot < slots.length
+                            ? slots[slot]
+                            : store.missingValues().get(slot).value());
+            return all;
+        }
+    }
+
+    @Override
+    public Snapshot backupPart(String handle) {
+        throw new UnsupportedOperationException();
+    }
+}

@@ -1,0 +1,120 @@
+package dev.shunt.sql;
+
+import dev.shunt.algebra.Renaming;
+import dev.shunt.algebra.Schema;
+import dev.shunt.algebra.TableDefinition;
+import dev.shunt.algebra.TableDefinition.ColumnDefinition;
+import dev.shunt.algebra.ViewDefinition;
+import dev.shunt.expression.Calls;
+import dev.shunt.expression.Evaluator;
+import dev.shunt.expression.Expression;
+import dev.shunt.sql.bind.Binding;
+import dev.shunt.sql.bind.BoundQuery;
+import dev.shunt.sql.bind.Clause;
+import dev.shunt.sql.bind.Environment;
+import dev.shunt.sql.bind.FromClause;
+import dev.shunt.sql.bind.QueryBinder;
+import dev.shunt.sql.bind.SelectScope;
+import dev.shunt.sql.bind.Suggestions;
+import dev.shunt.sql.bind.TermBinder;
+import dev.shunt.sql.bind.Types;
+import dev.shunt.sql.syntax.Definition;
+import dev.shunt.sql.syntax.Expr;
+import dev.shunt.sql.syntax.Name;
+import dev.shunt.sql.syntax.SourceError;
+import dev.shunt.value.SqlState;
+import dev.shunt.value.Type;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+
+/** Binds one CREATE TABLE or CREATE MATERIALIZED VIEW. */
+final class DefinitionBinder {
+    private final Environment environment;
+
+    DefinitionBinder(Schema schema) {
+        this.environment = Environment.of(Binding.ofDefinition(schema));
+    }
+
+    ViewDefinition view(Definition.View view) {
+        BoundQuery query = QueryBinder.bind(view.query(), environment).renamed(view.columns());
+        if (query.names().isEmpty()) {
+            throw SourceError.unsupported(query.offset(), "a view without columns");
+        }
+        requireDistinct(query.names().stream()
+                .map(name -> new Name(query.offset(), name))
+                .toList());
+        return new ViewDefinition(view.name().text(), query.fields(), query.relation(), view.sql());
+    }
+
+    TableDefinition table(Definition.Table table) {
+        requireDistinct(table.columns().stream().map(Definition.Column::name).toList());
+        List<Integer> key = primaryKey(table);
+        var columns = new ArrayList<ColumnDefinition>();
+        for (Definition.Column column : table.columns()) {
+            Type type = Types.named(column.type());
+            Object value =
+                    column.defaultValue().map(term -> evaluate(term, type)).orElse(null);
+            boolean notNull = column.notNull() || key.contains(columns.size());
+            columns.add(
+                    new ColumnDefinition(column.name().text(), type, notNull, new Expression.Constant(value, type)));
+        }
+        return new TableDefinition(table.name().text(), List.copyOf(columns), key);
+    }
+
+    static List<Renaming> renamings(Definition.Table table) {
+        String name = table.name().text();
+        var renamings = new ArrayList<Renaming>();
+        table.formerName().ifPresent(former -> renamings.add(new Renaming(name, Optional.empty(), former)));
+        for (Definition.Column column : table.columns()) {
+            column.formerName()
+                    .ifPresent(former -> renamings.add(
+                            new Renaming(name, Optional.of(column.name().text()), former)));
+        }
+        return renamings;
+    }
+
+    private static List<Integer> primaryKey(Definition.Table table) {
+        if (table.primaryKey().isEmpty()) {
+            throw new SourceError(
+                    table.name().offset(),
+                    SqlState.INVALID_DEFINITION,
+                    "table \"" + table.name().text()
+                            + "\" needs a PRIMARY KEY, by which its rows are stored and changed");
+        }
+        requireDistinct(table.primaryKey());
+        List<String> columns =
+                table.columns().stream().map(column -> column.name().text()).toList();
+        for (Name name : table.primaryKey()) {
+            if (!columns.contains(name.text())) {
+                throw new SourceError(
+                        name.offset(),
+                        SqlState.UNDEFINED_COLUMN,
+                        "column \"" + name.text() + "\" named in key does not exist"
+                                + Suggestions.hint(name.text(), columns));
+            }
+        }
+        return table.primaryKey().stream()
+                .map(name -> columns.indexOf(name.text()))
+                .toList();
+    }
+
+    private Object evaluate(Expr term, Type type) {
+        Expression value = new TermBinder(new SelectScope(environment, FromClause.NONE)).bind(term, Clause.DEFAULT);
+        return SourceError.at(
+                term.offset(), () -> Evaluator.strict(Calls.assign(value, type)).evaluate(new Object[0]));
+    }
+
+    private static void requireDistinct(List<Name> columns) {
+        var seen = new HashSet<String>();
+        for (Name name : columns) {
+            if (!seen.add(name.text())) {
+                throw new SourceError(
+                        name.offset(),
+                        SqlState.DUPLICATE_COLUMN,
+                        "column \"" + name.text() + "\" specified more than once");
+            }
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package dev.shunt.sql.bind;
+
+import dev.shunt.algebra.Relation;
+import dev.shunt.algebra.SortKey;
+import dev.shunt.expression.Expression;
+import dev.shunt.sql.decorrelate.Relations;
+import dev.shunt.sql.syntax.Expr;
+import dev.shunt.sql.syntax.Ordering;
+import dev.shunt.sql.syntax.Query;
+import dev.shunt.sql.syntax.SourceError;
+import dev.shunt.value.SqlState;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+
+/** Binds one SELECT with its ORDER BY and LIMIT. */
+final class SelectBinder {
+    private final Query.Select select;
+    private final SelectScope block;
+    private final TermBinder terms;
+    private final Outputs outputs;
+    private final Pipeline pipeline;
+
+    SelectBinder(Query.Select select, Environment environment) {
+        this.select = select;
+        this.block = new SelectScope(environment, new FromBinder(environment).bind(select.from()), select.windows());
+        this.terms = new TermBinder(block);
+        this.outputs = new Outputs(terms.items(select.items(), Clause.SELECT));
+        this.pipeline = new Pipeline(block);
+    }
+
+    BoundQuery bind(List<Ordering> orderBy, Page page) {
+        Expression where = terms.condition(select.where(), Clause.WHERE);
+        Expression having = terms.condition(select.having(), Clause.HAVING);
+        List<SortKey> order = orderBy.stream()
+                .map(key -> new SortKey(sortKey(key.value()), key.descending(), key.nullsFirst()))
+                .toList();
+        List<Expression> distinctOn =
+                select.distinctOn().stream().map(this::sortKey).toList();
+        List<Expression> keys = select.groupBy().stream()
+                .flatMap(term -> ComparisonBinder.parts(term).stream())
+                .map(this::groupKey)
+                .toList();
+
+        pipeline.keep(where);
+        if (isGrouped()) {
+            var used = new ArrayList<>(outputs.values());
+            used.addAll(SortKey.values(order));
+            used.addAll(distinctOn);
+            used.add(having);
+            pipeline.group(Grouping.keys(block, keys, used));
+            pipeline.keep(having);
+        }
+        Relation result = select.distinct() ? distinct(orderBy, order, page) : project(distinctOn, order, page);
+        return new BoundQuery(select.offset(), result, outputs.names());
+    }
+
+    private boolean isGrouped() {
+        return !select.groupBy().isEmpty()
+                || select.having().isPresent()
+                || block.deferred().stream().anyMatch(Deferred.Aggregate.class::isInstance);
+    }
+
+    private Relation project(List<Expression> distinctOn, List<SortKey> order, Page page) {
+        // Resolved first, as window functions must see the rows that DISTINCT ON drops.
+        List<Expression> columns = pipeline.resolve(outputs.values());
+        List<SortKey> sortKeys = pipeline.resolveOrder(order);
+        if (!distinctOn.isEmpty()) {
+            pipeline.keepFirst(distinctOn.stream().distinct().toList(), orderWithin(distinctOn, order));
+        }
+        return new Relation.Project(page.apply(pipeline.relation(), sortKeys), columns);
+    }
+
+    /** The part of the order that decides which row DISTINCT ON keeps. */
+    private List<SortKey> orderWithin(List<Expression> distinctOn, List<SortKey> order) {
+        int offset = select.distinctOn().getFirst().offset();
+        if (order.isEmpty()) {
+            block.binding().refuseInDefinition(offset, "DISTINCT ON without ORDER BY");
+        }
+        List<SortKey> rest = order.stream()
+                .dropWhile(key -> distinctOn.contains(key.value()))
+                .toList();
+        var leading = new HashSet<>(SortKey.values(order.subList(0, order.size() - rest.size())));
+        if (!rest.isEmpty() && !leading.containsAll(distinctOn)) {
+            throw new SourceError(
+                    offset,
+                    SqlState.INVALID_COLUMN_REFERENCE,
+                    "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+        }
+        return rest;
+    }
+
+    private Relation distinct(List<Ordering> orderBy, List<SortKey> order, Page page) {
+        List<Expression> values = outputs.values().stream()
+                .map(value -> block.binding().settled(select.offset(), value))
+                .toList();
+        for (int index = 0; index < order.size(); index++) {
+            if (!values.contains(order.get(index).value())) {
+                throw new SourceError(
+                        orderBy.get(index).value().offset(),
+                        SqlState.INVALID_COLUMN_REFERENCE,
+                        "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+            }
+        }
+        List<Expression> keys = pipeline.resolve(values);
+        var distinct = new Relation.Aggregate(pipeline.relation(), keys, List.of());
+        List<Expression> columns = Relations.columns(distinct);
+        return page.apply(distinct, Relations.rewrite(order, value -> columns.get(values.indexOf(value))));
+    }
+
+    /** A bare name in ORDER BY means an output column if it can. */
+    private Expression sortKey(Expr term) {
+        Expression value = outputs.find(term).orElseGet(() -> terms.bind(term, Clause.ORDER_BY));
+        return block.binding().settled(term.offset(), value);
+    }
+
+    /** A bare name in GROUP BY means an input column if it can. */
+    private Expression groupKey(Expr term) {
+        boolean isInput = term instanceof Expr.Reference reference
+                && reference.table().isEmpty()
+                && Namespace.find(block.source().names().columns(), reference.column(), term.offset())
+                        .isPresent();
+        Optional<Expression> output = isInput ? Optional.empty() : outputs.find(term);
+        Expression value = output.orElseGet(() -> terms.bind(term));
+        block.check(value, Clause.GROUP_BY);
+        return block.binding().settled(term.offset(), value);
+    }
+}

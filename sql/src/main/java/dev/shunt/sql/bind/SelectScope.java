@@ -1,0 +1,203 @@
+package dev.shunt.sql.bind;
+
+import dev.shunt.algebra.Relation;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expression.Column;
+import dev.shunt.expression.Expression.Parameter;
+import dev.shunt.expression.Expressions;
+import dev.shunt.sql.bind.Namespace.Entry;
+import dev.shunt.sql.bind.Namespace.Range;
+import dev.shunt.sql.decorrelate.Relations;
+import dev.shunt.sql.syntax.Expr;
+import dev.shunt.sql.syntax.Query;
+import dev.shunt.sql.syntax.SourceError;
+import dev.shunt.value.SqlState;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** The scope of one SELECT. Its columns are those of its source, then one for each {@link Deferred} value. */
+public final class SelectScope {
+    private final Environment environment;
+    private final FromClause source;
+    private final int sourceWidth;
+    private final List<Query.NamedWindow> windows;
+    private final List<Deferred> deferred = new ArrayList<>();
+    private final Map<Expression, Parameter> exports = new LinkedHashMap<>();
+
+    /** Each mention of a column is an object of its own, so that a late error can point at the right one. */
+    private final IdentityHashMap<Expression, Integer> mentions = new IdentityHashMap<>();
+
+    public SelectScope(Environment environment, FromClause source) {
+        this(environment, source, List.of());
+    }
+
+    SelectScope(Environment environment, FromClause source, List<Query.NamedWindow> windows) {
+        this.environment = environment;
+        this.source = source;
+        this.sourceWidth = source.width();
+        this.windows = windows;
+    }
+
+    Binding binding() {
+        return environment.binding();
+    }
+
+    Environment forSubqueries() {
+        return environment.within(this);
+    }
+
+    FromClause source() {
+        return source;
+    }
+
+    List<Query.NamedWindow> windows() {
+        return windows;
+    }
+
+    Expression column(Expr.Reference reference) {
+        int offset = reference.offset();
+        String name = reference.column();
+        for (SelectScope owner : visibleBlocks()) {
+            Namespace names = owner.source.names();
+            Optional<Range> range = reference.table().flatMap(names::range);
+            if (range.isPresent() || reference.table().isEmpty()) {
+                List<Entry> entries = range.map(Range::columns).orElse(names.columns());
+                Optional<Expression> value = Namespace.find(entries, name, offset);
+                if (value.isPresent()) {
+                    return borrow(owner, value.get(), offset);
+                }
+                if (range.isPresent()) {
+                    throw noSuchColumn(reference.table().get() + "." + name, reference, entries);
+                }
+            }
+        }
+        if (reference.table().isPresent()) {
+            throw noSuchRange(reference.table().get(), offset);
+        }
+        throw noSuchColumn('"' + name + '"', reference, source.names().columns());
+    }
+
+    List<Entry> expand(Expr.Star star) {
+        if (star.table().isEmpty()) {
+            if (source.names().ranges().isEmpty()) {
+                throw SourceError.syntax(star.offset(), "SELECT * with no tables specified is not valid");
+            }
+            return borrow(this, source.names().columns(), star.offset());
+        }
+        for (SelectScope owner : visibleBlocks()) {
+            Optional<Range> range = owner.source.names().range(star.table().get());
+            if (range.isPresent()) {
+                return borrow(owner, range.get().columns(), star.offset());
+            }
+        }
+        throw noSuchRange(star.table().get(), star.offset());
+    }
+
+    /** Equal values share a column, which is how GROUP BY and ORDER BY recognise them. */
+    Expression defer(Deferred value, int offset) {
+        if (!deferred.contains(value)) {
+            deferred.add(value);
+        }
+        return mention(columnOf(value), offset);
+    }
+
+    Column columnOf(Deferred value) {
+        return new Column(sourceWidth + deferred.indexOf(value), value.type());
+    }
+
+    List<Deferred> deferred() {
+        return List.copyOf(deferred);
+    }
+
+    Optional<Deferred> deferred(Expression expression) {
+        return expression instanceof Column column && column.index() >= sourceWidth
+                ? Optional.of(deferred.get(column.index() - sourceWidth))
+                : Optional.empty();
+    }
+
+    /** The outer reference by which a subquery knows a value of this block. */
+    Expression export(Expression value) {
+        return exports.computeIfAbsent(value, _ -> binding().newOuterReference(value.type()));
+    }
+
+    /** What the outer references to this block in a subquery stand for. */
+    Map<Parameter, Expression> meanings(Relation subquery) {
+        Set<Parameter> used = exports.isEmpty() ? Set.of() : Relations.parameters(subquery);
+        var meanings = new LinkedHashMap<Parameter, Expression>();
+        exports.forEach((value, reference) -> {
+            if (used.contains(reference)) {
+                meanings.put(reference, value);
+            }
+        });
+        return meanings;
+    }
+
+    /** Refuses whatever in the expression may not stand in the clause. */
+    void check(Expression expression, Clause clause) {
+        if (deferred.isEmpty()) {
+            return;
+        }
+        Relations.leaves(expression)
+                .forEach(leaf -> deferred(leaf).ifPresent(value -> {
+                    clause.check(value, offsetOf(leaf));
+                    if (value instanceof Deferred.Nested) {
+                        value.inputs().forEach(input -> check(input, clause));
+                    }
+                }));
+    }
+
+    int offsetOf(Expression column) {
+        return mentions.getOrDefault(column, 0);
+    }
+
+    private List<SelectScope> visibleBlocks() {
+        var blocks = new ArrayList<SelectScope>();
+        for (Optional<SelectScope> next = Optional.of(this);
+                next.isPresent();
+                next = next.get().environment.enclosing()) {
+            blocks.add(next.get());
+        }
+        return blocks;
+    }
+
+    private List<Entry> borrow(SelectScope owner, List<Entry> entries, int offset) {
+        return entries.stream()
+                .map(entry -> new Entry(entry.name(), borrow(owner, entry.value(), offset)))
+                .toList();
+    }
+
+    private Expression borrow(SelectScope owner, Expression value, int offset) {
+        Expression mentioned = owner.mention(value, offset);
+        return owner == this ? mentioned : owner.export(mentioned);
+    }
+
+    private Expression mention(Expression value, int offset) {
+        return Expressions.replaceLeaves(value, leaf -> {
+            Expression copy = leaf instanceof Column column ? new Column(column.index(), column.type()) : leaf;
+            mentions.put(copy, offset);
+            return copy;
+        });
+    }
+
+    private static SourceError noSuchColumn(String shown, Expr.Reference reference, List<Entry> candidates) {
+        String hint = Suggestions.hint(
+                reference.column(), candidates.stream().map(Entry::name).toList());
+        return new SourceError(
+                reference.offset(), SqlState.UNDEFINED_COLUMN, "column " + shown + " does not exist" + hint);
+    }
+
+    private SourceError noSuchRange(String name, int offset) {
+        List<String> candidates = source.names().ranges().stream()
+                .map(range -> range.name().text())
+                .toList();
+        return new SourceError(
+                offset,
+                SqlState.UNDEFINED_TABLE,
+                "missing FROM-clause entry for table \"" + name + "\"" + Suggestions.hint(name, candidates));
+    }
+}

@@ -1,0 +1,59 @@
+package dev.shunt.sql.decorrelate;
+
+import dev.shunt.algebra.Relation;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expression.Parameter;
+import dev.shunt.expression.Expressions;
+import dev.shunt.expression.Function;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** The outer references of one subquery, and their values as expressions over the enclosing rows. */
+record Correlation(List<Parameter> references, List<Expression> values, Relation enclosing) {
+    static Correlation of(Relation subquery, Map<Parameter, Expression> meanings, RelationBuilder enclosing) {
+        List<Parameter> references = Relations.parameters(subquery).stream()
+                .filter(meanings::containsKey)
+                .toList();
+        List<Expression> values = references.stream().map(meanings::get).toList();
+        return new Correlation(references, values, enclosing.enoughFor(values));
+    }
+
+    boolean isUsedBy(Relation relation) {
+        return !Collections.disjoint(Relations.parameters(relation), references);
+    }
+
+    boolean isUsedBy(Expression expression) {
+        return Relations.leaves(expression).anyMatch(references::contains);
+    }
+
+    /** Each combination of values that the references take, once. */
+    Relation domain() {
+        return new Relation.Aggregate(enclosing, values, List.of());
+    }
+
+    /** The domain's columns, in a relation that holds them from the given position on. */
+    List<Expression> domainAt(int position) {
+        return Relations.shift(Relations.columns(domain()), position);
+    }
+
+    Expression overDomainAt(int position, Expression expression) {
+        return replace(expression, domainAt(position));
+    }
+
+    /** Conditions that pick the rows of the domain that belong to the enclosing row. */
+    List<Expression> equalTo(List<Expression> domainColumns) {
+        return IntStream.range(0, references.size())
+                .mapToObj(index ->
+                        TypedCalls.test(Function.NOT_DISTINCT, domainColumns.get(index), references.get(index)))
+                .toList();
+    }
+
+    private Expression replace(Expression expression, List<Expression> replacements) {
+        return Expressions.replaceLeaves(expression, leaf -> {
+            int position = leaf instanceof Parameter reference ? references.indexOf(reference) : -1;
+            return position < 0 ? leaf : replacements.get(position);
+        });
+    }
+}

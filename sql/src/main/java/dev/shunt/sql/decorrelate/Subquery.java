@@ -1,0 +1,193 @@
+package dev.shunt.sql.decorrelate;
+
+import dev.shunt.algebra.AggregateCall;
+import dev.shunt.algebra.AggregateCall.Kind;
+import dev.shunt.algebra.JoinKind;
+import dev.shunt.algebra.Relation;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expression.Call;
+import dev.shunt.expression.Expression.Constant;
+import dev.shunt.expression.Expression.Parameter;
+import dev.shunt.expression.Expressions;
+import dev.shunt.expression.Function;
+import dev.shunt.value.Type;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Joins one subquery to the rows that enclose it. Methods that return an expression add the columns that it needs and
+ * drop no row.
+ *
+ * <p>The {@code test} of ANY is a comparison, or an AND of them, of an outer value with a column of the subquery.
+ */
+public final class Subquery {
+    private static final Constant UNKNOWN_TRUTH = new Constant(null, Type.BOOLEAN);
+
+    private final RelationBuilder enclosing;
+    private final Relation query;
+    private final Map<Parameter, Expression> meanings;
+
+    /** {@code meanings} gives each outer reference as an expression over the enclosing rows. */
+    public Subquery(RelationBuilder enclosing, Relation query, Map<Parameter, Expression> meanings) {
+        this.enclosing = enclosing;
+        this.query = query;
+        this.meanings = meanings;
+    }
+
+    public Expression scalar() {
+        Optional<SingleRow> single = attachSingleRow(query);
+        if (single.isPresent()) {
+            return TypedCalls.onlyIf(
+                    single.get().present(), single.get().columns().getFirst());
+        }
+        Expression value = Relations.columns(query).getFirst();
+        List<Expression> countAndValue =
+                attach(query, call(Kind.COUNT, Expression.ONE, Type.BIGINT), extreme(false, value));
+        return new Call(Function.SINGLE_VALUE, countAndValue, value.type());
+    }
+
+    public Expression exists() {
+        return exists(query);
+    }
+
+    public Expression any(Expression test) {
+        Expression matched = extremeMatches(test).orElseGet(() -> exists(new Relation.Filter(query, test)));
+        return Expressions.or(List.of(matched, Expressions.and(List.of(undecided(test), UNKNOWN_TRUTH))));
+    }
+
+    /** Keeps the rows for which EXISTS has the wanted value. */
+    public void keepExists(boolean wanted) {
+        keepExists(query, wanted);
+    }
+
+    /** Keeps the rows for which ANY has the wanted value, and is not NULL. */
+    public void keepAny(Expression test, boolean wanted) {
+        extremeMatches(test)
+                .ifPresentOrElse(
+                        matched -> enclosing.keep(List.of(wanted ? matched : Expressions.not(matched))),
+                        () -> keepExists(new Relation.Filter(query, test), wanted));
+        if (!wanted) {
+            enclosing.keep(List.of(Expressions.not(undecided(test))));
+        }
+    }
+
+    /** An INNER or LEFT join with a LATERAL subquery. The condition sees the enclosing columns, then the subquery's. */
+    public void joinLaterally(JoinKind kind, Expression condition) {
+        var lifter = new Lifter(Correlation.of(query, meanings, enclosing));
+        Lifted lifted = lifter.materialized(lifter.lift(query));
+        int width = enclosing.width();
+        Expression both = Expressions.and(List.of(overEnclosingRow(lifted.conditionAfter(width)), condition));
+        var joined = new Relation.Join(kind, enclosing.relation(), lifted.rows(), both);
+        enclosing.replace(Relations.firstColumns(joined, width + Relations.width(query)));
+    }
+
+    private void keepExists(Relation relation, boolean wanted) {
+        Correlation correlation = Correlation.of(relation, meanings, enclosing);
+        if (correlation.references().isEmpty()) {
+            // Through an aggregate, a change reaches the enclosing rows only when the answer flips.
+            Expression exists = exists(relation);
+            enclosing.keep(List.of(wanted ? exists : Expressions.not(exists)));
+            return;
+        }
+        Lifted lifted = new Lifter(correlation).lift(relation);
+        Expression condition = overEnclosingRow(lifted.conditionAfter(enclosing.width()));
+        JoinKind kind = wanted ? JoinKind.SEMI : JoinKind.ANTI;
+        enclosing.replace(new Relation.Join(kind, enclosing.relation(), lifted.rows(), condition));
+    }
+
+    private Expression exists(Relation relation) {
+        Expression found = attach(relation, call(Kind.BOOL_OR, Expression.TRUE, Type.BOOLEAN))
+                .getFirst();
+        return TypedCalls.coalesce(found, Expression.FALSE);
+    }
+
+    /** A value is below some row's if it is below the greatest, so an inequality needs no join on it. */
+    private Optional<Expression> extremeMatches(Expression test) {
+        if (!(test instanceof Call call)) {
+            return Optional.empty();
+        }
+        Function comparison = call.function();
+        boolean below = comparison == Function.LESS || comparison == Function.LESS_OR_EQUAL;
+        if (!below && comparison != Function.GREATER && comparison != Function.GREATER_OR_EQUAL) {
+            return Optional.empty();
+        }
+        Expression extreme = attach(query, extreme(below, call.argument(1))).getFirst();
+        Expression matches = TypedCalls.test(comparison, overEnclosingRow(call.argument(0)), extreme);
+        return Optional.of(TypedCalls.coalesce(matches, Expression.FALSE));
+    }
+
+    /** Whether the test is NULL for some row. Asking this apart leaves NOT IN a join on plain equality. */
+    private Expression undecided(Expression test) {
+        if (!(test instanceof Call call) || !call.function().comparison()) {
+            return exists(new Relation.Filter(query, TypedCalls.isNull(test)));
+        }
+        // As counts, so that where neither side can be NULL, all of this is seen to be FALSE.
+        var nulls =
+                new AggregateCall(Kind.COUNT, Expression.ONE, false, TypedCalls.isNull(call.argument(1)), Type.BIGINT);
+        List<Expression> some = attach(query, nulls, call(Kind.COUNT, Expression.ONE, Type.BIGINT)).stream()
+                .map(count -> TypedCalls.test(Function.GREATER, count, new Constant(0L, Type.BIGINT)))
+                .toList();
+        Expression valueIsNull = TypedCalls.isNull(overEnclosingRow(call.argument(0)));
+        return Expressions.or(List.of(some.getFirst(), Expressions.and(List.of(valueIsNull, some.getLast()))));
+    }
+
+    private record SingleRow(List<Expression> columns, Expression present) {}
+
+    /** Recognises a subquery that cannot give two rows, and so needs no counting. */
+    private Optional<SingleRow> attachSingleRow(Relation relation) {
+        return switch (relation) {
+            case Relation.Aggregate(Relation input, List<Expression> keys, List<AggregateCall> calls)
+            when keys.isEmpty() ->
+                Optional.of(new SingleRow(attach(input, calls.toArray(AggregateCall[]::new)), Expression.TRUE));
+            case Relation.Values values
+            when values.rows().size() == 1 ->
+                Optional.of(new SingleRow(over(List.of(), values.rows().getFirst()), Expression.TRUE));
+            case Relation.Project(Relation input, List<Expression> columns) ->
+                attachSingleRow(input).map(row -> new SingleRow(over(row.columns(), columns), row.present()));
+            case Relation.Filter(Relation input, Expression condition) ->
+                attachSingleRow(input).map(row -> {
+                    Expression passes = over(row.columns(), List.of(condition)).getFirst();
+                    return new SingleRow(row.columns(), Expressions.and(List.of(row.present(), passes)));
+                });
+            default -> Optional.empty();
+        };
+    }
+
+    /** Adds aggregates over the relation's rows for each enclosing row. */
+    private List<Expression> attach(Relation relation, AggregateCall... calls) {
+        var aggregate = new Relation.Aggregate(relation, List.of(), List.of(calls));
+        Correlation correlation = Correlation.of(aggregate, meanings, enclosing);
+        int width = enclosing.width();
+        if (correlation.references().isEmpty()) {
+            enclosing.addColumns(JoinKind.INNER, aggregate, Expression.TRUE);
+            return Relations.shift(Relations.columns(aggregate), width);
+        }
+        Lifted groups = new Lifter(correlation).groups(aggregate);
+        enclosing.addColumns(JoinKind.LEFT, groups.rows(), overEnclosingRow(groups.conditionAfter(width)));
+        return Lifter.countingZero(aggregate.calls(), Relations.shift(groups.columns(), width));
+    }
+
+    private List<Expression> over(List<Expression> columns, List<Expression> expressions) {
+        return expressions.stream()
+                .map(expression -> overEnclosingRow(Expressions.substitute(expression, columns)))
+                .toList();
+    }
+
+    private Expression overEnclosingRow(Expression expression) {
+        return Expressions.replaceLeaves(
+                expression,
+                leaf -> leaf instanceof Parameter reference ? meanings.getOrDefault(reference, leaf) : leaf);
+    }
+
+    private static AggregateCall extreme(boolean greatest, Expression value) {
+        if (value.type().equals(Type.BOOLEAN)) {
+            return call(greatest ? Kind.BOOL_OR : Kind.BOOL_AND, value, Type.BOOLEAN);
+        }
+        return call(greatest ? Kind.MAX : Kind.MIN, value, value.type());
+    }
+
+    private static AggregateCall call(Kind kind, Expression argument, Type type) {
+        return new AggregateCall(kind, argument, false, Expression.TRUE, type);
+    }
+}

@@ -1,0 +1,115 @@
+package dev.shunt.sql.parse;
+
+import dev.shunt.sql.scan.TokenKind;
+import dev.shunt.sql.syntax.Expr;
+import dev.shunt.sql.syntax.Name;
+import dev.shunt.sql.syntax.SourceError;
+import dev.shunt.sql.syntax.Window;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Parses function calls, and rewrites those with keywords among their arguments to plain ones. */
+final class InvocationParser {
+    private final Tokens tokens;
+    private final TermParser terms;
+    private final QueryParser queries;
+
+    InvocationParser(Tokens tokens, TermParser terms, QueryParser queries) {
+        this.tokens = tokens;
+        this.terms = terms;
+        this.queries = queries;
+    }
+
+    /** Starts at the parenthesis after the name. */
+    Expr invocation(Name name) {
+        return switch (name.text()) {
+            case "extract" -> plain(name, tokens.parenthesized(this::extractArguments));
+            case "position" -> plain(name, tokens.parenthesized(this::positionArguments));
+            case "substring" -> plain(name, tokens.parenthesized(this::substringArguments));
+            case "overlay" -> throw SourceError.unsupported(name.offset(), "OVERLAY");
+            case "trim" -> tokens.parenthesized(() -> trim(name.offset()));
+            default -> ordinary(name);
+        };
+    }
+
+    private static Expr plain(Name name, List<Expr> arguments) {
+        return Expr.Invocation.plain(name.offset(), name.text(), List.copyOf(arguments));
+    }
+
+    private Expr ordinary(Name name) {
+        tokens.expect("(");
+        boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
+        List<Expr> arguments = arguments();
+        if (tokens.sees("order", "by")) {
+            throw SourceError.unsupported(tokens.offset(), "ORDER BY inside " + name.text() + "()");
+        }
+        tokens.expect(")");
+        tokens.refuse("within", "group");
+        Optional<Expr> filter = tokens.after(
+                "filter",
+                () -> tokens.parenthesized(() -> {
+                    tokens.expect("where");
+                    return terms.term();
+                }));
+        Optional<Window> window = tokens.after(
+                "over",
+                () -> tokens.sees("(")
+                        ? queries.window()
+                        : new Window(Optional.of(tokens.name()), List.of(), List.of()));
+        return new Expr.Invocation(name.offset(), name.text(), arguments, distinct, filter, window);
+    }
+
+    private List<Expr> arguments() {
+        int offset = tokens.offset();
+        if (tokens.accept("*")) {
+            return List.of(new Expr.Star(offset, Optional.empty()));
+        }
+        tokens.refuse("variadic");
+        if (tokens.peek(1).is("=>")) {
+            throw SourceError.unsupported(offset, "a named argument");
+        }
+        return tokens.sees(")") ? List.of() : tokens.list(terms::term);
+    }
+
+    private List<Expr> extractArguments() {
+        int offset = tokens.offset();
+        String field = tokens.peek().isName()
+                ? tokens.name().text()
+                : tokens.next(TokenKind.STRING).text();
+        tokens.expect("from");
+        return List.of(new Expr.Text(offset, field), terms.term());
+    }
+
+    private List<Expr> positionArguments() {
+        Expr needle = terms.tighterThan(Precedence.MEMBERSHIP);
+        tokens.expect("in");
+        return List.of(terms.tighterThan(Precedence.MEMBERSHIP), needle);
+    }
+
+    private List<Expr> substringArguments() {
+        var arguments = new ArrayList<>(tokens.list(terms::term));
+        if (arguments.size() == 1) {
+            Optional<Expr> early = tokens.after("for", terms::term);
+            Optional<Expr> start = tokens.after("from", terms::term);
+            Optional<Expr> length = early.or(() -> tokens.after("for", terms::term));
+            if (start.isPresent() || length.isPresent()) {
+                arguments.add(start.orElse(new Expr.Numeral(tokens.offset(), "1")));
+            }
+            length.ifPresent(arguments::add);
+        }
+        return arguments;
+    }
+
+    private Expr trim(int offset) {
+        String function = tokens.accept("leading") ? "ltrim" : tokens.accept("trailing") ? "rtrim" : "btrim";
+        if (function.equals("btrim")) {
+            tokens.accept("both");
+        }
+        var arguments = new ArrayList<Expr>(tokens.sees("from") ? List.of() : tokens.list(terms::term));
+        if (tokens.accept("from")) {
+            arguments.addAll(0, tokens.list(terms::term));
+        }
+        return plain(new Name(offset, function), arguments);
+    }
+}
