@@ -1,9 +1,11 @@
 package dev.shunt.bench;
 
+import dev.shunt.algebra.Graph;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.bench.measure.DiskWatch;
 import dev.shunt.bench.measure.MachineWatch;
 import dev.shunt.bench.measure.Observer;
+import dev.shunt.bench.measure.SwapReader;
 import dev.shunt.bench.measure.TimeSpan;
 import dev.shunt.bench.peer.ContentDigests;
 import dev.shunt.bench.peer.PeerDatabase;
@@ -13,6 +15,7 @@ import dev.shunt.bench.report.Report;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
 import dev.shunt.node.NodeFolder;
+import dev.shunt.sql.GraphReader;
 import dev.shunt.workload.KeySlice;
 import dev.shunt.workload.Marks;
 import dev.shunt.workload.Routines;
@@ -47,7 +50,8 @@ public final class Benchmark {
             Duration hold,
             boolean fullRefresh,
             boolean loaded,
-            boolean checkTotals) {}
+            boolean checkTotals,
+            boolean wholeReads) {}
 
     private static final Duration PAUSE_AFTER_CHANGE = Duration.ofSeconds(1);
 
@@ -60,6 +64,7 @@ public final class Benchmark {
     private final FirstLoad firstLoad;
     private final GeneratorTotals totals;
     private final List<Cost> costs = new ArrayList<>();
+    private final List<Report.ReadsAfterSwap> readsAfterSwap = new ArrayList<>();
 
     public Benchmark(Workload workload, Settings settings, ClusterUrl url, Path launcher, Consumer<String> progress) {
         this.workload = workload;
@@ -97,16 +102,19 @@ public final class Benchmark {
                 settings.workloadName, workload.rows(), settings.rate, firstLoad.nodesUp(), settings.seed);
         var observer = new Observer();
         progress.accept("Building the views.");
+        double buildSeconds = apply("first build", workload.graph(), List.of(), machine.disk());
+        progress.accept(String.format(Locale.ROOT, "The views are live after %.2f s.", buildSeconds));
         var load = new Report.Load(
                 loaded.map(FirstLoad.Loaded::seconds).orElse(0.0),
                 loaded.map(all -> all.rows() / all.seconds()).orElse(0.0),
-                apply("first build", workload.graph(), List.of(), machine.disk()));
+                buildSeconds,
+                machine.disk().fullest());
         try (var readers = new Routines(this::connect)) {
             TimeSpan steady;
             TimeSpan changing;
             MachineWatch.CpuSeconds cpuBefore;
             MachineWatch.CpuSeconds cpuAfter;
-            Report.Times times;
+            List<Double> changeSeconds;
             try (var writers = new Routines(this::connect)) {
                 progress.accept("Writing %,d changes a second.".formatted(settings.rate));
                 traffic.start(writers, observer::acknowledged);
@@ -117,7 +125,7 @@ public final class Benchmark {
                 Thread.sleep(settings.hold);
                 steady = TimeSpan.since(start);
                 cpuAfter = machine.cpu();
-                times = applyChanges(List.of(writers, readers), machine.disk());
+                changeSeconds = applyChanges(List.of(writers, readers), machine.disk());
                 changing = TimeSpan.since(steady.endNanos());
             }
             observer.awaitAllWrites();
@@ -125,8 +133,9 @@ public final class Benchmark {
                     setup,
                     load,
                     workload.changes().stream().map(Workload.Change::name).toList(),
-                    List.of(times),
+                    List.of(Report.Times.of("Shunt", buildSeconds, changeSeconds)),
                     List.copyOf(costs),
+                    List.copyOf(readsAfterSwap),
                     observer.phase(steady),
                     observer.phase(changing),
                     machine.usage(cpuBefore, cpuAfter, steady),
@@ -187,16 +196,23 @@ public final class Benchmark {
         }
     }
 
-    private Report.Times applyChanges(List<Routines> background, DiskWatch disk)
-            throws IOException, InterruptedException {
+    private List<Double> applyChanges(List<Routines> background, DiskWatch disk)
+            throws IOException, InterruptedException, SQLException {
         var seconds = new ArrayList<Double>();
+        var graphs = new GraphReader();
+        Graph live = graphs.read(workload.graph());
         for (Workload.Change change : workload.changes()) {
             background.forEach(Routines::check);
+            Graph next = graphs.read(change.graph());
             seconds.add(apply(change.name(), change.graph(), flagsOf(change), disk));
             progress.accept(String.format(Locale.ROOT, "%s is live after %.2f s.", change.name(), seconds.getLast()));
+            try (Connection connection = connect(seconds.size())) {
+                readsAfterSwap.add(new SwapReader(connection, settings.wholeReads).read(change.name(), live, next));
+            }
+            live = next;
             Thread.sleep(PAUSE_AFTER_CHANGE);
         }
-        return Report.Times.of("Shunt", seconds);
+        return seconds;
     }
 
     private List<String> flagsOf(Workload.Change change) {

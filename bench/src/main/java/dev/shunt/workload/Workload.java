@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** A graph, its tables' data at one size, a series of changes to it, and what its users read. */
@@ -19,6 +20,11 @@ public record Workload(List<SourceFile> graph, List<TableData> tables, List<Chan
     private static final ObjectMapper JSON = new ObjectMapper();
 
     public static Workload read(Path folder, long rows, long seed) throws IOException {
+        return read(folder, rows, seed, Set.of());
+    }
+
+    /** Leaves out the changes with these numbers, counted from 1. A later change that builds on one then makes no sense. */
+    public static Workload read(Path folder, long rows, long seed, Set<Integer> skipped) throws IOException {
         JsonNode recipes = JSON.readTree(folder.resolve("data.json").toFile()).get("tables");
         List<TableData> tables = recipes.properties().stream()
                 .map(table -> TableData.of(table.getKey(), recipes, rows, seed))
@@ -28,7 +34,11 @@ public record Workload(List<SourceFile> graph, List<TableData> tables, List<Chan
         List<SourceFile> first = List.copyOf(files.values());
         var changes = new ArrayList<Change>();
         try (var folders = Files.list(folder.resolve("changes"))) {
+            int number = 0;
             for (Path change : folders.sorted().toList()) {
+                if (skipped.contains(++number)) {
+                    continue;
+                }
                 JsonNode about = JSON.readTree(change.resolve("change.json").toFile());
                 about.path("drop").forEach(view -> files.remove(view.asText() + ".sql"));
                 overlay(files, change);
@@ -42,6 +52,12 @@ public record Workload(List<SourceFile> graph, List<TableData> tables, List<Chan
         Path readsFile = folder.resolve("reads.json");
         JsonNode reads = Files.exists(readsFile) ? JSON.readTree(readsFile.toFile()) : JSON.createObjectNode();
         return new Workload(first, tables, changes, Reads.of(reads, TableData.rowsOfTable(recipes, rows)));
+    }
+
+    /** Takes so many changes as made already: their edits are in the first graph. */
+    public Workload startingAfter(int count) {
+        int made = Math.min(count, changes.size());
+        return new Workload(firstChanges(made).lastGraph(), tables, changes.subList(made, changes.size()), reads);
     }
 
     public Workload firstChanges(int count) {

@@ -16,6 +16,7 @@ import dev.shunt.client.ClusterUrl;
 import dev.shunt.client.LocalLayout;
 import dev.shunt.client.ThrowawayCluster;
 import dev.shunt.node.NodeFolder;
+import dev.shunt.sql.GraphReader;
 import dev.shunt.workload.KeySlice;
 import dev.shunt.workload.Workload;
 import java.io.IOException;
@@ -23,11 +24,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -54,6 +58,24 @@ final class BenchCommand implements Callable<Integer> {
 
     @Option(names = "--changes", paramLabel = "COUNT", description = "Apply only this many of the changes.")
     private Integer changes;
+
+    @Option(
+            names = "--from",
+            paramLabel = "NUMBER",
+            description = "Start at this change. Those before it are in the first build.")
+    private int from = 1;
+
+    @Option(
+            names = "--skip",
+            paramLabel = "NUMBER",
+            split = ",",
+            description = "Leave out changes that no later one builds on.")
+    private List<Integer> skipped = new ArrayList<>();
+
+    @Option(
+            names = "--whole-reads",
+            description = "After each swap, read all of each edited view, and not only 1,000 rows.")
+    private boolean wholeReads;
 
     @Option(names = "--full-refresh", description = "Apply the changes with that flag, which makes them longer.")
     private boolean fullRefresh;
@@ -105,6 +127,9 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "--duckdb", paramLabel = "JAR", description = "Also time DuckDB, whose JDBC driver this is.")
     private Path duckDb;
 
+    @Option(names = "--duckdb-threads", paramLabel = "COUNT", description = "DuckDB's threads.")
+    private int duckDbThreads = 8;
+
     @Option(names = "--verify", description = "At the end, compare every table and view with PostgreSQL's.")
     private boolean verify;
 
@@ -118,8 +143,7 @@ final class BenchCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException, SQLException {
         checkOptions();
         long chosenSeed = seed == null ? ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE) : seed;
-        Workload workload =
-                Workload.read(folder, rows, chosenSeed).firstChanges(changes == null ? Integer.MAX_VALUE : changes);
+        Workload workload = readWorkload(chosenSeed);
         if (part != null) {
             FirstLoad.Loaded done =
                     new FirstLoad(workload, chosenSeed, url, Installation.launcher()).run(KeySlice.parse(part));
@@ -137,13 +161,14 @@ final class BenchCommand implements Callable<Integer> {
                 Duration.ofSeconds(hold),
                 fullRefresh,
                 loaded,
-                checkTotals);
+                checkTotals,
+                wholeReads);
         LocalLayout layout = LocalLayout.fresh(nodes, port, Optional.ofNullable(shards));
         var benchmark = new Benchmark(
                 workload, settings, url == null ? layout.url() : url, Installation.launcher(), System.err::println);
         // The peers are opened first, so that a mistake in naming them does not cost a whole run.
         try (PeerDatabase postgresPeer = postgres == null ? null : new PostgresPeer(postgres);
-                PeerDatabase duckDbPeer = duckDb == null ? null : new DuckDbPeer(duckDb)) {
+                PeerDatabase duckDbPeer = duckDb == null ? null : new DuckDbPeer(duckDb, duckDbThreads)) {
             Measured measured = url == null ? measureLocally(benchmark, layout) : measure(benchmark, List.of());
             Report report = measured.report;
             try {
@@ -160,6 +185,19 @@ final class BenchCommand implements Callable<Integer> {
             publish(report);
             return report.answers().wrong().isEmpty() ? Exit.DONE : Exit.WRONG_ANSWER;
         }
+    }
+
+    private Workload readWorkload(long chosenSeed) throws IOException {
+        int made = (int) IntStream.range(1, from)
+                .filter(number -> !skipped.contains(number))
+                .count();
+        Workload workload = Workload.read(folder, rows, chosenSeed, Set.copyOf(skipped))
+                .startingAfter(made)
+                .firstChanges(changes == null ? Integer.MAX_VALUE : changes);
+        // A change that needs a skipped one should fail now, and not after the load.
+        var graphs = new GraphReader();
+        workload.changes().forEach(change -> graphs.read(change.graph()));
+        return workload;
     }
 
     private void checkOptions() {

@@ -33,6 +33,7 @@ class BenchIT {
                     WORKLOAD,
                     "--check-totals",
                     "--verify",
+                    "--whole-reads",
                     "--postgres",
                     postgres,
                     "--chart",
@@ -42,6 +43,11 @@ class BenchIT {
             Report report = Json.read(result.out(), Report.class);
             assertThat(report.changes()).containsExactly("01-rename", "02-large-orders");
             assertThat(report.times()).extracting(Report.Times::system).containsExactly("Shunt", "PostgreSQL");
+            assertThat(report.times()).allMatch(times -> times.firstBuild() > 0);
+            assertThat(report.readsAfterSwap())
+                    .flatExtracting(Report.ReadsAfterSwap::views)
+                    .extracting(Report.ViewRead::view)
+                    .containsExactly("shop_totals", "large_orders");
             assertThat(report.costs())
                     .extracting(Cost::change)
                     .containsExactly("first build", "01-rename", "02-large-orders");

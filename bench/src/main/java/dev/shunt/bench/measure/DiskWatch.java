@@ -36,6 +36,11 @@ public final class DiskWatch implements AutoCloseable {
         return nodes.isEmpty() ? Optional.empty() : Optional.of(growth);
     }
 
+    /** The size of the largest folder now. Empty without local nodes. */
+    public Optional<Long> fullest() {
+        return Arrays.stream(sizes()).boxed().max(Long::compare);
+    }
+
     synchronized long peakOfAll() {
         return peakOfAll;
     }

@@ -15,13 +15,14 @@ import java.util.ServiceLoader;
 /** DuckDB in this process's memory, from a driver that the user names. Nothing in it is durable. */
 public final class DuckDbPeer implements PeerDatabase {
     private static final String URL = "jdbc:duckdb:memory:bench";
-    private static final int THREADS = 8;
 
+    private final int threads;
     private final Driver driver;
     /** The database lasts as long as any connection to it. */
     private final Connection keeper;
 
-    public DuckDbPeer(Path jar) throws IOException, SQLException {
+    public DuckDbPeer(Path jar, int threads) throws IOException, SQLException {
+        this.threads = threads;
         var classes = new URLClassLoader(new URL[] {jar.toUri().toURL()}, ClassLoader.getPlatformClassLoader());
         driver = ServiceLoader.load(Driver.class, classes)
                 .findFirst()
@@ -44,7 +45,7 @@ public final class DuckDbPeer implements PeerDatabase {
         Connection connection = driver.connect(URL, new Properties());
         try (Statement statement = connection.createStatement()) {
             statement.execute(
-                    "SET threads = " + THREADS + "; SET integer_division = true; SET preserve_insertion_order = false");
+                    "SET threads = " + threads + "; SET integer_division = true; SET preserve_insertion_order = false");
         }
         return connection;
     }

@@ -33,7 +33,7 @@ public final class Recomputer {
         this.workload = workload;
     }
 
-    /** Loads the first rows, builds all views, and then times each change's naive walk. */
+    /** Loads the first rows, and times the build of all views and each change's naive walk. */
     public Times timeChanges() throws SQLException {
         try (Connection connection = peer.open(0);
                 Statement statement = connection.createStatement()) {
@@ -44,14 +44,15 @@ public final class Recomputer {
             }
             Loader.load(peer, workload.tables(), LOADERS, peer);
             Graph live = read(workload.graph());
-            build(statement, live);
+            analyze(statement, live);
+            double firstBuild = medianSeconds(statement, live.views());
             var seconds = new ArrayList<Double>();
             for (Workload.Change change : workload.changes()) {
                 Graph next = read(change.graph());
                 seconds.add(medianSeconds(statement, Walk.naive(live, next)));
                 live = next;
             }
-            return Times.of(peer.name(), seconds);
+            return Times.of(peer.name(), firstBuild, seconds);
         }
     }
 
@@ -60,7 +61,9 @@ public final class Recomputer {
         traffic.replay(peer);
         try (Connection connection = peer.open(0);
                 Statement statement = connection.createStatement()) {
-            build(statement, read(workload.lastGraph()));
+            Graph last = read(workload.lastGraph());
+            analyze(statement, last);
+            recompute(statement, last.views());
         }
     }
 
@@ -68,11 +71,10 @@ public final class Recomputer {
         return reader.read(Marks.addTo(graph, workload));
     }
 
-    private void build(Statement statement, Graph graph) throws SQLException {
+    private static void analyze(Statement statement, Graph graph) throws SQLException {
         for (TableDefinition table : graph.tables()) {
             statement.execute("ANALYZE " + table.name());
         }
-        recompute(statement, graph.views());
     }
 
     private double medianSeconds(Statement statement, List<ViewDefinition> views) throws SQLException {

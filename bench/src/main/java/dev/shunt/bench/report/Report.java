@@ -9,6 +9,7 @@ import java.util.stream.Stream;
  * All that a run found. It is also what {@code --json} prints.
  *
  * @param costs of the first build and of each change
+ * @param readsAfterSwap of each change
  * @param steady the traffic before the first change
  * @param changing the traffic from the first change until just after the last
  * @param usage known only for nodes that the run started
@@ -19,25 +20,37 @@ public record Report(
         List<String> changes,
         List<Times> times,
         List<Cost> costs,
+        List<ReadsAfterSwap> readsAfterSwap,
         Phase steady,
         Phase changing,
         Optional<Usage> usage,
         Answers answers) {
     public record Setup(String workload, long rows, int rate, int nodes, long seed) {}
 
-    /** {@code buildSeconds} is the time that all views then took to fill. The others are 0 if the rows were there. */
-    public record Load(double seconds, double rowsPerSecond, double buildSeconds) {}
+    /**
+     * @param seconds 0, as is the rate, if the rows were there already
+     * @param buildSeconds what the first build of all views then took
+     * @param fullestNodeBytes the largest folder of a local node after that build
+     */
+    public record Load(double seconds, double rowsPerSecond, double buildSeconds, Optional<Long> fullestNodeBytes) {}
 
-    /** One system's seconds for each change. */
-    public record Times(String system, List<Double> seconds, double median, double worst, double total) {
-        public static Times of(String system, List<Double> seconds) {
+    /** A read of each view that the change edited or added: of all its values if {@code whole}, or of its first rows. */
+    public record ReadsAfterSwap(String change, boolean whole, List<ViewRead> views) {}
+
+    public record ViewRead(String view, double seconds) {}
+
+    /** One system's seconds for the first build, and for each change. The summaries are of the changes alone. */
+    public record Times(
+            String system, double firstBuild, List<Double> seconds, double median, double worst, double total) {
+        public static Times of(String system, double firstBuild, List<Double> seconds) {
             double[] sorted =
                     seconds.stream().mapToDouble(Double::doubleValue).sorted().toArray();
             int count = sorted.length;
             return count == 0
-                    ? new Times(system, seconds, 0, 0, 0)
+                    ? new Times(system, firstBuild, seconds, 0, 0, 0)
                     : new Times(
                             system,
+                            firstBuild,
                             seconds,
                             (sorted[(count - 1) / 2] + sorted[count / 2]) / 2,
                             sorted[count - 1],
@@ -63,13 +76,13 @@ public record Report(
 
     public Report withPeer(Times peer) {
         List<Times> more = Stream.concat(times.stream(), Stream.of(peer)).toList();
-        return new Report(setup, load, changes, more, costs, steady, changing, usage, answers);
+        return new Report(setup, load, changes, more, costs, readsAfterSwap, steady, changing, usage, answers);
     }
 
     public Report withVerified(int tables, List<String> differences) {
         List<String> wrong =
                 Stream.concat(answers.wrong.stream(), differences.stream()).toList();
         var verified = new Answers(answers.invariantsChecked, answers.failedReads, tables, wrong);
-        return new Report(setup, load, changes, times, costs, steady, changing, usage, verified);
+        return new Report(setup, load, changes, times, costs, readsAfterSwap, steady, changing, usage, verified);
     }
 }

@@ -4,6 +4,7 @@ import dev.shunt.bench.report.Report.Latency;
 import dev.shunt.bench.report.Report.Phase;
 import dev.shunt.bench.report.Report.Times;
 import dev.shunt.change.Units;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
@@ -26,8 +27,9 @@ public final class ReportTable {
     public static String of(Report report) {
         var table = new ReportTable(report);
         table.setup();
+        table.times();
         if (!report.changes().isEmpty()) {
-            table.times();
+            table.readsAfterSwap();
         }
         table.costs();
         table.traffic();
@@ -46,19 +48,44 @@ public final class ReportTable {
             add("Loaded in %.1f s (%,.0f rows/s). ", load.seconds(), load.rowsPerSecond());
         }
         add("Views built in %.1f s.%n", load.buildSeconds());
+        load.fullestNodeBytes().ifPresent(bytes -> add("The fullest node then had %s on disk.%n", Units.size(bytes)));
     }
 
     private void times() {
         add("%n" + LABEL, "Time to live, s");
         report.times().forEach(times -> add("%12s", times.system()));
         add("%n");
+        timesRow("First build", Times::firstBuild);
+        if (report.changes().isEmpty()) {
+            return;
+        }
         for (int i = 0; i < report.changes().size(); i++) {
             int change = i;
             timesRow(report.changes().get(change), times -> times.seconds().get(change));
         }
-        timesRow("Median", Times::median);
-        timesRow("Worst", Times::worst);
-        timesRow("Total", Times::total);
+        timesRow("Median change", Times::median);
+        timesRow("Worst change", Times::worst);
+        timesRow("All changes", Times::total);
+        if (report.times().size() > 1) {
+            timesRow(
+                    "Shunt's time over that", times -> report.times().getFirst().total() / times.total());
+        }
+    }
+
+    private void readsAfterSwap() {
+        String extent = report.readsAfterSwap().getFirst().whole() ? "Whole views" : "First rows";
+        add("%n" + LABEL + "%7s%9s%9s%n", extent + " after the swap, s", "views", "in all", "slowest");
+        for (Report.ReadsAfterSwap reads : report.readsAfterSwap()) {
+            add(
+                    LABEL + "%7d%9.2f",
+                    reads.change(),
+                    reads.views().size(),
+                    reads.views().stream().mapToDouble(Report.ViewRead::seconds).sum());
+            reads.views().stream()
+                    .max(Comparator.comparingDouble(Report.ViewRead::seconds))
+                    .ifPresent(slowest -> add("%9.2f  %s", slowest.seconds(), slowest.view()));
+            add("%n");
+        }
     }
 
     private void timesRow(String label, ToDoubleFunction<Times> seconds) {
