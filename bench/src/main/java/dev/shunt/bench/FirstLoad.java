@@ -1,6 +1,6 @@
 package dev.shunt.bench;
 
-import dev.shunt.admin.Protocol.Status;
+import dev.shunt.admin.StatusApi.Status;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.bench.measure.TimeSpan;
 import dev.shunt.client.AdminClient;

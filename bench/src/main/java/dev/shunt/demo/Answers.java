@@ -1,6 +1,6 @@
 package dev.shunt.demo;
 
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.InspectionApi;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.Inspections;
 import dev.shunt.inspect.Inspection;
@@ -37,7 +37,7 @@ final class Answers {
     String verified(List<String> views) {
         List<Finding> findings = Inspections.run(
                 admin,
-                Protocol.VERIFY,
+                InspectionApi.VERIFY,
                 views.stream()
                         .map(view -> new Inspection.Request(view, 1, 0, 0))
                         .toList(),

@@ -1,6 +1,7 @@
 package dev.shunt.demo;
 
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.MigrationApi;
+import dev.shunt.admin.Problem;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Budget;
 import dev.shunt.change.Impact;
@@ -31,7 +32,7 @@ public final class Demo {
 
         void say(String text);
 
-        void show(Protocol.Explanation plan);
+        void show(MigrationApi.Explanation plan);
 
         /** Shows the migration until it has ended, and gives the outcome. */
         MigrationReport watch(MigrationReport migration, AdminClient admin);
@@ -122,7 +123,7 @@ public final class Demo {
     private void change(String title, String number) {
         narrator.scene(title);
         narrator.say(draft.edit(number) + ":\n");
-        Protocol.Explanation plan = admin.explain(request(draft.files(), Budget.UNLIMITED));
+        MigrationApi.Explanation plan = admin.explain(request(draft.files(), Budget.UNLIMITED));
         plan.plan().problem().ifPresent(Demo::fail);
         narrator.show(plan);
         requireDone(narrator.watch(start(draft.files()), admin));
@@ -155,18 +156,18 @@ public final class Demo {
     }
 
     private MigrationReport start(List<SourceFile> graph) {
-        Protocol.ApplyReply reply = apply(graph, Budget.UNLIMITED);
+        MigrationApi.ApplyReply reply = apply(graph, Budget.UNLIMITED);
         reply.problem().ifPresent(Demo::fail);
         return reply.migration().orElseThrow();
     }
 
-    private Protocol.ApplyReply apply(List<SourceFile> graph, Budget budget) {
-        return admin.apply(Protocol.ApplyRequest.of(
+    private MigrationApi.ApplyReply apply(List<SourceFile> graph, Budget budget) {
+        return admin.apply(MigrationApi.ApplyRequest.of(
                 request(graph, budget), UUID.randomUUID().toString(), "demo"));
     }
 
-    private static Protocol.PlanRequest request(List<SourceFile> graph, Budget budget) {
-        return new Protocol.PlanRequest(graph, new PlanOptions(false, false, false, Optional.of(budget)));
+    private static MigrationApi.PlanRequest request(List<SourceFile> graph, Budget budget) {
+        return new MigrationApi.PlanRequest(graph, new PlanOptions(false, false, false, Optional.of(budget)));
     }
 
     private static void requireDone(MigrationReport outcome) {
@@ -175,7 +176,7 @@ public final class Demo {
         }
     }
 
-    private static void fail(Protocol.Problem problem) {
+    private static void fail(Problem problem) {
         throw new IllegalStateException(problem.message());
     }
 }

@@ -1,6 +1,6 @@
 package dev.shunt.cli;
 
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.MigrationApi;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.cli.common.Exit;
 import dev.shunt.cli.common.Installation;
@@ -78,7 +78,7 @@ final class DemoCommand implements Callable<Integer>, Demo.Narrator {
     }
 
     @Override
-    public void show(Protocol.Explanation plan) {
+    public void show(MigrationApi.Explanation plan) {
         say(PlanText.abridged(plan, Palette.ofTerminal()));
     }
 

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.MigrationApi;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
 import dev.shunt.testing.LocalCluster;
@@ -168,7 +168,7 @@ class BackupIT {
         newer.claim();
         newer.finish(
                 new Manifest(whole.format() + 1, "", 0, whole.contents(), whole.slots(), List.of()),
-                new Protocol.History(List.of()));
+                new MigrationApi.History(List.of()));
         assertThatThrownBy(newer::check).hasMessageContaining("of a newer release");
     }
 

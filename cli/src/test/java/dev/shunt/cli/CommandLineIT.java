@@ -4,7 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.Expectation;
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.MigrationApi;
+import dev.shunt.admin.Problem;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.cli.common.Exit;
@@ -134,7 +135,7 @@ class CommandLineIT {
             assertThat(errors.readAllAsString()).contains("Detached.", "shunt wait --url", "shunt cancel --url");
         }
 
-        admin.apply(Protocol.ApplyRequest.of(
+        admin.apply(MigrationApi.ApplyRequest.of(
                 request(TABLE + SUMS), UUID.randomUUID().toString(), "ann"));
         assertThat(cluster.shunt("wait").out()).contains("was live in");
     }
@@ -167,14 +168,14 @@ class CommandLineIT {
 
     /** Gives the refusal, or nothing. */
     private static String apply(String definitions, Optional<Expectation> expected) {
-        Protocol.ApplyReply reply = admin.apply(new Protocol.ApplyRequest(
+        MigrationApi.ApplyReply reply = admin.apply(new MigrationApi.ApplyRequest(
                 request(definitions), UUID.randomUUID().toString(), "ann", expected, false, Optional.empty()));
         reply.migration().ifPresent(started -> admin.follow(started, _ -> {}));
-        return reply.problem().map(Protocol.Problem::message).orElse("");
+        return reply.problem().map(Problem::message).orElse("");
     }
 
-    private static Protocol.PlanRequest request(String definitions) {
-        return new Protocol.PlanRequest(
+    private static MigrationApi.PlanRequest request(String definitions) {
+        return new MigrationApi.PlanRequest(
                 List.of(new SourceFile("graph.sql", definitions)),
                 new PlanOptions(false, false, true, Optional.empty()));
     }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.admin.Json;
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.MigrationApi;
 import dev.shunt.change.ChangeClass;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.MigrationReport;
@@ -149,7 +149,7 @@ class AdmissionIT {
     }
 
     private static Result refuse(String graph, String... flags) {
-        Protocol.History before = history();
+        MigrationApi.History before = history();
         var arguments = new ArrayList<>(List.of("apply", cluster.graph(graph).toString(), "--yes"));
         arguments.addAll(List.of(flags));
         Result refused = cluster.shunt(arguments.toArray(String[]::new));
@@ -185,7 +185,7 @@ class AdmissionIT {
     private static double upkeepShare(String graph) {
         while (true) {
             Result planned = cluster.shunt("plan", cluster.graph(graph).toString(), "--json");
-            Estimate.Upkeep upkeep = Json.read(planned.out(), Protocol.PlanReply.class)
+            Estimate.Upkeep upkeep = Json.read(planned.out(), MigrationApi.PlanReply.class)
                     .estimate()
                     .orElseThrow()
                     .upkeep();
@@ -220,7 +220,7 @@ class AdmissionIT {
         }
     }
 
-    private static Protocol.History history() {
-        return Json.read(cluster.shunt("history", "--json").out(), Protocol.History.class);
+    private static MigrationApi.History history() {
+        return Json.read(cluster.shunt("history", "--json").out(), MigrationApi.History.class);
     }
 }

@@ -3,7 +3,8 @@ package dev.shunt.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.MigrationApi;
+import dev.shunt.admin.StatusApi;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Budget;
 import dev.shunt.change.ChangeClass;
@@ -115,12 +116,12 @@ class RebuildIT {
         assertThat(begun.tables())
                 .anyMatch(table ->
                         table.name().equals("tax_ledger_monthly") && table.changeClass() == ChangeClass.REBUILD);
-        Optional<Protocol.CatchingUp> said = Optional.empty();
+        Optional<StatusApi.CatchingUp> said = Optional.empty();
         while (said.isEmpty()
                 || said.get().secondsLeft() > 0.6 * begun.estimate().seconds()) {
             read(false);
             Thread.sleep(50);
-            Protocol.Status status = admin.status();
+            StatusApi.Status status = admin.status();
             assertThat(status.migration()).isPresent();
             said = status.catchingUp();
         }
@@ -133,7 +134,7 @@ class RebuildIT {
         return begun;
     }
 
-    private Protocol.PlanRequest stretchedChange() {
+    private MigrationApi.PlanRequest stretchedChange() {
         return DoubleStream.iterate(0.1, share -> share / 2)
                 .limit(12)
                 .mapToObj(share -> request(ledger.graph(true), share))
@@ -202,13 +203,13 @@ class RebuildIT {
         }
     }
 
-    private static Protocol.PlanRequest request(List<SourceFile> graph, double cpuShare) {
+    private static MigrationApi.PlanRequest request(List<SourceFile> graph, double cpuShare) {
         var budget = new Budget(Optional.empty(), Optional.empty(), Optional.empty(), Optional.of(cpuShare));
-        return new Protocol.PlanRequest(graph, new PlanOptions(false, true, false, Optional.of(budget)));
+        return new MigrationApi.PlanRequest(graph, new PlanOptions(false, true, false, Optional.of(budget)));
     }
 
-    private MigrationReport begin(Protocol.PlanRequest plan) {
-        return admin.apply(Protocol.ApplyRequest.of(plan, UUID.randomUUID().toString(), "test"))
+    private MigrationReport begin(MigrationApi.PlanRequest plan) {
+        return admin.apply(MigrationApi.ApplyRequest.of(plan, UUID.randomUUID().toString(), "test"))
                 .migration()
                 .orElseThrow();
     }

@@ -4,7 +4,7 @@ import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.Json;
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.MigrationApi;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Postgres;
@@ -44,7 +44,7 @@ class RevertIT {
 
             assertThat(revert(cluster).work()).singleElement().matches(work -> work.rowsRead() == 2);
             assertThat(view(cluster)).containsExactly(List.of("1", "1"), List.of("2", "3"));
-            assertThat(Json.read(cluster.shunt("history", "--json").out(), Protocol.History.class)
+            assertThat(Json.read(cluster.shunt("history", "--json").out(), MigrationApi.History.class)
                             .migrations())
                     .hasSize(5);
         }

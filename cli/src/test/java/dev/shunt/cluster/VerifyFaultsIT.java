@@ -3,7 +3,7 @@ package dev.shunt.cluster;
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.InspectionApi;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
 import dev.shunt.client.Inspections;
@@ -75,7 +75,7 @@ class VerifyFaultsIT {
         List<Finding> findings;
         try (var client = new AdminClient(ClusterUrl.parse(cluster.url()));
                 var _ = new Repeater(round -> write((victim + 1) % cluster.size(), round))) {
-            findings = Inspections.run(client, Protocol.VERIFY, requests, 2, _ -> {
+            findings = Inspections.run(client, InspectionApi.VERIFY, requests, 2, _ -> {
                 if (seen.incrementAndGet() == 2) {
                     cluster.signal(signal, victim);
                 }

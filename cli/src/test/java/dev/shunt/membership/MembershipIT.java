@@ -3,8 +3,8 @@ package dev.shunt.membership;
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.Protocol.NodeStatus;
-import dev.shunt.admin.Protocol.Status;
+import dev.shunt.admin.StatusApi.NodeStatus;
+import dev.shunt.admin.StatusApi.Status;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
 import dev.shunt.node.NodeFolder;

@@ -2,7 +2,7 @@ package dev.shunt.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.MigrationApi;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
@@ -140,10 +140,10 @@ final class Traffic implements AutoCloseable {
     private Void migrate() {
         while (!stopping) {
             int divisor = liveDivisor.get() + 1;
-            var plan = new Protocol.PlanRequest(List.of(new SourceFile("graph.sql", graph(divisor))), OPTIONS);
+            var plan = new MigrationApi.PlanRequest(List.of(new SourceFile("graph.sql", graph(divisor))), OPTIONS);
             try (var client = new AdminClient(ClusterUrl.parse(cluster.url()))) {
-                Protocol.ApplyReply reply = client.apply(
-                        Protocol.ApplyRequest.of(plan, UUID.randomUUID().toString(), "test"));
+                MigrationApi.ApplyReply reply = client.apply(
+                        MigrationApi.ApplyRequest.of(plan, UUID.randomUUID().toString(), "test"));
                 assertThat(reply.problem()).isEmpty();
                 assertThat(client.follow(reply.migration().orElseThrow(), _ -> {})
                                 .phase())

@@ -7,7 +7,8 @@ import static dev.shunt.testing.SecuredCluster.LAUNCHER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.Json;
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.MigrationApi;
+import dev.shunt.admin.UserApi;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.security.scram.ScramVerifier;
 import dev.shunt.security.tls.CredentialsFolder;
@@ -97,7 +98,7 @@ class SecurityIT {
     void historyNamesWhoLoggedInAndThePasswordMayComeFromAFile() throws IOException {
         Path passwords = Files.writeString(folder.resolve("pgpass"), "*:*:shunt:read_user:" + SECRET + "\n");
         Result history = shunt("read_user", Map.of("PGPASSFILE", passwords.toString()), "history", "--json");
-        assertThat(Json.read(history.out(), Protocol.History.class).migrations())
+        assertThat(Json.read(history.out(), MigrationApi.History.class).migrations())
                 .extracting(MigrationReport::author)
                 .containsExactly("migrate_user");
     }
@@ -141,7 +142,7 @@ class SecurityIT {
         try (Connection ben = cluster.connect(0, "ben", "first")) {
             assertThat(outcome(ben, "ALTER USER ben ROLE admin")).isEqualTo("42501");
             assertThat(outcome(ben, "ALTER USER shunt PASSWORD 'mine'")).isEqualTo("42501");
-            var forged = new Protocol.OwnPassword("shunt", ScramVerifier.of("mine"));
+            var forged = new UserApi.OwnPassword("shunt", ScramVerifier.of("mine"));
             Postgres.execute(ben, "CALL shunt.change_own_password('" + Json.write(forged) + "')");
             assertThat(outcome(() -> cluster.connect(0, "shunt", "mine"))).isEqualTo("28P01");
             Postgres.execute(ben, "ALTER USER ben PASSWORD '" + SECRET + "'");

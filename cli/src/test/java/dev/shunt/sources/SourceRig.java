@@ -3,7 +3,7 @@ package dev.shunt.sources;
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.SourceApi;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus;
 import dev.shunt.admin.SourceStatus.State;
@@ -41,7 +41,7 @@ final class SourceRig implements AutoCloseable {
     }
 
     void declare(Map<String, SourceSpec> sources) {
-        admin.declareSources(new Protocol.DeclareSources(sources, false));
+        admin.declareSources(new SourceApi.DeclareSources(sources, false));
     }
 
     void forgetAll() {

@@ -1,7 +1,7 @@
 package dev.shunt.testing;
 
 import dev.shunt.admin.Json;
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.StatusApi;
 import dev.shunt.change.MigrationReport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -123,8 +123,8 @@ public final class LocalCluster implements AutoCloseable {
         return Json.read(require(shunt(command.toArray(String[]::new))), MigrationReport.class);
     }
 
-    public Protocol.Status status() {
-        return Json.read(require(shunt("status", "--json")), Protocol.Status.class);
+    public StatusApi.Status status() {
+        return Json.read(require(shunt("status", "--json")), StatusApi.Status.class);
     }
 
     public long pid(int node) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.shunt.admin.Procedures;
 import dev.shunt.dataflow.Partitioner;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.value.Date;
@@ -71,8 +72,8 @@ class FormatsTest {
             case DISK -> onDisk();
             case WIRE -> onTheWire();
             case COMMANDS ->
-                RecordShapes.of(CLASSES.stream()
-                        .filter(type -> type.isRecord() && type.getPackageName().equals("dev.shunt.admin")));
+                RecordShapes.of(Procedures.all().stream()
+                        .flatMap(procedure -> Stream.<Class<?>>of(procedure.request(), procedure.reply())));
             case BACKUP ->
                 RecordShapes.of(Stream.concat(Stream.of("backup.Manifest"), POSITIONS.stream())
                         .map(FormatsTest::named));

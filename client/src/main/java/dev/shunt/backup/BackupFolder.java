@@ -3,7 +3,7 @@ package dev.shunt.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shunt.admin.Json;
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.MigrationApi;
 import dev.shunt.topology.Format;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -81,7 +81,7 @@ public final class BackupFolder {
         };
     }
 
-    void finish(Manifest manifest, Protocol.History history) throws IOException {
+    void finish(Manifest manifest, MigrationApi.History history) throws IOException {
         write(HISTORY, Json.writeIndented(history));
         write(MANIFEST, Json.writeIndented(manifest));
         String unfinished = CHECKSUMS + ".next";

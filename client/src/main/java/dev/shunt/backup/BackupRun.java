@@ -1,7 +1,7 @@
 package dev.shunt.backup;
 
 import dev.shunt.admin.Backup;
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.StatusApi;
 import dev.shunt.client.AdminClient;
 import dev.shunt.topology.Format;
 import java.io.IOException;
@@ -87,7 +87,7 @@ public final class BackupRun {
         commentary.accept(
                 "Reading %d tables at point %d.".formatted(contents.tables().size(), contents.point()));
         Map<Integer, String> endpoints = cluster.status().nodes().stream()
-                .collect(Collectors.toMap(Protocol.NodeStatus::node, Protocol.NodeStatus::endpoint));
+                .collect(Collectors.toMap(StatusApi.NodeStatus::node, StatusApi.NodeStatus::endpoint));
         var counter = new RowCounter(commentary);
         var jobs = new ArrayList<Callable<List<Manifest.Piece>>>();
         for (Backup.Part part : begun.parts()) {

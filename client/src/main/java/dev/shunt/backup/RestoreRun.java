@@ -1,7 +1,10 @@
 package dev.shunt.backup;
 
 import dev.shunt.admin.Backup;
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.MigrationApi;
+import dev.shunt.admin.Problem;
+import dev.shunt.admin.StatusApi;
+import dev.shunt.admin.UserApi;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
@@ -64,7 +67,7 @@ public final class RestoreRun {
     }
 
     public Manifest restore(int jobsPerNode) throws IOException {
-        Protocol.Status status = cluster.status();
+        StatusApi.Status status = cluster.status();
         boolean resumes = cluster.liveSources().contains(marker);
         if (!resumes
                 && (status.tables() + status.views() > 0 || !status.sources().isEmpty())) {
@@ -102,10 +105,10 @@ public final class RestoreRun {
     }
 
     private void apply(List<SourceFile> graph) throws Refused {
-        Protocol.ApplyReply reply = cluster.apply(Protocol.ApplyRequest.of(
-                new Protocol.PlanRequest(graph, OPTIONS), UUID.randomUUID().toString(), author));
+        MigrationApi.ApplyReply reply = cluster.apply(MigrationApi.ApplyRequest.of(
+                new MigrationApi.PlanRequest(graph, OPTIONS), UUID.randomUUID().toString(), author));
         Optional<String> trouble = reply.problem()
-                .map(Protocol.Problem::message)
+                .map(Problem::message)
                 .or(() -> reply.migration()
                         .map(started -> cluster.follow(started, _ -> {}))
                         .filter(ended -> ended.phase() != Phase.DONE)
@@ -115,11 +118,11 @@ public final class RestoreRun {
         }
     }
 
-    private void load(Protocol.Status status, int jobsPerNode) throws IOException {
+    private void load(StatusApi.Status status, int jobsPerNode) throws IOException {
         commentary.accept(String.format(Locale.ROOT, "Loading %,d rows.", manifest.rows()));
         List<String> addresses = status.nodes().stream()
-                .filter(Protocol.NodeStatus::up)
-                .map(Protocol.NodeStatus::endpoint)
+                .filter(StatusApi.NodeStatus::up)
+                .map(StatusApi.NodeStatus::endpoint)
                 .toList();
         var waiting = new ConcurrentLinkedQueue<>(manifest.pieces().stream()
                 .sorted(Comparator.comparingLong(Manifest.Piece::bytes).reversed())
@@ -154,11 +157,11 @@ public final class RestoreRun {
 
     /** Users that the cluster has already stay as they are, so whoever restores is not locked out halfway. */
     private void restoreUsers() {
-        Set<String> present = cluster.users().stream().map(Protocol.User::name).collect(Collectors.toSet());
+        Set<String> present = cluster.users().stream().map(UserApi.User::name).collect(Collectors.toSet());
         contents.users().stream()
                 .filter(user -> !present.contains(user.name()))
                 .map(user ->
                         new UserChange(UserChange.Kind.CREATE, user.name(), Optional.of(user.role()), user.verifier()))
-                .forEach(change -> cluster.changeUser(new Protocol.ChangeUser(author, change)));
+                .forEach(change -> cluster.changeUser(new UserApi.ChangeUser(author, change)));
     }
 }

@@ -1,10 +1,16 @@
 package dev.shunt.client;
 
 import dev.shunt.admin.Backup;
+import dev.shunt.admin.InspectionApi;
 import dev.shunt.admin.Json;
-import dev.shunt.admin.Protocol;
-import dev.shunt.admin.Protocol.ApplyReply;
-import dev.shunt.admin.Protocol.PlanReply;
+import dev.shunt.admin.MembershipApi;
+import dev.shunt.admin.MigrationApi;
+import dev.shunt.admin.MigrationApi.ApplyReply;
+import dev.shunt.admin.MigrationApi.PlanReply;
+import dev.shunt.admin.Procedure;
+import dev.shunt.admin.SourceApi;
+import dev.shunt.admin.StatusApi;
+import dev.shunt.admin.UserApi;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Lineage;
 import dev.shunt.change.MigrationReport;
@@ -19,7 +25,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TimeZone;
@@ -31,7 +36,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.postgresql.Driver;
 
-/** Makes the requests of {@link Protocol}, moving on from nodes that are dead, frozen or cut off. */
+/** Calls any {@link Procedure}, moving on from nodes that are dead, frozen or cut off. */
 public final class AdminClient implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(2);
@@ -62,7 +67,10 @@ public final class AdminClient implements AutoCloseable {
         Thread.ofPlatform()
                 .daemon()
                 .start(() -> Json.prepare(
-                        Protocol.ApplyRequest.class, ApplyReply.class, MigrationReport.class, Protocol.Watch.class));
+                        MigrationApi.ApplyRequest.class,
+                        ApplyReply.class,
+                        MigrationReport.class,
+                        MigrationApi.Watch.class));
         Thread.ofPlatform().daemon().start(() -> {
             Driver.isRegistered();
             TimeZone.getDefault();
@@ -78,33 +86,30 @@ public final class AdminClient implements AutoCloseable {
         return this;
     }
 
-    public PlanReply plan(Protocol.PlanRequest request) {
-        return call(Protocol.PLAN, request, PlanReply.class, PLANNING);
+    public PlanReply plan(MigrationApi.PlanRequest request) {
+        return call(MigrationApi.PLAN, request, PLANNING);
     }
 
-    public Protocol.Explanation explain(Protocol.PlanRequest request) {
-        return call(Protocol.EXPLAIN, request, Protocol.Explanation.class, PLANNING);
+    public MigrationApi.Explanation explain(MigrationApi.PlanRequest request) {
+        return call(MigrationApi.EXPLAIN, request, PLANNING);
     }
 
     public Lineage lineage() {
-        return call(Protocol.LINEAGE, Map.of(), Lineage.class, PLANNING);
+        return call(MigrationApi.LINEAGE, Procedure.NOTHING, PLANNING);
     }
 
     public List<SourceFile> liveSources() {
-        return call(Protocol.EXPORT, Map.of(), Protocol.Sources.class, QUICK)
-                .files()
-                .orElseThrow();
+        return call(MigrationApi.EXPORT, Procedure.NOTHING, QUICK).files().orElseThrow();
     }
 
     /** Asking first which migration it is to follow spares sending the definitions twice. */
-    public ApplyReply apply(Protocol.ApplyRequest request) {
+    public ApplyReply apply(MigrationApi.ApplyRequest request) {
         return applyAfter(
-                request,
-                call(Protocol.LATEST, Map.of(), Protocol.Watch.class, QUICK).migration());
+                request, call(MigrationApi.LATEST, Procedure.NOTHING, QUICK).migration());
     }
 
-    private ApplyReply applyAfter(Protocol.ApplyRequest request, long migration) {
-        ApplyReply reply = call(Protocol.APPLY, request.following(migration), ApplyReply.class, PLANNING);
+    private ApplyReply applyAfter(MigrationApi.ApplyRequest request, long migration) {
+        ApplyReply reply = call(MigrationApi.APPLY, request.following(migration), PLANNING);
         return reply.mustFollow().map(last -> applyAfter(request, last)).orElse(reply);
     }
 
@@ -113,7 +118,7 @@ public final class AdminClient implements AutoCloseable {
         MigrationReport report = migration;
         while (!report.phase().isAtRest()) {
             progress.accept(report);
-            report = call(Protocol.WATCH, new Protocol.Watch(report.id()), MigrationReport.class, QUICK);
+            report = call(MigrationApi.WATCH, new MigrationApi.Watch(report.id()), QUICK);
         }
         return report;
     }
@@ -121,7 +126,7 @@ public final class AdminClient implements AutoCloseable {
     /** Returns once the migration has ended, one way or the other. */
     public MigrationReport cancel(long migration) {
         MigrationReport report =
-                follow(call(Protocol.CANCEL, new Protocol.Watch(migration), MigrationReport.class, QUICK), _ -> {});
+                follow(call(MigrationApi.CANCEL, new MigrationApi.Cancel(migration, Optional.empty()), QUICK), _ -> {});
         return report.phase().hasEnded() ? report : cancel(migration);
     }
 
@@ -129,18 +134,19 @@ public final class AdminClient implements AutoCloseable {
     public ApplyReply promote(long migration) {
         ApplyReply reply;
         do {
-            reply = call(Protocol.PROMOTE, new Protocol.Watch(migration), ApplyReply.class, QUICK);
+            reply = call(MigrationApi.PROMOTE, new MigrationApi.Watch(migration), QUICK);
         } while (reply.migration().filter(report -> !report.phase().hasEnded()).isPresent());
         return reply;
     }
 
     public Inspection.Subjects subjects() {
-        return call(Protocol.SUBJECTS, Map.of(), Inspection.Subjects.class, PLANNING);
+        return call(InspectionApi.SUBJECTS, Procedure.NOTHING, PLANNING);
     }
 
     /** It waits for as long as the node answers logins. */
-    public Inspection.Finding inspect(String command, Inspection.Request request) {
-        return call(command, request, Inspection.Finding.class, Duration.ZERO);
+    public Inspection.Finding inspect(
+            Procedure<Inspection.Request, Inspection.Finding> command, Inspection.Request request) {
+        return call(command, request, Duration.ZERO);
     }
 
     /** Another client of this cluster, which tries the given address first. */
@@ -148,45 +154,45 @@ public final class AdminClient implements AutoCloseable {
         return new AdminClient(url.startingWith(address));
     }
 
-    public Protocol.Status status() {
-        return call(Protocol.STATUS, Map.of(), Protocol.Status.class, QUICK);
+    public StatusApi.Status status() {
+        return call(StatusApi.STATUS, Procedure.NOTHING, QUICK);
     }
 
-    public Protocol.History history() {
-        return call(Protocol.HISTORY, Map.of(), Protocol.History.class, QUICK);
+    public MigrationApi.History history() {
+        return call(MigrationApi.HISTORY, Procedure.NOTHING, QUICK);
     }
 
-    public Protocol.Sources priorSources() {
-        return call(Protocol.PRIOR, Map.of(), Protocol.Sources.class, QUICK);
+    public MigrationApi.Sources priorSources() {
+        return call(MigrationApi.PRIOR, Procedure.NOTHING, QUICK);
     }
 
-    public Protocol.SourceChanges declareSources(Protocol.DeclareSources request) {
-        String command = request.dryRun() ? Protocol.PLAN_SOURCES : Protocol.DECLARE_SOURCES;
-        return call(command, request, Protocol.SourceChanges.class, PLANNING);
+    public SourceApi.SourceChanges declareSources(SourceApi.DeclareSources request) {
+        var command = request.dryRun() ? SourceApi.PLAN_SOURCES : SourceApi.DECLARE_SOURCES;
+        return call(command, request, PLANNING);
     }
 
-    public Protocol.SourceChanges resetSource(String name) {
-        return call(Protocol.RESET_SOURCE, new Protocol.ResetSource(name), Protocol.SourceChanges.class, PLANNING);
+    public SourceApi.SourceChanges resetSource(String name) {
+        return call(SourceApi.RESET_SOURCE, new SourceApi.ResetSource(name), PLANNING);
     }
 
     public Backup.Begun beginBackup(Backup.Begin request) {
-        return call(Protocol.BEGIN_BACKUP, request, Backup.Begun.class, PLANNING);
+        return call(Backup.BEGIN_BACKUP, request, PLANNING);
     }
 
     public Backup.Slots keepSlots(Backup.KeepSlots request) {
-        return call(Protocol.KEEP_SLOTS, request, Backup.Slots.class, PLANNING);
+        return call(Backup.KEEP_SLOTS, request, PLANNING);
     }
 
-    public Protocol.SourceChanges restoreSources(Backup.RestoreSources request) {
-        return call(Protocol.RESTORE_SOURCES, request, Protocol.SourceChanges.class, PLANNING);
+    public SourceApi.SourceChanges restoreSources(Backup.RestoreSources request) {
+        return call(Backup.RESTORE_SOURCES, request, PLANNING);
     }
 
-    public List<Protocol.User> users() {
-        return call(Protocol.USERS, Map.of(), Protocol.UserList.class, QUICK).users();
+    public List<UserApi.User> users() {
+        return call(UserApi.USERS, Procedure.NOTHING, QUICK).users();
     }
 
-    public void changeUser(Protocol.ChangeUser request) {
-        call(Protocol.CHANGE_USER, request, Protocol.Changed.class, QUICK);
+    public void changeUser(UserApi.ChangeUser request) {
+        call(UserApi.CHANGE_USER, request, QUICK);
     }
 
     /** A connection for SQL, to the given address or else the next that lets us in. It is the caller's to close. */
@@ -203,12 +209,12 @@ public final class AdminClient implements AutoCloseable {
         }
     }
 
-    public Protocol.AddReply addNode(Protocol.NewNode request) {
-        return call(Protocol.ADD_NODE, request, Protocol.AddReply.class, QUICK);
+    public MembershipApi.AddReply addNode(MembershipApi.NewNode request) {
+        return call(MembershipApi.ADD_NODE, request, QUICK);
     }
 
-    public Protocol.DrainReply drain(int number) {
-        return call(Protocol.DRAIN, new Protocol.Drain(number), Protocol.DrainReply.class, QUICK);
+    public MembershipApi.DrainReply drain(int number) {
+        return call(MembershipApi.DRAIN, new MembershipApi.Drain(number), QUICK);
     }
 
     @Override
@@ -223,13 +229,13 @@ public final class AdminClient implements AutoCloseable {
         connection = null;
     }
 
-    private <T> T call(String command, Object request, Class<T> reply, Duration timeout) {
+    private <Q, R> R call(Procedure<Q, R> procedure, Q request, Duration timeout) {
         String json = Json.write(request);
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         String trouble = "";
         for (int tries = 1; ; tries++) {
             try {
-                return Json.read(query(command, json, timeout), reply);
+                return Json.read(query(procedure.name(), json, timeout), procedure.reply());
             } catch (SQLException failure) {
                 if (!isPassing(failure)) {
                     throw new IllegalStateException(failure.getMessage(), failure);

@@ -1,6 +1,7 @@
 package dev.shunt.client;
 
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.Procedure;
+import dev.shunt.admin.StatusApi;
 import dev.shunt.inspect.Inspection.Finding;
 import dev.shunt.inspect.Inspection.Request;
 import java.util.Collections;
@@ -16,11 +17,15 @@ public final class Inspections {
 
     /** Gives the findings in the order of the requests. {@code progress} sees each as it comes, from any thread. */
     public static List<Finding> run(
-            AdminClient cluster, String command, List<Request> requests, int jobsPerNode, Consumer<Finding> progress) {
+            AdminClient cluster,
+            Procedure<Request, Finding> command,
+            List<Request> requests,
+            int jobsPerNode,
+            Consumer<Finding> progress) {
         var findings = new Finding[requests.size()];
         var next = new AtomicInteger();
         List<CompletableFuture<Void>> jobs = cluster.status().nodes().stream()
-                .filter(Protocol.NodeStatus::up)
+                .filter(StatusApi.NodeStatus::up)
                 .flatMap(node -> Collections.nCopies(jobsPerNode, node.endpoint()).stream())
                 .map(endpoint -> CompletableFuture.runAsync(
                         () -> {

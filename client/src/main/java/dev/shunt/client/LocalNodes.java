@@ -1,7 +1,8 @@
 package dev.shunt.client;
 
 import dev.shunt.admin.Json;
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.MembershipApi;
+import dev.shunt.admin.StatusApi;
 import dev.shunt.node.NodeFolder;
 import dev.shunt.topology.MembershipState;
 import java.io.File;
@@ -82,15 +83,15 @@ public final class LocalNodes {
             throws IOException, InterruptedException {
         LocalLayout grown = layout.grownTo(nodes);
         try (var client = new AdminClient(layout.url())) {
-            List<Protocol.NodeStatus> known = client.status().nodes();
-            for (Protocol.NodeStatus node : known) {
+            List<StatusApi.NodeStatus> known = client.status().nodes();
+            for (StatusApi.NodeStatus node : known) {
                 if (!node.endpoint().equals(grown.endpoint(node.node()))) {
                     throw new IllegalStateException(
                             "Node " + node.node() + " was added by hand, so add further nodes with add-node too.");
                 }
             }
             for (int number = known.size(); number < nodes; number++) {
-                client.addNode(new Protocol.NewNode(grown.endpoint(number), Optional.empty()))
+                client.addNode(new MembershipApi.NewNode(grown.endpoint(number), Optional.empty()))
                         .problem()
                         .ifPresent(problem -> {
                             throw new IllegalStateException(problem.message());

@@ -1,12 +1,21 @@
 package dev.shunt.admin;
 
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.security.Role;
 import dev.shunt.security.Users;
 import java.util.List;
 import java.util.Map;
 
 /** The requests and replies with which a backup is taken and restored. Its rows travel by COPY. */
 public interface Backup {
+    /** Pins a point that covers all acknowledged writes. */
+    Procedure<Begin, Begun> BEGIN_BACKUP = new Procedure<>("begin_backup", Role.ADMIN, Begin.class, Begun.class);
+
+    Procedure<KeepSlots, Slots> KEEP_SLOTS = new Procedure<>("keep_slots", Role.ADMIN, KeepSlots.class, Slots.class);
+
+    Procedure<RestoreSources, SourceApi.SourceChanges> RESTORE_SOURCES =
+            new Procedure<>("restore_sources", Role.ADMIN, RestoreSources.class, SourceApi.SourceChanges.class);
+
     /** Setting this to a part's handle makes the transaction read that part, and nothing else. */
     String PART_SETTING = "backup_part";
 

@@ -14,7 +14,7 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.io.UncheckedIOException;
 
-/** The JSON of {@link Protocol}, which is also what {@code --json} prints. */
+/** The JSON of every {@link Procedure}, which is also what {@code --json} prints. */
 public final class Json {
     private static final ObjectMapper MAPPER = JsonMapper.builder()
             .addModule(new Jdk8Module())

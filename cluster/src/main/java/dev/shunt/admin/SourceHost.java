@@ -14,14 +14,14 @@ public interface SourceHost {
     List<SourceStatus> status();
 
     /** Blocks until the log has the change. */
-    Protocol.SourceChanges declare(Protocol.DeclareSources request);
+    SourceApi.SourceChanges declare(SourceApi.DeclareSources request);
 
     /** Blocks until the log has the change. */
-    Protocol.SourceChanges reset(String name);
+    SourceApi.SourceChanges reset(String name);
 
     /** Blocks until the servers have done it. */
     Backup.Slots keepSlots(Backup.KeepSlots request);
 
     /** Blocks until the log has the change. */
-    Protocol.SourceChanges restore(Backup.RestoreSources request);
+    SourceApi.SourceChanges restore(Backup.RestoreSources request);
 }

@@ -13,7 +13,7 @@ import java.util.List;
  * @param samples one for each second since the time that was asked for, as far back as this coordinator remembers
  */
 public record Vitals(
-        Protocol.Status status,
+        StatusApi.Status status,
         long atMillis,
         boolean serving,
         long lastMigration,

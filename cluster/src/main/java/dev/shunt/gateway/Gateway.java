@@ -1,8 +1,8 @@
 package dev.shunt.gateway;
 
 import dev.shunt.admin.Backup;
+import dev.shunt.admin.InspectionApi;
 import dev.shunt.admin.Json;
-import dev.shunt.admin.Protocol;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
 import dev.shunt.database.Load;
@@ -116,10 +116,10 @@ public final class Gateway implements Database, Worker.Readers {
 
     @Override
     public String administer(String command, String request) {
-        if (command.equals(Protocol.BEGIN_BACKUP)) {
+        if (command.equals(Backup.BEGIN_BACKUP.name())) {
             return Json.write(backups.begin(Json.read(request, Backup.Begin.class)));
         }
-        if (Protocol.INSPECTIONS.contains(command)) {
+        if (InspectionApi.NAMES.contains(command)) {
             return inspector.run(command, request);
         }
         return coordinator

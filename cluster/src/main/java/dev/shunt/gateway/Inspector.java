@@ -1,7 +1,7 @@
 package dev.shunt.gateway;
 
+import dev.shunt.admin.InspectionApi;
 import dev.shunt.admin.Json;
-import dev.shunt.admin.Protocol;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.dataflow.Catalog;
@@ -41,7 +41,7 @@ final class Inspector {
     }
 
     String run(String command, String json) {
-        if (command.equals(Protocol.SUBJECTS)) {
+        if (command.equals(InspectionApi.SUBJECTS.name())) {
             return Json.write(subjects());
         }
         Request request = Json.read(json, Request.class);
@@ -52,7 +52,7 @@ final class Inspector {
                     SqlState.INVALID_PARAMETER_VALUE,
                     "it takes a name, a share above 0 and up to 1, and at most " + MAX_EXAMPLES + " examples");
         }
-        return Json.write(persist(request, command.equals(Protocol.VERIFY) ? this::verify : this::diff));
+        return Json.write(persist(request, command.equals(InspectionApi.VERIFY.name()) ? this::verify : this::diff));
     }
 
     private Inspection.Subjects subjects() {

@@ -3,6 +3,7 @@ package dev.shunt.gateway;
 import static java.time.Duration.ofMillis;
 
 import dev.shunt.admin.Json;
+import dev.shunt.admin.Procedure;
 import dev.shunt.codec.Codec;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.Freeze;
@@ -159,9 +160,9 @@ public final class EventDrivenGateway implements Worker.Readers {
         return Futures.all(pages).thenApply(EventDrivenGateway::rowsOf);
     }
 
-    public <R> CompletableFuture<R> administer(String command, Object request, Class<R> reply) {
-        return ask(ToCoordinator.ADMINISTER, new ToCoordinator.Command(command, Json.write(request)))
-                .thenApply(answer -> Json.read(answer.json(), reply));
+    public <Q, R> CompletableFuture<R> administer(Procedure<Q, R> procedure, Q request) {
+        return ask(ToCoordinator.ADMINISTER, new ToCoordinator.Command(procedure.name(), Json.write(request)))
+                .thenApply(answer -> Json.read(answer.json(), procedure.reply()));
     }
 
     private CompletableFuture<Outcome> send(

@@ -4,7 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 
-import dev.shunt.admin.Protocol.Status;
+import dev.shunt.admin.StatusApi.Status;
 import dev.shunt.simulation.audit.Leaks;
 import dev.shunt.simulation.client.Client;
 import dev.shunt.simulation.world.Weather;

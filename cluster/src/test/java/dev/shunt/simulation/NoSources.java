@@ -1,7 +1,7 @@
 package dev.shunt.simulation;
 
 import dev.shunt.admin.Backup;
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.SourceApi;
 import dev.shunt.admin.SourceHost;
 import dev.shunt.admin.SourceStatus;
 import java.util.List;
@@ -20,12 +20,12 @@ final class NoSources implements SourceHost {
     }
 
     @Override
-    public Protocol.SourceChanges declare(Protocol.DeclareSources request) {
+    public SourceApi.SourceChanges declare(SourceApi.DeclareSources request) {
         throw new UnsupportedOperationException();
     }
 
     @Override
-    public Protocol.SourceChanges reset(String name) {
+    public SourceApi.SourceChanges reset(String name) {
         throw new UnsupportedOperationException();
     }
 
@@ -35,7 +35,7 @@ final class NoSources implements SourceHost {
     }
 
     @Override
-    public Protocol.SourceChanges restore(Backup.RestoreSources request) {
+    public SourceApi.SourceChanges restore(Backup.RestoreSources request) {
         throw new UnsupportedOperationException();
     }
 }

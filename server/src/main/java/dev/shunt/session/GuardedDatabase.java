@@ -1,7 +1,7 @@
 package dev.shunt.session;
 
 import dev.shunt.admin.Json;
-import dev.shunt.admin.Rights;
+import dev.shunt.admin.Procedures;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
 import dev.shunt.database.Load;
@@ -60,7 +60,7 @@ public record GuardedDatabase(Database database, Login login) implements Databas
     /** A proved name replaces the author that any request claims. Where nobody proves anything, the claim says more. */
     @Override
     public String administer(String command, String request) {
-        login.require(Rights.neededFor(command), command);
+        login.require(Procedures.roleFor(command), command);
         return database.administer(
                 command,
                 switch (login) {

@@ -1,6 +1,6 @@
 package dev.shunt.session;
 
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.InspectionApi;
 import dev.shunt.algebra.Field;
 import dev.shunt.security.Role;
 import dev.shunt.security.UserChange;
@@ -178,7 +178,7 @@ public final class Session implements AutoCloseable {
                         .findFirst())
                 .orElseThrow(() -> new SqlException(SqlState.INVALID_PARAMETER_VALUE, "the request must be JSON text"));
         // The others may be committing a step, whose outcome an interrupt would leave unknown.
-        return Protocol.INSPECTIONS.contains(call.command())
+        return InspectionApi.NAMES.contains(call.command())
                 ? cancellation.interruptibly(() -> database.administer(call.command(), request))
                 : database.administer(call.command(), request);
     }

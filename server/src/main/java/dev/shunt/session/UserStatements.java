@@ -1,7 +1,7 @@
 package dev.shunt.session;
 
-import dev.shunt.admin.Json;
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.Procedure;
+import dev.shunt.admin.UserApi;
 import dev.shunt.database.Database;
 import dev.shunt.security.Login;
 import dev.shunt.security.UserChange;
@@ -22,16 +22,16 @@ final class UserStatements {
                 && change.name().equals(login.name())
                 && change.role().isEmpty()) {
             var request =
-                    new Protocol.OwnPassword(login.name(), change.verifier().orElseThrow());
-            database.administer(Protocol.CHANGE_OWN_PASSWORD, Json.write(request));
+                    new UserApi.OwnPassword(login.name(), change.verifier().orElseThrow());
+            UserApi.CHANGE_OWN_PASSWORD.call(database, request);
         } else {
-            database.administer(Protocol.CHANGE_USER, Json.write(new Protocol.ChangeUser(login.name(), change)));
+            UserApi.CHANGE_USER.call(database, new UserApi.ChangeUser(login.name(), change));
         }
     }
 
     /** Each user's name and role. */
     Iterator<Object[]> list() {
-        return Json.read(database.administer(Protocol.USERS, "{}"), Protocol.UserList.class).users().stream()
+        return UserApi.USERS.call(database, Procedure.NOTHING).users().stream()
                 .map(user -> new Object[] {user.name(), user.role().sqlName()})
                 .iterator();
     }

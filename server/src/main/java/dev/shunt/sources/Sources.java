@@ -2,8 +2,8 @@ package dev.shunt.sources;
 
 import dev.shunt.admin.Backup;
 import dev.shunt.admin.Json;
-import dev.shunt.admin.Protocol.DeclareSources;
-import dev.shunt.admin.Protocol.SourceChanges;
+import dev.shunt.admin.SourceApi.DeclareSources;
+import dev.shunt.admin.SourceApi.SourceChanges;
 import dev.shunt.admin.SourceHost;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus;

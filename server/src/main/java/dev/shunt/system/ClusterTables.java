@@ -1,13 +1,12 @@
 package dev.shunt.system;
 
-import dev.shunt.admin.Json;
-import dev.shunt.admin.Protocol;
-import dev.shunt.admin.Protocol.Status;
-import dev.shunt.change.Lineage;
+import dev.shunt.admin.MigrationApi;
+import dev.shunt.admin.Procedure;
+import dev.shunt.admin.StatusApi;
+import dev.shunt.admin.StatusApi.Status;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.TableWork;
 import dev.shunt.database.Database;
-import dev.shunt.estimate.Sizes;
 import dev.shunt.value.Timestamp;
 import java.util.Arrays;
 import java.util.List;
@@ -22,13 +21,12 @@ record ClusterTables(CatalogTables listing, Database database) {
             case "shunt.relations" -> listing.relations();
             case "shunt.columns" -> listing.columns();
             case "shunt.definitions" ->
-                ask(Protocol.LINEAGE, Lineage.class).relations().stream()
+                ask(MigrationApi.LINEAGE).relations().stream()
                         .map(relation -> row(relation.name(), relation.path(), relation.sql()));
-            case "shunt.freshness" -> freshness(ask(Protocol.STATUS, Status.class));
+            case "shunt.freshness" -> freshness(ask(StatusApi.STATUS));
             case "shunt.sizes" ->
-                ask(Protocol.SIZES, Sizes.class).relations().stream()
-                        .map(size -> row(size.name(), size.rows(), size.bytes()));
-            case "shunt.nodes" -> nodes(ask(Protocol.STATUS, Status.class));
+                ask(StatusApi.SIZES).relations().stream().map(size -> row(size.name(), size.rows(), size.bytes()));
+            case "shunt.nodes" -> nodes(ask(StatusApi.STATUS));
             case "shunt.migrations" -> migrations().map(ClusterTables::migration);
             case "shunt.changes" ->
                 migrations()
@@ -87,7 +85,7 @@ record ClusterTables(CatalogTables listing, Database database) {
     }
 
     private Stream<MigrationReport> migrations() {
-        return ask(Protocol.HISTORY, Protocol.History.class).migrations().stream();
+        return ask(MigrationApi.HISTORY).migrations().stream();
     }
 
     private static Object[] migration(MigrationReport report) {
@@ -103,7 +101,7 @@ record ClusterTables(CatalogTables listing, Database database) {
                 report.detail());
     }
 
-    private <T> T ask(String command, Class<T> reply) {
-        return Json.read(database.administer(command, "{}"), reply);
+    private <T> T ask(Procedure<Procedure.Empty, T> procedure) {
+        return procedure.call(database, Procedure.NOTHING);
     }
 }

@@ -1,7 +1,8 @@
 package dev.shunt.cli.change;
 
 import dev.shunt.admin.Expectation;
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.MigrationApi;
+import dev.shunt.admin.Problem;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Budget;
 import dev.shunt.cli.common.ClusterOptions;
@@ -30,7 +31,7 @@ final class Applier {
     @Mixin
     private PlanFlags flags;
 
-    private record Change(GraphInput input, Protocol.PlanRequest request, ShuntToml settings, boolean revert) {}
+    private record Change(GraphInput input, MigrationApi.PlanRequest request, ShuntToml settings, boolean revert) {}
 
     int apply(GraphInput input, ShuntToml settings, AdminClient client, ClusterOptions cluster) {
         return confirmAndRun(
@@ -55,22 +56,22 @@ final class Applier {
         if (yes) {
             return run(change, Optional.empty(), client, cluster);
         }
-        Protocol.Explanation shown = client.explain(change.request);
+        MigrationApi.Explanation shown = client.explain(change.request);
         if (shown.plan().problem().isPresent()) {
             return cluster.fail(shown.plan().problem().get(), change.input);
         }
         List<String> sourceChanges = change.settings.planSources(client);
         sourceChanges.forEach(cluster::say);
         if (!(shown.plan().tables().isEmpty() && sourceChanges.isEmpty()) && !confirmed(shown, cluster)) {
-            return cluster.fail(new Protocol.Problem(
-                    Protocol.Problem.Kind.REFUSED, "Not confirmed. Nothing was changed. In a script, pass --yes."));
+            return cluster.fail(
+                    new Problem(Problem.Kind.REFUSED, "Not confirmed. Nothing was changed. In a script, pass --yes."));
         }
         return run(change, shown.expectation(), client, cluster);
     }
 
     private int run(Change change, Optional<Expectation> expected, AdminClient client, ClusterOptions cluster) {
         try (var watching = new Watching(cluster)) {
-            Protocol.ApplyReply reply = client.apply(new Protocol.ApplyRequest(
+            MigrationApi.ApplyReply reply = client.apply(new MigrationApi.ApplyRequest(
                     change.request,
                     UUID.randomUUID().toString(),
                     System.getProperty("user.name"),
@@ -95,7 +96,7 @@ final class Applier {
         }
     }
 
-    private static boolean confirmed(Protocol.Explanation plan, ClusterOptions cluster) {
+    private static boolean confirmed(MigrationApi.Explanation plan, ClusterOptions cluster) {
         cluster.commentary().print(PlanText.of(plan, Palette.ofTerminal()) + "\n\nApply this? Type yes: ");
         cluster.commentary().flush();
         String answer = IO.readln();

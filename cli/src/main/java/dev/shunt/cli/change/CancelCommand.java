@@ -1,6 +1,6 @@
 package dev.shunt.cli.change;
 
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.Problem;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.cli.common.ClusterOptions;
@@ -28,8 +28,8 @@ public final class CancelCommand implements Callable<Integer> {
             }
             MigrationReport outcome = client.cancel(running.get().id());
             if (outcome.phase() != Phase.ROLLED_BACK) {
-                return cluster.fail(new Protocol.Problem(
-                        Protocol.Problem.Kind.REFUSED,
+                return cluster.fail(new Problem(
+                        Problem.Kind.REFUSED,
                         "Migration " + outcome.id() + " has already been swapped in. To go back, run shunt revert."));
             }
             cluster.result(outcome, () -> Reports.migration(outcome));

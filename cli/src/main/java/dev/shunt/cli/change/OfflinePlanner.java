@@ -1,9 +1,9 @@
 package dev.shunt.cli.change;
 
-import dev.shunt.admin.Protocol.Explanation;
-import dev.shunt.admin.Protocol.PlanReply;
-import dev.shunt.admin.Protocol.PlanRequest;
-import dev.shunt.admin.Protocol.Problem;
+import dev.shunt.admin.MigrationApi.Explanation;
+import dev.shunt.admin.MigrationApi.PlanReply;
+import dev.shunt.admin.MigrationApi.PlanRequest;
+import dev.shunt.admin.Problem;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.impact.GraphComparison;

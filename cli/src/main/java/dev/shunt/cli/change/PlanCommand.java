@@ -1,8 +1,8 @@
 package dev.shunt.cli.change;
 
-import dev.shunt.admin.Protocol.Explanation;
-import dev.shunt.admin.Protocol.PlanRequest;
-import dev.shunt.admin.Protocol.Problem;
+import dev.shunt.admin.MigrationApi.Explanation;
+import dev.shunt.admin.MigrationApi.PlanRequest;
+import dev.shunt.admin.Problem;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.cli.common.Exit;
 import dev.shunt.cli.input.GraphInput;

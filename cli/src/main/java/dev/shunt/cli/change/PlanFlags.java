@@ -1,6 +1,6 @@
 package dev.shunt.cli.change;
 
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.MigrationApi;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Budget;
 import dev.shunt.change.PlanOptions;
@@ -52,10 +52,10 @@ final class PlanFlags {
     }
 
     /** A flag overrides the same limit of {@code standing}. */
-    Protocol.PlanRequest request(List<SourceFile> sources, Budget standing) {
+    MigrationApi.PlanRequest request(List<SourceFile> sources, Budget standing) {
         Optional<Budget> budget = Optional.of(limits.budget().orElse(standing));
         long retainMillis = retain.equals("0") ? 0 : Units.millis(retain);
-        return new Protocol.PlanRequest(
+        return new MigrationApi.PlanRequest(
                 sources, new PlanOptions(fullRefresh, allowRebuild, allowDataLoss, budget, retainMillis, hold));
     }
 }

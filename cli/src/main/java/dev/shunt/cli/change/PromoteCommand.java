@@ -1,6 +1,7 @@
 package dev.shunt.cli.change;
 
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.MigrationApi;
+import dev.shunt.admin.Problem;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.cli.common.ClusterOptions;
@@ -32,10 +33,10 @@ public final class PromoteCommand implements Callable<Integer> {
                     .findFirst()
                     .map(MigrationReport::id));
             if (chosen.isEmpty()) {
-                return cluster.fail(new Protocol.Problem(
-                        Protocol.Problem.Kind.REFUSED, "No version is held. Build one with shunt apply --hold."));
+                return cluster.fail(
+                        new Problem(Problem.Kind.REFUSED, "No version is held. Build one with shunt apply --hold."));
             }
-            Protocol.ApplyReply reply = client.promote(chosen.get());
+            MigrationApi.ApplyReply reply = client.promote(chosen.get());
             if (reply.problem().isPresent()) {
                 return cluster.fail(reply.problem().get());
             }

@@ -1,6 +1,6 @@
 package dev.shunt.cli.change;
 
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.Problem;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.client.AdminClient;
 import java.util.concurrent.Callable;
@@ -24,8 +24,8 @@ public final class RevertCommand implements Callable<Integer> {
             return client.priorSources()
                     .files()
                     .map(sources -> applier.revertTo(sources, client, cluster))
-                    .orElseGet(() -> cluster.fail(new Protocol.Problem(
-                            Protocol.Problem.Kind.REFUSED, "There is no earlier version. Nothing was changed.")));
+                    .orElseGet(() -> cluster.fail(
+                            new Problem(Problem.Kind.REFUSED, "There is no earlier version. Nothing was changed.")));
         }
     }
 }

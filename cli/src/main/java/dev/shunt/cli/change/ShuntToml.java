@@ -10,7 +10,7 @@ import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.SourceApi;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.change.Budget;
 import dev.shunt.client.AdminClient;
@@ -51,7 +51,7 @@ record ShuntToml(Budget budget, Optional<Map<String, SourceSpec>> sources) {
     private List<String> declare(AdminClient client, boolean dryRun) {
         return sources.isEmpty()
                 ? List.of()
-                : client.declareSources(new Protocol.DeclareSources(sources.get(), dryRun))
+                : client.declareSources(new SourceApi.DeclareSources(sources.get(), dryRun))
                         .changes();
     }
 

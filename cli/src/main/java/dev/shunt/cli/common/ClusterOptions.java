@@ -1,7 +1,7 @@
 package dev.shunt.cli.common;
 
 import dev.shunt.admin.Json;
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.Problem;
 import dev.shunt.cli.input.GraphInput;
 import dev.shunt.cli.show.ErrorText;
 import dev.shunt.cli.show.Palette;
@@ -54,16 +54,16 @@ public final class ClusterOptions {
         System.out.println(json ? Json.write(value) : text.get());
     }
 
-    public int fail(Protocol.Problem problem) {
+    public int fail(Problem problem) {
         return fail(problem, problem.message());
     }
 
     /** Shows the place, if the problem is at one in these definitions. */
-    public int fail(Protocol.Problem problem, GraphInput input) {
+    public int fail(Problem problem, GraphInput input) {
         return fail(problem, ErrorText.of(problem.message(), input.folder(), input.sources(), Palette.ofTerminal()));
     }
 
-    private int fail(Protocol.Problem problem, String text) {
+    private int fail(Problem problem, String text) {
         System.err.println(text);
         if (json) {
             System.out.println(Json.write(Map.of("problem", problem)));

@@ -1,6 +1,6 @@
 package dev.shunt.cli.common;
 
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.Problem;
 
 /** The exit codes that scripts may rely on. */
 public final class Exit {
@@ -15,7 +15,7 @@ public final class Exit {
 
     private Exit() {}
 
-    public static int of(Protocol.Problem problem) {
+    public static int of(Problem problem) {
         return switch (problem.kind()) {
             case BAD_INPUT -> BAD_INPUT;
             case REFUSED -> REFUSED;

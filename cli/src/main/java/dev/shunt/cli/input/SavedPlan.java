@@ -1,8 +1,8 @@
 package dev.shunt.cli.input;
 
 import dev.shunt.admin.Json;
-import dev.shunt.admin.Protocol.Explanation;
-import dev.shunt.admin.Protocol.PlanRequest;
+import dev.shunt.admin.MigrationApi.Explanation;
+import dev.shunt.admin.MigrationApi.PlanRequest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;

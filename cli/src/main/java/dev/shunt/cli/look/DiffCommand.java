@@ -1,6 +1,7 @@
 package dev.shunt.cli.look;
 
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.InspectionApi;
+import dev.shunt.admin.Problem;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.cli.common.Exit;
 import dev.shunt.client.AdminClient;
@@ -28,7 +29,7 @@ public final class DiffCommand implements Callable<Integer> {
             if (subjects.held().isEmpty()) {
                 return refuse("No version is held yet. Build one with shunt apply --hold.");
             }
-            List<Finding> findings = options.run(client, Protocol.DIFF, subjects.changed(), this::show);
+            List<Finding> findings = options.run(client, InspectionApi.DIFF, subjects.changed(), this::show);
             if (!client.subjects().held().equals(subjects.held())) {
                 return refuse("Migration " + subjects.held().get() + " was promoted or cancelled meanwhile.");
             }
@@ -51,6 +52,6 @@ public final class DiffCommand implements Callable<Integer> {
     }
 
     private int refuse(String reason) {
-        return cluster.fail(new Protocol.Problem(Protocol.Problem.Kind.REFUSED, reason));
+        return cluster.fail(new Problem(Problem.Kind.REFUSED, reason));
     }
 }

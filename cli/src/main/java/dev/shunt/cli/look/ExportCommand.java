@@ -1,6 +1,6 @@
 package dev.shunt.cli.look;
 
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.MigrationApi;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.cli.common.Exit;
@@ -35,7 +35,7 @@ public final class ExportCommand implements Callable<Integer> {
                 GraphFolder.write(folder.get(), sources);
             }
             cluster.result(
-                    new Protocol.Sources(Optional.of(sources)),
+                    new MigrationApi.Sources(Optional.of(sources)),
                     () -> folder.map(path -> "Wrote " + sources.size() + " files to " + path + ".")
                             .orElseGet(() -> GraphFolder.asOneScript(sources)));
             return Exit.DONE;

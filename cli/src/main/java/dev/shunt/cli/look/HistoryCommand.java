@@ -1,6 +1,6 @@
 package dev.shunt.cli.look;
 
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.MigrationApi;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.cli.show.Reports;
 import dev.shunt.client.AdminClient;
@@ -15,7 +15,7 @@ public final class HistoryCommand implements Runnable {
     @Override
     public void run() {
         try (AdminClient client = cluster.connect()) {
-            Protocol.History history = client.history();
+            MigrationApi.History history = client.history();
             cluster.result(history, () -> Reports.history(history));
         }
     }

@@ -1,5 +1,6 @@
 package dev.shunt.cli.look;
 
+import dev.shunt.admin.Procedure;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.Inspections;
 import dev.shunt.inspect.Inspection;
@@ -53,7 +54,8 @@ final class InspectionOptions {
     }
 
     /** Runs the command for the named views, or else for {@code all}. */
-    List<Finding> run(AdminClient client, String command, List<String> all, Consumer<Finding> progress) {
+    List<Finding> run(
+            AdminClient client, Procedure<Request, Finding> command, List<String> all, Consumer<Finding> progress) {
         double share = sample.matches("\\d*\\.?\\d+%") ? Double.parseDouble(sample.replace("%", "")) / 100 : 0;
         if (share <= 0 || share > 1 || jobs < 1) {
             throw new IllegalArgumentException(

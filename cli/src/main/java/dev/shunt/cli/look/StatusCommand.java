@@ -1,6 +1,6 @@
 package dev.shunt.cli.look;
 
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.StatusApi;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.cli.show.Reports;
 import dev.shunt.client.AdminClient;
@@ -15,7 +15,7 @@ public final class StatusCommand implements Runnable {
     @Override
     public void run() {
         try (AdminClient client = cluster.connect()) {
-            Protocol.Status status = client.status();
+            StatusApi.Status status = client.status();
             cluster.result(status, () -> Reports.status(status));
         }
     }

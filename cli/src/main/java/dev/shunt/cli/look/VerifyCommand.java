@@ -1,6 +1,6 @@
 package dev.shunt.cli.look;
 
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.InspectionApi;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.cli.common.Exit;
 import dev.shunt.client.AdminClient;
@@ -29,7 +29,7 @@ public final class VerifyCommand implements Callable<Integer> {
         try (AdminClient client = cluster.connect()) {
             List<String> views = client.subjects().views();
             options.requireAmong(views);
-            List<Finding> findings = options.run(client, Protocol.VERIFY, views, this::show);
+            List<Finding> findings = options.run(client, InspectionApi.VERIFY, views, this::show);
             long wrong = InspectionOptions.count(findings, Verdict.DIFFERENT);
             long undecided = InspectionOptions.count(findings, Verdict.UNDECIDED);
             cluster.result(

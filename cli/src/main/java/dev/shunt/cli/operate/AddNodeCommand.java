@@ -1,6 +1,6 @@
 package dev.shunt.cli.operate;
 
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.MembershipApi;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.cli.common.Exit;
 import dev.shunt.client.AdminClient;
@@ -30,17 +30,17 @@ public final class AddNodeCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         try (AdminClient client = cluster.connect()) {
-            Protocol.AddReply reply = client.addNode(new Protocol.NewNode(endpoint, host));
+            MembershipApi.AddReply reply = client.addNode(new MembershipApi.NewNode(endpoint, host));
             if (reply.problem().isPresent()) {
                 return cluster.fail(reply.problem().get());
             }
-            Protocol.Invitation invitation = reply.invitation().orElseThrow();
+            MembershipApi.Invitation invitation = reply.invitation().orElseThrow();
             cluster.result(invitation, () -> instructions(invitation) + instructionsForFounder(invitation));
             return Exit.DONE;
         }
     }
 
-    private String instructions(Protocol.Invitation invitation) {
+    private String instructions(MembershipApi.Invitation invitation) {
         String address =
                 Peer.parse(new NodeId(invitation.node()), endpoint, host).address();
         boolean loopback = address.startsWith("127.") || address.equals("localhost");
@@ -61,7 +61,7 @@ public final class AddNodeCommand implements Callable<Integer> {
                         loopback ? "" : " --credentials DIR");
     }
 
-    private static String instructionsForFounder(Protocol.Invitation invitation) {
+    private static String instructionsForFounder(MembershipApi.Invitation invitation) {
         return !invitation.founderMustRestart()
                 ? ""
                 : """

@@ -1,6 +1,6 @@
 package dev.shunt.cli.operate;
 
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.Problem;
 import dev.shunt.backup.BackupFolder;
 import dev.shunt.backup.BackupRun;
 import dev.shunt.backup.Manifest;
@@ -52,7 +52,7 @@ public final class BackupCommand implements Callable<Integer> {
             cluster.result(summary, () -> summary.text("Backed up"));
             return Exit.DONE;
         } catch (BackupRun.PointLost lost) {
-            return cluster.fail(new Protocol.Problem(Protocol.Problem.Kind.REFUSED, lost.getMessage()));
+            return cluster.fail(new Problem(Problem.Kind.REFUSED, lost.getMessage()));
         }
     }
 }

@@ -1,6 +1,6 @@
 package dev.shunt.cli.operate;
 
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.MembershipApi;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.cli.common.Exit;
 import dev.shunt.client.AdminClient;
@@ -31,7 +31,7 @@ public final class DrainCommand implements Callable<Integer> {
 
             Optional<String> said = Optional.empty();
             while (true) {
-                Protocol.DrainReply reply = client.drain(node);
+                MembershipApi.DrainReply reply = client.drain(node);
                 if (reply.problem().isPresent()) {
                     return cluster.fail(reply.problem().get());
                 }

@@ -1,6 +1,6 @@
 package dev.shunt.cli.operate;
 
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.SourceApi;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.client.AdminClient;
 import picocli.CommandLine.Command;
@@ -22,7 +22,7 @@ public final class ResetSourceCommand implements Runnable {
     @Override
     public void run() {
         try (AdminClient client = cluster.connect()) {
-            Protocol.SourceChanges done = client.resetSource(name);
+            SourceApi.SourceChanges done = client.resetSource(name);
             cluster.result(done, () -> String.join("\n", done.changes()));
         }
     }

@@ -1,6 +1,6 @@
 package dev.shunt.cli.operate;
 
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.Problem;
 import dev.shunt.backup.BackupFolder;
 import dev.shunt.backup.Manifest;
 import dev.shunt.backup.RestoreRun;
@@ -45,7 +45,7 @@ public final class RestoreCommand implements Callable<Integer> {
             cluster.result(summary, () -> summary.text(check ? "Checked" : "Restored"));
             return Exit.DONE;
         } catch (RestoreRun.Refused refusal) {
-            return cluster.fail(new Protocol.Problem(Protocol.Problem.Kind.REFUSED, refusal.getMessage()));
+            return cluster.fail(new Problem(Problem.Kind.REFUSED, refusal.getMessage()));
         }
     }
 }

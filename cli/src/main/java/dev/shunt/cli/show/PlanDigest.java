@@ -1,7 +1,7 @@
 package dev.shunt.cli.show;
 
-import dev.shunt.admin.Protocol.Explanation;
-import dev.shunt.admin.Protocol.PlanReply;
+import dev.shunt.admin.MigrationApi.Explanation;
+import dev.shunt.admin.MigrationApi.PlanReply;
 import dev.shunt.change.ChangeClass;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.Impact;

@@ -1,6 +1,6 @@
 package dev.shunt.cli.show;
 
-import dev.shunt.admin.Protocol.Explanation;
+import dev.shunt.admin.MigrationApi.Explanation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

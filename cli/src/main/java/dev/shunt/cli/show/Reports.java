@@ -1,9 +1,10 @@
 package dev.shunt.cli.show;
 
-import dev.shunt.admin.Protocol;
-import dev.shunt.admin.Protocol.Status;
+import dev.shunt.admin.MigrationApi;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus;
+import dev.shunt.admin.StatusApi;
+import dev.shunt.admin.StatusApi.Status;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.TableChange;
@@ -49,7 +50,7 @@ public final class Reports {
                 report.work().isEmpty() ? " No row was touched." : work(report));
     }
 
-    public static String history(Protocol.History history) {
+    public static String history(MigrationApi.History history) {
         return history.migrations().isEmpty()
                 ? "No migrations yet."
                 : history.migrations().stream()
@@ -108,7 +109,7 @@ public final class Reports {
                 source.detail());
     }
 
-    private static String catchingUp(Protocol.CatchingUp frozen) {
+    private static String catchingUp(StatusApi.CatchingUp frozen) {
         return "Catching up from commit point %d, %s: %s."
                 .formatted(
                         frozen.point(),

@@ -3,9 +3,9 @@ package dev.shunt.cli.change;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.Json;
-import dev.shunt.admin.Protocol.Explanation;
-import dev.shunt.admin.Protocol.PlanReply;
-import dev.shunt.admin.Protocol.PlanRequest;
+import dev.shunt.admin.MigrationApi.Explanation;
+import dev.shunt.admin.MigrationApi.PlanReply;
+import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Impact;
 import dev.shunt.change.Lineage.Origin;

@@ -1,6 +1,6 @@
 package dev.shunt.coordinator.command;
 
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.UserApi;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.ledger.Step;
 import dev.shunt.security.UserChange;
@@ -21,18 +21,18 @@ final class Accounts {
         this.term = term;
     }
 
-    Protocol.UserList list() {
-        return new Protocol.UserList(term.state().users().accounts().stream()
-                .map(account -> new Protocol.User(account.name(), account.role()))
+    UserApi.UserList list() {
+        return new UserApi.UserList(term.state().users().accounts().stream()
+                .map(account -> new UserApi.User(account.name(), account.role()))
                 .toList());
     }
 
-    CompletableFuture<Protocol.Changed> changeOwnPassword(Protocol.OwnPassword request) {
+    CompletableFuture<UserApi.Changed> changeOwnPassword(UserApi.OwnPassword request) {
         return change(
-                new Protocol.ChangeUser(request.author(), UserChange.ofPassword(request.author(), request.verifier())));
+                new UserApi.ChangeUser(request.author(), UserChange.ofPassword(request.author(), request.verifier())));
     }
 
-    CompletableFuture<Protocol.Changed> change(Protocol.ChangeUser request) {
+    CompletableFuture<UserApi.Changed> change(UserApi.ChangeUser request) {
         UserChange change = request.change();
         Users next = term.state().users().after(change);
         return term.append(new Step.ChangeUsers(next)).thenApply(verdict -> {
@@ -46,7 +46,7 @@ final class Accounts {
                     next.find(change.name())
                             .map(account -> "has the role " + account.role().sqlName())
                             .orElse("is gone"));
-            return new Protocol.Changed(next.version());
+            return new UserApi.Changed(next.version());
         });
     }
 }

@@ -2,9 +2,13 @@ package dev.shunt.coordinator.command;
 
 import dev.shunt.admin.Backup;
 import dev.shunt.admin.Json;
+import dev.shunt.admin.MembershipApi;
+import dev.shunt.admin.MigrationApi;
 import dev.shunt.admin.Milestone;
-import dev.shunt.admin.Protocol;
-import dev.shunt.admin.Vitals;
+import dev.shunt.admin.Procedure;
+import dev.shunt.admin.SourceApi;
+import dev.shunt.admin.StatusApi;
+import dev.shunt.admin.UserApi;
 import dev.shunt.coordinator.migration.Explanations;
 import dev.shunt.coordinator.migration.Migrations;
 import dev.shunt.coordinator.term.LeaderTerm;
@@ -12,32 +16,38 @@ import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Answers the command line. Each command but {@code vitals} first has the log confirm this coordinator, so no answer is stale. */
 public final class Administration {
     private final LeaderTerm term;
-    private final Migrations migrations;
-    private final Explanations explanations;
-    private final Membership membership;
-    private final Monitor monitor;
-    private final Accounts accounts;
+    private final Map<String, Function<String, CompletableFuture<?>>> handlers = new HashMap<>();
 
     public Administration(
             LeaderTerm term, Migrations migrations, Explanations explanations, Membership membership, Monitor monitor) {
         this.term = term;
-        this.migrations = migrations;
-        this.explanations = explanations;
-        this.membership = membership;
-        this.monitor = monitor;
-        this.accounts = new Accounts(term);
+        serveMigrations(migrations, explanations);
+        serveSources();
+        serveAtOnce(StatusApi.STATUS, _ -> monitor.status());
+        serveAtOnce(StatusApi.VITALS, monitor::vitals);
+        serve(StatusApi.SIZES, _ -> explanations.sizes());
+        serve(MembershipApi.ADD_NODE, membership::add);
+        serve(MembershipApi.DRAIN, request -> membership.drain(request.node()));
+        var accounts = new Accounts(term);
+        serveAtOnce(UserApi.USERS, _ -> accounts.list());
+        serve(UserApi.CHANGE_USER, accounts::change);
+        serve(UserApi.CHANGE_OWN_PASSWORD, accounts::changeOwnPassword);
     }
 
     public CompletableFuture<String> run(ToCoordinator.Command command) {
         // A confirmation is a flush on every voter, which is too much to pay for being watched.
-        CompletableFuture<Void> confirmed =
-                command.name().equals(Protocol.VITALS) ? CompletableFuture.completedFuture(null) : term.confirm();
+        CompletableFuture<Void> confirmed = command.name().equals(StatusApi.VITALS.name())
+                ? CompletableFuture.completedFuture(null)
+                : term.confirm();
         return confirmed
                 .thenComposeAsync(_ -> dispatch(command.name(), command.json()).thenApply(Json::write), term.loop())
                 .exceptionallyCompose(
@@ -57,56 +67,57 @@ public final class Administration {
         if (term.hasEnded()) {
             throw LeaderTerm.notCoordinator();
         }
-        return switch (name) {
-            case Protocol.PLAN -> migrations.plan(Json.read(json, Protocol.PlanRequest.class));
-            case Protocol.EXPLAIN -> explanations.explain(Json.read(json, Protocol.PlanRequest.class));
-            case Protocol.SIZES -> explanations.sizes();
-            case Protocol.LINEAGE -> explanations.lineage();
-            case Protocol.EXPORT ->
-                CompletableFuture.completedFuture(new Protocol.Sources(
+        if (!handlers.containsKey(name)) {
+            throw new SqlException(SqlState.UNDEFINED_FUNCTION, "there is no procedure shunt." + name);
+        }
+        return handlers.get(name).apply(json);
+    }
+
+    private void serveMigrations(Migrations migrations, Explanations explanations) {
+        serve(MigrationApi.PLAN, migrations::plan);
+        serve(MigrationApi.EXPLAIN, explanations::explain);
+        serve(MigrationApi.APPLY, migrations::apply);
+        serve(MigrationApi.WATCH, request -> migrations.watch(request.migration()));
+        serve(MigrationApi.CANCEL, migrations::cancel);
+        serve(MigrationApi.PROMOTE, request -> migrations.promote(request.migration()));
+        serve(MigrationApi.PROSPECT, _ -> explanations.prospect());
+        serve(MigrationApi.LINEAGE, _ -> explanations.lineage());
+        serveAtOnce(MigrationApi.HISTORY, _ -> new MigrationApi.History(migrations.history()));
+        serveAtOnce(
+                MigrationApi.LATEST,
+                _ -> new MigrationApi.Watch(term.state().journal().lastMigration()));
+        serveAtOnce(
+                MigrationApi.JOURNAL,
+                request -> new Milestone.Steps(term.ledger().chronicle().of(request.migration())));
+        serveAtOnce(
+                MigrationApi.EXPORT,
+                _ -> new MigrationApi.Sources(
                         Optional.of(term.state().journal().live().sources())));
-            case Protocol.APPLY -> migrations.apply(Json.read(json, Protocol.ApplyRequest.class));
-            case Protocol.LATEST ->
-                CompletableFuture.completedFuture(
-                        new Protocol.Watch(term.state().journal().lastMigration()));
-            case Protocol.WATCH ->
-                migrations.watch(Json.read(json, Protocol.Watch.class).migration());
-            case Protocol.CANCEL -> migrations.cancel(Json.read(json, Protocol.Cancel.class));
-            case Protocol.PROMOTE ->
-                migrations.promote(Json.read(json, Protocol.Watch.class).migration());
-            case Protocol.USERS -> CompletableFuture.completedFuture(accounts.list());
-            case Protocol.CHANGE_USER -> accounts.change(Json.read(json, Protocol.ChangeUser.class));
-            case Protocol.CHANGE_OWN_PASSWORD ->
-                accounts.changeOwnPassword(Json.read(json, Protocol.OwnPassword.class));
-            case Protocol.ADD_NODE -> membership.add(Json.read(json, Protocol.NewNode.class));
-            case Protocol.DRAIN ->
-                membership.drain(Json.read(json, Protocol.Drain.class).node());
-            case Protocol.PLAN_SOURCES ->
-                term.inBackground(() -> term.sources()
-                        .declare(new Protocol.DeclareSources(
-                                Json.read(json, Protocol.DeclareSources.class).sources(), true)));
-            case Protocol.DECLARE_SOURCES ->
-                term.inBackground(() -> term.sources().declare(Json.read(json, Protocol.DeclareSources.class)));
-            case Protocol.RESET_SOURCE ->
-                term.inBackground(() -> term.sources()
-                        .reset(Json.read(json, Protocol.ResetSource.class).name()));
-            case Protocol.STATUS -> CompletableFuture.completedFuture(monitor.status());
-            case Protocol.VITALS ->
-                CompletableFuture.completedFuture(monitor.vitals(Json.read(json, Vitals.Request.class)));
-            case Protocol.JOURNAL ->
-                CompletableFuture.completedFuture(new Milestone.Steps(term.ledger()
-                        .chronicle()
-                        .of(Json.read(json, Protocol.Watch.class).migration())));
-            case Protocol.PROSPECT -> explanations.prospect();
-            case Protocol.KEEP_SLOTS ->
-                term.inBackground(() -> term.sources().keepSlots(Json.read(json, Backup.KeepSlots.class)));
-            case Protocol.RESTORE_SOURCES ->
-                term.inBackground(() -> term.sources().restore(Json.read(json, Backup.RestoreSources.class)));
-            case Protocol.HISTORY -> CompletableFuture.completedFuture(new Protocol.History(migrations.history()));
-            case Protocol.PRIOR ->
-                CompletableFuture.completedFuture(
-                        new Protocol.Sources(term.state().journal().revertSources()));
-            default -> throw new SqlException(SqlState.UNDEFINED_FUNCTION, "there is no procedure shunt." + name);
-        };
+        serveAtOnce(
+                MigrationApi.PRIOR,
+                _ -> new MigrationApi.Sources(term.state().journal().revertSources()));
+    }
+
+    private void serveSources() {
+        serveInBackground(
+                SourceApi.PLAN_SOURCES,
+                request -> term.sources().declare(new SourceApi.DeclareSources(request.sources(), true)));
+        serveInBackground(SourceApi.DECLARE_SOURCES, request -> term.sources().declare(request));
+        serveInBackground(SourceApi.RESET_SOURCE, request -> term.sources().reset(request.name()));
+        serveInBackground(Backup.KEEP_SLOTS, request -> term.sources().keepSlots(request));
+        serveInBackground(Backup.RESTORE_SOURCES, request -> term.sources().restore(request));
+    }
+
+    private <Q, R> void serve(Procedure<Q, R> procedure, Function<Q, CompletableFuture<R>> handler) {
+        handlers.put(procedure.name(), json -> handler.apply(Json.read(json, procedure.request())));
+    }
+
+    private <Q, R> void serveAtOnce(Procedure<Q, R> procedure, Function<Q, R> handler) {
+        serve(procedure, request -> CompletableFuture.completedFuture(handler.apply(request)));
+    }
+
+    /** For a handler that blocks, and so may not run on the event loop. */
+    private <Q, R> void serveInBackground(Procedure<Q, R> procedure, Function<Q, R> handler) {
+        serve(procedure, request -> term.inBackground(() -> handler.apply(request)));
     }
 }

@@ -1,9 +1,9 @@
 package dev.shunt.coordinator.command;
 
-import dev.shunt.admin.Protocol;
-import dev.shunt.admin.Protocol.AddReply;
-import dev.shunt.admin.Protocol.DrainReply;
-import dev.shunt.admin.Protocol.Problem;
+import dev.shunt.admin.MembershipApi;
+import dev.shunt.admin.MembershipApi.AddReply;
+import dev.shunt.admin.MembershipApi.DrainReply;
+import dev.shunt.admin.Problem;
 import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.placement.ReplicaKeeper;
 import dev.shunt.coordinator.term.LeaderTerm;
@@ -45,7 +45,7 @@ public final class Membership {
     }
 
     /** Repeated, it finds the node that it added. */
-    CompletableFuture<AddReply> add(Protocol.NewNode request) {
+    CompletableFuture<AddReply> add(MembershipApi.NewNode request) {
         ClusterShape shape = term.shape();
         Peer wanted;
         try {
@@ -199,7 +199,7 @@ public final class Membership {
     }
 
     private AddReply invite(ClusterShape shape, NodeId node) {
-        var invitation = new Protocol.Invitation(
+        var invitation = new MembershipApi.Invitation(
                 node.number(),
                 shape.name(),
                 shape.shardCount(),

@@ -1,6 +1,6 @@
 package dev.shunt.coordinator.command;
 
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.StatusApi;
 import dev.shunt.admin.Vitals;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.coordinator.epoch.Generations;
@@ -52,7 +52,7 @@ public final class Monitor {
         worstLagSeconds = 0;
     }
 
-    Protocol.Status status() {
+    StatusApi.Status status() {
         return reporter.report();
     }
 

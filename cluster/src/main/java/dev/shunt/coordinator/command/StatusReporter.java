@@ -1,8 +1,8 @@
 package dev.shunt.coordinator.command;
 
-import dev.shunt.admin.Protocol.CatchingUp;
-import dev.shunt.admin.Protocol.NodeStatus;
-import dev.shunt.admin.Protocol.Status;
+import dev.shunt.admin.StatusApi.CatchingUp;
+import dev.shunt.admin.StatusApi.NodeStatus;
+import dev.shunt.admin.StatusApi.Status;
 import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;

@@ -1,7 +1,7 @@
 package dev.shunt.coordinator.migration;
 
-import dev.shunt.admin.Protocol.PlanReply;
-import dev.shunt.admin.Protocol.Problem;
+import dev.shunt.admin.MigrationApi.PlanReply;
+import dev.shunt.admin.Problem;
 import dev.shunt.change.Estimate;
 import dev.shunt.estimate.Forecast;
 import dev.shunt.planner.GraphVersion;

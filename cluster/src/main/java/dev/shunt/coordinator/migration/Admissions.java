@@ -1,7 +1,7 @@
 package dev.shunt.coordinator.migration;
 
-import dev.shunt.admin.Protocol.PlanRequest;
-import dev.shunt.admin.Protocol.Problem;
+import dev.shunt.admin.MigrationApi.PlanRequest;
+import dev.shunt.admin.Problem;
 import dev.shunt.change.Budget;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.PlanOptions;

@@ -1,10 +1,10 @@
 package dev.shunt.coordinator.migration;
 
 import dev.shunt.admin.Expectation;
-import dev.shunt.admin.Protocol;
-import dev.shunt.admin.Protocol.Explanation;
-import dev.shunt.admin.Protocol.PlanReply;
-import dev.shunt.admin.Protocol.PlanRequest;
+import dev.shunt.admin.MigrationApi;
+import dev.shunt.admin.MigrationApi.Explanation;
+import dev.shunt.admin.MigrationApi.PlanReply;
+import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.change.Impact;
 import dev.shunt.change.Lineage;
 import dev.shunt.coordinator.term.LeaderTerm;
@@ -58,14 +58,14 @@ public final class Explanations {
         return CompletableFuture.supplyAsync(() -> new Outline(live).lineage(), background);
     }
 
-    public CompletableFuture<Protocol.Prospect> prospect() {
+    public CompletableFuture<MigrationApi.Prospect> prospect() {
         Journal journal = term.state().journal();
         GraphVersion live = journal.live();
         Optional<Plan> plan = journal.running()
                 .filter(running -> !running.swapped())
                 .map(running -> running.migration().plan());
         return CompletableFuture.supplyAsync(
-                () -> new Protocol.Prospect(
+                () -> new MigrationApi.Prospect(
                         new Outline(live).lineage(),
                         plan.map(change -> new Outline(change.next()).lineage()),
                         plan.map(change -> GraphComparison.of(live, change))),

@@ -1,11 +1,11 @@
 package dev.shunt.coordinator.migration;
 
-import dev.shunt.admin.Protocol;
-import dev.shunt.admin.Protocol.ApplyReply;
-import dev.shunt.admin.Protocol.ApplyRequest;
-import dev.shunt.admin.Protocol.PlanReply;
-import dev.shunt.admin.Protocol.PlanRequest;
-import dev.shunt.admin.Protocol.Problem;
+import dev.shunt.admin.MigrationApi;
+import dev.shunt.admin.MigrationApi.ApplyReply;
+import dev.shunt.admin.MigrationApi.ApplyRequest;
+import dev.shunt.admin.MigrationApi.PlanReply;
+import dev.shunt.admin.MigrationApi.PlanRequest;
+import dev.shunt.admin.Problem;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.coordinator.epoch.Generations;
@@ -92,7 +92,7 @@ public final class Migrations {
         return watcher.report;
     }
 
-    public CompletableFuture<MigrationReport> cancel(Protocol.Cancel request) {
+    public CompletableFuture<MigrationReport> cancel(MigrationApi.Cancel request) {
         long migration = request.migration();
         String reason = "it was cancelled"
                 + request.author().map(author -> " by " + author).orElse("");

@@ -2,13 +2,16 @@ package dev.shunt.simulation.client;
 
 import static java.time.Duration.ofMillis;
 
-import dev.shunt.admin.Protocol;
-import dev.shunt.admin.Protocol.ApplyReply;
-import dev.shunt.admin.Protocol.ApplyRequest;
-import dev.shunt.admin.Protocol.History;
-import dev.shunt.admin.Protocol.PlanRequest;
-import dev.shunt.admin.Protocol.Status;
-import dev.shunt.admin.Protocol.Watch;
+import dev.shunt.admin.MembershipApi;
+import dev.shunt.admin.MigrationApi;
+import dev.shunt.admin.MigrationApi.ApplyReply;
+import dev.shunt.admin.MigrationApi.ApplyRequest;
+import dev.shunt.admin.MigrationApi.History;
+import dev.shunt.admin.MigrationApi.PlanRequest;
+import dev.shunt.admin.MigrationApi.Watch;
+import dev.shunt.admin.Procedure;
+import dev.shunt.admin.StatusApi;
+import dev.shunt.admin.StatusApi.Status;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.database.Database.Outcome;
@@ -24,7 +27,6 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -89,13 +91,12 @@ public final class Operator {
         audit.reported(report);
         return report.phase().isAtRest()
                 ? CompletableFuture.completedFuture(report)
-                : run(Protocol.WATCH, new Watch(report.id()), MigrationReport.class)
-                        .thenCompose(this::follow);
+                : run(MigrationApi.WATCH, new Watch(report.id())).thenCompose(this::follow);
     }
 
     public CompletableFuture<MigrationReport> cancel(long migration) {
         audit.cancelling(migration);
-        return run(Protocol.CANCEL, new Watch(migration), MigrationReport.class)
+        return run(MigrationApi.CANCEL, new MigrationApi.Cancel(migration, Optional.empty()))
                 .thenCompose(this::follow)
                 .thenCompose(report ->
                         report.phase().hasEnded() ? CompletableFuture.completedFuture(report) : cancel(migration));
@@ -104,28 +105,28 @@ public final class Operator {
     /** Returns once the migration has ended. */
     public CompletableFuture<MigrationReport> promote(long migration) {
         audit.promoting(migration);
-        return run(Protocol.PROMOTE, new Watch(migration), ApplyReply.class).thenCompose(reply -> {
+        return run(MigrationApi.PROMOTE, new Watch(migration)).thenCompose(reply -> {
             world.check(reply.problem().isEmpty(), "a promotion was refused: %s", reply);
             MigrationReport report = reply.migration().orElseThrow();
             return report.phase().hasEnded() ? follow(report) : promote(migration);
         });
     }
 
-    public CompletableFuture<Protocol.AddReply> addNode(String endpoint, String host) {
-        return run(Protocol.ADD_NODE, new Protocol.NewNode(endpoint, Optional.of(host)), Protocol.AddReply.class);
+    public CompletableFuture<MembershipApi.AddReply> addNode(String endpoint, String host) {
+        return run(MembershipApi.ADD_NODE, new MembershipApi.NewNode(endpoint, Optional.of(host)));
     }
 
     /** Starts the drain, and does not wait for its end. */
-    public CompletableFuture<Protocol.DrainReply> drain(NodeId node) {
-        return run(Protocol.DRAIN, new Protocol.Drain(node.number()), Protocol.DrainReply.class);
+    public CompletableFuture<MembershipApi.DrainReply> drain(NodeId node) {
+        return run(MembershipApi.DRAIN, new MembershipApi.Drain(node.number()));
     }
 
     public CompletableFuture<Status> status() {
-        return run(Protocol.STATUS, Map.of(), Status.class);
+        return run(StatusApi.STATUS, Procedure.NOTHING);
     }
 
     public CompletableFuture<History> history() {
-        return run(Protocol.HISTORY, Map.of(), History.class);
+        return run(MigrationApi.HISTORY, Procedure.NOTHING);
     }
 
     public CompletableFuture<Outcome> writeSome(Rows rows) {
@@ -142,14 +143,14 @@ public final class Operator {
     }
 
     private CompletableFuture<ApplyReply> apply(ApplyRequest request) {
-        return run(Protocol.APPLY, request, ApplyReply.class)
+        return run(MigrationApi.APPLY, request)
                 .thenCompose(reply -> reply.mustFollow()
                         .map(last -> apply(request.following(last)))
                         .orElseGet(() -> CompletableFuture.completedFuture(reply)));
     }
 
-    private <R> CompletableFuture<R> run(String command, Object request, Class<R> reply) {
-        return persist(client -> client.gateway().administer(command, request, reply));
+    private <Q, R> CompletableFuture<R> run(Procedure<Q, R> procedure, Q request) {
+        return persist(client -> client.gateway().administer(procedure, request));
     }
 
     private <R> CompletableFuture<R> persist(Function<Client, CompletableFuture<R>> operation) {

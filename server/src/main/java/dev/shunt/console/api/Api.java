@@ -1,7 +1,9 @@
 package dev.shunt.console.api;
 
 import dev.shunt.admin.Json;
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.MigrationApi;
+import dev.shunt.admin.Procedure;
+import dev.shunt.admin.StatusApi;
 import dev.shunt.console.access.ConsoleSessions;
 import dev.shunt.console.http.HttpRefusal;
 import dev.shunt.console.http.Request;
@@ -11,12 +13,26 @@ import dev.shunt.security.Login;
 import dev.shunt.security.Role;
 import dev.shunt.session.GuardedDatabase;
 import dev.shunt.topology.NodeId;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Every call takes and gives a JSON object. */
 public final class Api {
     /** Who the history says it was, on a node that has no logins. */
     private static final String AUTHOR = "console";
+
+    /** The procedures that the pages may call as they are. */
+    private static final List<String> PASSED_ON = Stream.of(
+                    StatusApi.VITALS,
+                    StatusApi.SIZES,
+                    MigrationApi.HISTORY,
+                    MigrationApi.JOURNAL,
+                    MigrationApi.PROSPECT,
+                    MigrationApi.CANCEL,
+                    MigrationApi.PROMOTE)
+            .map(Procedure::name)
+            .toList();
 
     record Password(String user, String password) {}
 
@@ -47,14 +63,10 @@ public final class Api {
         Login login = sessions.userOf(request);
         login.require(Role.READ, "the console");
         var cluster = new GuardedDatabase(database, login);
+        if (PASSED_ON.contains(name)) {
+            return cluster.administer(name, Json.with(request.body(), "author", AUTHOR));
+        }
         return switch (name) {
-            case Protocol.VITALS,
-                    Protocol.HISTORY,
-                    Protocol.JOURNAL,
-                    Protocol.PROSPECT,
-                    Protocol.SIZES,
-                    Protocol.CANCEL,
-                    Protocol.PROMOTE -> cluster.administer(name, Json.with(request.body(), "author", AUTHOR));
             case "draw" -> Json.write(drawings.of(read(request, Sketch.class)));
             case "plan_revert" -> Json.write(reverts.plan(cluster));
             case "revert" -> Json.write(reverts.start(read(request, Token.class).token, cluster));

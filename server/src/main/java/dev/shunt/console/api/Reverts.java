@@ -1,12 +1,12 @@
 package dev.shunt.console.api;
 
 import dev.shunt.admin.Expectation;
-import dev.shunt.admin.Json;
-import dev.shunt.admin.Protocol;
-import dev.shunt.admin.Protocol.ApplyReply;
-import dev.shunt.admin.Protocol.ApplyRequest;
-import dev.shunt.admin.Protocol.Explanation;
-import dev.shunt.admin.Protocol.PlanRequest;
+import dev.shunt.admin.MigrationApi;
+import dev.shunt.admin.MigrationApi.ApplyReply;
+import dev.shunt.admin.MigrationApi.ApplyRequest;
+import dev.shunt.admin.MigrationApi.Explanation;
+import dev.shunt.admin.MigrationApi.PlanRequest;
+import dev.shunt.admin.Procedure;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Budget;
 import dev.shunt.change.PlanOptions;
@@ -31,7 +31,7 @@ final class Reverts {
             new PlanOptions(false, false, false, Optional.of(Budget.UNLIMITED), RETAIN.toMillis());
 
     /** There is a token if the plan can be started. */
-    record Offer(Protocol.PlanReply plan, Optional<String> token) {}
+    record Offer(MigrationApi.PlanReply plan, Optional<String> token) {}
 
     private final String author;
     private final SequencedMap<String, ApplyRequest> offered = new LinkedHashMap<>();
@@ -41,17 +41,18 @@ final class Reverts {
     }
 
     Offer plan(Database cluster) {
-        List<SourceFile> prior = Json.read(cluster.administer(Protocol.PRIOR, "{}"), Protocol.Sources.class)
+        List<SourceFile> prior = MigrationApi.PRIOR
+                .call(cluster, Procedure.NOTHING)
                 .files()
                 .orElseThrow(() -> new HttpRefusal(Status.CONFLICT, "There is no earlier version."));
         var request = new PlanRequest(prior, OPTIONS);
-        Explanation shown = Json.read(cluster.administer(Protocol.EXPLAIN, Json.write(request)), Explanation.class);
+        Explanation shown = MigrationApi.EXPLAIN.call(cluster, request);
         return new Offer(shown.plan(), shown.expectation().map(expected -> offer(request, expected)));
     }
 
     /** May be repeated: the token finds the migration that it started. */
     ApplyReply start(String token, Database cluster) {
-        ApplyReply reply = Json.read(cluster.administer(Protocol.APPLY, Json.write(find(token))), ApplyReply.class);
+        ApplyReply reply = MigrationApi.APPLY.call(cluster, find(token));
         if (reply.mustFollow().isPresent()) {
             throw new HttpRefusal(Status.CONFLICT, "Another migration has run since this plan. Nothing was changed.");
         }

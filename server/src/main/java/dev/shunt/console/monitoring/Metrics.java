@@ -1,8 +1,8 @@
 package dev.shunt.console.monitoring;
 
-import dev.shunt.admin.Protocol;
-import dev.shunt.admin.Protocol.NodeStatus;
 import dev.shunt.admin.SourceStatus;
+import dev.shunt.admin.StatusApi;
+import dev.shunt.admin.StatusApi.NodeStatus;
 import dev.shunt.admin.Vitals;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
@@ -61,7 +61,7 @@ public final class Metrics {
     }
 
     private void cluster(Vitals vitals) {
-        Protocol.Status status = vitals.status();
+        StatusApi.Status status = vitals.status();
         sheet.gauge("healthy", "Whether every node is up and every replica has caught up.", one(status.healthy()));
         sheet.gauge("serving", "Whether reads can be answered.", one(vitals.serving()));
         sheet.gauge("coordinator", "The coordinator's node number.", status.coordinator());
@@ -86,9 +86,9 @@ public final class Metrics {
         sheet.counter("checkpoints", "Checkpoints recorded.", vitals.status().checkpoint());
     }
 
-    private void views(Protocol.Status status, Catalog catalog) {
+    private void views(StatusApi.Status status, Catalog catalog) {
         Set<String> stopped =
-                Set.copyOf(status.catchingUp().map(Protocol.CatchingUp::views).orElse(List.of()));
+                Set.copyOf(status.catchingUp().map(StatusApi.CatchingUp::views).orElse(List.of()));
         List<String> names = catalog.relations().keySet().stream()
                 .filter(name -> !catalog.tables().containsKey(name) && !name.startsWith(Catalog.held("")))
                 .toList();

@@ -1,7 +1,6 @@
 package dev.shunt.console.monitoring;
 
-import dev.shunt.admin.Json;
-import dev.shunt.admin.Protocol;
+import dev.shunt.admin.StatusApi;
 import dev.shunt.admin.Vitals;
 import dev.shunt.database.Database;
 import dev.shunt.value.SqlException;
@@ -14,8 +13,8 @@ final class Reading {
     /** Empty if no coordinator answers, which to those who monitor is a finding and not an error. */
     static Optional<Vitals> of(Database cluster) {
         try {
-            String reply = cluster.administer(Protocol.VITALS, Json.write(Vitals.Request.WITHOUT_SAMPLES));
-            return Optional.of(Json.read(reply, Vitals.class));
+            Vitals vitals = StatusApi.VITALS.call(cluster, Vitals.Request.WITHOUT_SAMPLES);
+            return Optional.of(vitals);
         } catch (SqlException e) {
             if (e.state() != SqlState.CLUSTER_UNAVAILABLE) {
                 throw e;

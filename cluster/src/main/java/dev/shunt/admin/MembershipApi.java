@@ -1,0 +1,33 @@
+package dev.shunt.admin;
+
+import dev.shunt.security.Role;
+import java.util.List;
+import java.util.Optional;
+
+/** Adds and removes nodes. */
+public interface MembershipApi {
+    Procedure<NewNode, AddReply> ADD_NODE = new Procedure<>("add_node", Role.ADMIN, NewNode.class, AddReply.class);
+
+    /** Starts the drain unless it has begun, and answers at once. */
+    Procedure<Drain, DrainReply> DRAIN = new Procedure<>("drain", Role.ADMIN, Drain.class, DrainReply.class);
+
+    /** {@code endpoint} is the {@code ADDRESS:PORT} at which it will speak SQL. */
+    record NewNode(String endpoint, Optional<String> host) {}
+
+    /** Holds a problem, or what the node must be started with. */
+    record AddReply(Optional<Problem> problem, Optional<Invitation> invitation) {}
+
+    record Invitation(
+            int node,
+            String cluster,
+            int shards,
+            int founders,
+            List<String> peers,
+            List<String> hosts,
+            boolean founderMustRestart) {}
+
+    record Drain(int node) {}
+
+    /** Holds a problem, or what the drain is waiting for, or neither if the node may be switched off. */
+    record DrainReply(Optional<Problem> problem, Optional<String> waitingFor) {}
+}

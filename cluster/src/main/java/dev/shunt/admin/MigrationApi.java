@@ -1,0 +1,137 @@
+package dev.shunt.admin;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.Estimate;
+import dev.shunt.change.Impact;
+import dev.shunt.change.Lineage;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.change.TableChange;
+import dev.shunt.security.Role;
+import java.util.List;
+import java.util.Optional;
+
+/** Plans and runs changes to the graph, and says what it is and has been. */
+public interface MigrationApi {
+    Procedure<PlanRequest, PlanReply> PLAN = new Procedure<>("plan", Role.MIGRATE, PlanRequest.class, PlanReply.class);
+
+    /** The same plan, with what is needed only to show it. */
+    Procedure<PlanRequest, Explanation> EXPLAIN =
+            new Procedure<>("explain", Role.MIGRATE, PlanRequest.class, Explanation.class);
+
+    /** Answers as soon as the migration is in the journal. */
+    Procedure<ApplyRequest, ApplyReply> APPLY =
+            new Procedure<>("apply", Role.MIGRATE, ApplyRequest.class, ApplyReply.class);
+
+    /** Answers when the migration has ended, or after about half a second. */
+    Procedure<Watch, MigrationReport> WATCH = new Procedure<>("watch", Role.READ, Watch.class, MigrationReport.class);
+
+    /** Rolls the migration back, unless it has ended. */
+    Procedure<Cancel, MigrationReport> CANCEL =
+            new Procedure<>("cancel", Role.MIGRATE, Cancel.class, MigrationReport.class);
+
+    /** Swaps the migration in if it is held. While the reply's report is FILLING or HELD, nothing was done yet. */
+    Procedure<Watch, ApplyReply> PROMOTE = new Procedure<>("promote", Role.MIGRATE, Watch.class, ApplyReply.class);
+
+    /** The number of the newest migration, or 0. */
+    Procedure<Procedure.Empty, Watch> LATEST = new Procedure<>("latest", Role.READ, Procedure.Empty.class, Watch.class);
+
+    Procedure<Procedure.Empty, History> HISTORY =
+            new Procedure<>("history", Role.READ, Procedure.Empty.class, History.class);
+
+    Procedure<Watch, Milestone.Steps> JOURNAL =
+            new Procedure<>("journal", Role.READ, Watch.class, Milestone.Steps.class);
+
+    Procedure<Procedure.Empty, Prospect> PROSPECT =
+            new Procedure<>("prospect", Role.READ, Procedure.Empty.class, Prospect.class);
+
+    /** Of the live graph. */
+    Procedure<Procedure.Empty, Lineage> LINEAGE =
+            new Procedure<>("lineage", Role.READ, Procedure.Empty.class, Lineage.class);
+
+    /** The live definitions. */
+    Procedure<Procedure.Empty, Sources> EXPORT =
+            new Procedure<>("export", Role.READ, Procedure.Empty.class, Sources.class);
+
+    /** The definitions that a revert would apply. */
+    Procedure<Procedure.Empty, Sources> PRIOR =
+            new Procedure<>("prior", Role.MIGRATE, Procedure.Empty.class, Sources.class);
+
+    record PlanRequest(List<SourceFile> sources, PlanOptions options) {}
+
+    /** Holds a problem or a plan. {@code untouched} counts the live tables and views that the plan does not list. */
+    record PlanReply(
+            Optional<Problem> problem,
+            long liveVersion,
+            List<TableChange> tables,
+            int untouched,
+            double estimatedSeconds,
+            Optional<Estimate> estimate) {
+        public static PlanReply of(Problem problem, long liveVersion) {
+            return new PlanReply(Optional.of(problem), liveVersion, List.of(), 0, 0, Optional.empty());
+        }
+    }
+
+    /** Holds only the plan if that has a problem. {@code expectation} lets a later request start exactly this plan. */
+    record Explanation(@JsonUnwrapped PlanReply plan, Optional<Impact> impact, Optional<Expectation> expectation) {
+        public static Explanation withoutPlan(PlanReply refusal) {
+            return new Explanation(refusal, Optional.empty(), Optional.empty());
+        }
+    }
+
+    /**
+     * @param token chosen by the caller, so that a repeated request finds the migration that it started
+     * @param expected the plan that the user saw, if any
+     * @param after the migration that this one is to follow, as an earlier reply named it. Without it, a copy of the
+     *     request that was held up on the way could undo whatever has been applied since.
+     */
+    record ApplyRequest(
+            PlanRequest plan,
+            String token,
+            String author,
+            Optional<Expectation> expected,
+            boolean revert,
+            Optional<Long> after) {
+        public static ApplyRequest of(PlanRequest plan, String token, String author) {
+            return new ApplyRequest(plan, token, author, Optional.empty(), false, Optional.empty());
+        }
+
+        public ApplyRequest following(long migration) {
+            return new ApplyRequest(plan, token, author, expected, revert, Optional.of(migration));
+        }
+    }
+
+    /**
+     * Holds a problem, or the migration that was started or attached to, or the one that the request must be sent again
+     * to follow, or none of them if there is nothing to do.
+     */
+    record ApplyReply(Optional<Problem> problem, Optional<MigrationReport> migration, Optional<Long> mustFollow) {
+        public static final ApplyReply NOTHING_TO_DO =
+                new ApplyReply(Optional.empty(), Optional.empty(), Optional.empty());
+
+        public static ApplyReply of(MigrationReport migration) {
+            return new ApplyReply(Optional.empty(), Optional.of(migration), Optional.empty());
+        }
+
+        public static ApplyReply askAgainAfter(long migration) {
+            return new ApplyReply(Optional.empty(), Optional.empty(), Optional.of(migration));
+        }
+
+        public static ApplyReply refused(Problem problem) {
+            return new ApplyReply(Optional.of(problem), Optional.empty(), Optional.empty());
+        }
+    }
+
+    record Watch(long migration) {}
+
+    /** The live graph, and what a migration that has yet to swap would make of it. */
+    record Prospect(Lineage live, Optional<Lineage> next, Optional<Impact> impact) {}
+
+    record Cancel(long migration, Optional<String> author) {}
+
+    record History(List<MigrationReport> migrations) {}
+
+    /** Empty if there is no such version. */
+    record Sources(Optional<List<SourceFile>> files) {}
+}

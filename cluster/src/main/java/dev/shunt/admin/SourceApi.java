@@ -1,0 +1,28 @@
+package dev.shunt.admin;
+
+import dev.shunt.security.Role;
+import java.util.List;
+import java.util.Map;
+
+/** Declares the change feeds from other systems. */
+public interface SourceApi {
+    /** As {@link #DECLARE_SOURCES}, but always a dry run. */
+    Procedure<DeclareSources, SourceChanges> PLAN_SOURCES =
+            new Procedure<>("plan_sources", Role.MIGRATE, DeclareSources.class, SourceChanges.class);
+
+    /** Only for admins, since it can have a node send any secret anywhere. */
+    Procedure<DeclareSources, SourceChanges> DECLARE_SOURCES =
+            new Procedure<>("declare_sources", Role.ADMIN, DeclareSources.class, SourceChanges.class);
+
+    /** Makes the source forget its position. */
+    Procedure<ResetSource, SourceChanges> RESET_SOURCE =
+            new Procedure<>("reset_source", Role.ADMIN, ResetSource.class, SourceChanges.class);
+
+    /** All the sources that there are to be. A dry run only says what would change. */
+    record DeclareSources(Map<String, SourceSpec> sources, boolean dryRun) {}
+
+    record ResetSource(String name) {}
+
+    /** A sentence for each change. */
+    record SourceChanges(List<String> changes) {}
+}

@@ -1,0 +1,70 @@
+package dev.shunt.admin;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.estimate.Sizes;
+import dev.shunt.security.Role;
+import dev.shunt.topology.MembershipState;
+import java.util.List;
+import java.util.Optional;
+
+/** Says how the cluster is doing. */
+public interface StatusApi {
+    Procedure<Procedure.Empty, Status> STATUS =
+            new Procedure<>("status", Role.READ, Procedure.Empty.class, Status.class);
+
+    /** The one to poll. */
+    Procedure<Vitals.Request, Vitals> VITALS = new Procedure<>("vitals", Role.READ, Vitals.Request.class, Vitals.class);
+
+    /** Samples every store, so do not poll it often. */
+    Procedure<Procedure.Empty, Sizes> SIZES = new Procedure<>("sizes", Role.READ, Procedure.Empty.class, Sizes.class);
+
+    /** {@code lagSeconds} is how long the oldest write that cannot be read yet has waited, under this coordinator. */
+    record Status(
+            int coordinator,
+            long term,
+            boolean healthy,
+            long liveVersion,
+            int tables,
+            int views,
+            long committedPoint,
+            long publishedPoint,
+            double lagSeconds,
+            long generation,
+            long checkpoint,
+            List<NodeStatus> nodes,
+            Optional<MigrationReport> migration,
+            Optional<CatchingUp> catchingUp,
+            List<SourceStatus> sources) {
+        /** The lag of the views that are catching up, which stopped when their migration began. */
+        public double stoppedSeconds() {
+            return migration.map(running -> running.elapsedMillis() / 1000.0).orElse(0.0);
+        }
+    }
+
+    /** The views that a rebuild has stopped at {@code point}. {@code secondsLeft} is 0 once the estimate has passed. */
+    record CatchingUp(List<String> views, long point, double secondsLeft) {}
+
+    record NodeStatus(
+            int node,
+            String host,
+            String endpoint,
+            MembershipState membershipState,
+            boolean up,
+            boolean voter,
+            int shardsLed,
+            int replicas,
+            int replicasBehind) {
+        /** The earlier name of {@link #membershipState}, which scripts may still read. */
+        @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+        public MembershipState standing() {
+            return membershipState;
+        }
+
+        /** The earlier name of {@link #voter}, which scripts may still read. */
+        @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+        public boolean seat() {
+            return voter;
+        }
+    }
+}
