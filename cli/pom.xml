@@ -66,6 +66,7 @@
               <outputDirectory>${root}/target</outputDirectory>
               <!-- The launcher takes this jar's time for that of the whole build. -->
               <forceCreation>true</forceCreation>
+              <archive><manifest><addDefaultImplementationEntries>true</addDefaultImplementationEntries></manifest></archive>
             </configuration>
           </execution>
         </executions>

@@ -41,7 +41,7 @@ import picocli.CommandLine.ScopeType;
         name = "shunt",
         description = "Keeps a graph of SQL views fresh, and changes their definitions while it runs.",
         mixinStandardHelpOptions = true,
-        version = "shunt 0.1.0",
+        versionProvider = Main.Version.class,
         abbreviateSynopsis = true,
         sortOptions = false,
         descriptionHeading = "%n",
@@ -78,6 +78,14 @@ public final class Main {
                     RestoreCommand.class,
                     ResetSourceCommand.class),
             new Topic("More", DemoCommand.class, BenchCommand.class, CompletionCommand.class));
+
+    /** The build puts the version into the jar's manifest. */
+    static final class Version implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"shunt " + Main.class.getPackage().getImplementationVersion()};
+        }
+    }
 
     private Main() {}
 

@@ -3,10 +3,9 @@ package dev.shunt.topology;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
-import com.tngtech.archunit.core.importer.ClassFileImporter;
-import com.tngtech.archunit.core.importer.ImportOption;
 import dev.shunt.admin.Procedures;
 import dev.shunt.dataflow.Partitioner;
+import dev.shunt.testing.MainClasses;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.value.Date;
 import dev.shunt.value.Interval;
@@ -37,10 +36,8 @@ class FormatsTest {
     private static final Path FOLDER = Path.of("cli/src/test/formats");
     private static final List<String> POSITIONS =
             List.of("sources.sink.SourceRecord", "sources.postgres.Position", "sources.kafka.Offsets");
-    private static final List<Class<?>> CLASSES = new ClassFileImporter()
-            .withImportOption(new ImportOption.DoNotIncludeTests()).importPackages("dev.shunt").stream()
-                    .<Class<?>>map(JavaClass::reflect)
-                    .toList();
+    private static final List<Class<?>> CLASSES =
+            MainClasses.ALL.stream().<Class<?>>map(JavaClass::reflect).toList();
 
     @ParameterizedTest
     @EnumSource
