@@ -40,6 +40,7 @@ with PostgreSQL's. `shunt bench` plays the same kind of workload. Older entries 
 - [A join that only drops rows is a filter; other groups are computed again into a fork](joins-as-filters.md)
 - [Several edits at once, long lists and chains, and the premises that were left](edits-together.md)
 - [The last premises, and what has no test](last-premises.md)
+- [What the planner assumes about values, and who enforces it](assumptions-about-values.md)
 - [Proving that one filter implies another](proving-filters.md)
 - [Fills: a cursor in the shard's state, upstream first](fill-cursors.md)
 - [A fill keeps its cursor; a snapshot with a catch-up was no faster](snapshot-or-cursor.md)

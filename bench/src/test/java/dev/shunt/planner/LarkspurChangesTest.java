@@ -204,7 +204,9 @@ class LarkspurChangesTest {
             assertThat(outcome.rowsChanged()).isZero();
         }
         if (change.name().startsWith("06")) {
-            assertThat(outcome.rowsScannedByFill()).hasSize(1);
+            assertThat(outcome.rowsScannedByFill())
+                    .as("the finer groups, and the new sums for their limit")
+                    .hasSize(2);
             assertThat(plan.transition().stores().stream()
                             .flatMap(store ->
                                     store instanceof Store.Derived derived ? derived.inputs().stream() : Stream.empty())

@@ -1,6 +1,7 @@
 package dev.shunt.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.TableDefinition;
@@ -20,6 +21,7 @@ import dev.shunt.sql.StatementBinder;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.testing.MemorySnapshot;
 import dev.shunt.testing.Postgres;
+import dev.shunt.value.SqlException;
 import dev.shunt.value.ValueText;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -51,11 +53,7 @@ final class PlannerRig implements AutoCloseable {
         Plan first = begin(graph, USUAL);
         fill();
         swap(first);
-        epoch(
-                live.catalog().tables().keySet().stream()
-                        .map(table -> new Write(table, "SELECT * FROM " + table))
-                        .toList(),
-                0);
+        epoch(wholeTables(), 0);
     }
 
     GraphVersion live() {
@@ -87,7 +85,26 @@ final class PlannerRig implements AutoCloseable {
         running = live.dataflow();
     }
 
+    /** Runs any statements in PostgreSQL, and makes the tables here match in one epoch. */
+    void mirror(String statements) throws SQLException {
+        var changes = new ArrayList<RowChange>();
+        changesOf(wholeTables()).forEach(row -> changes.add(RowChange.delete(row.table(), row.key())));
+        Postgres.execute(postgres, statements);
+        changes.addAll(changesOf(wholeTables()));
+        engine.write(running, changes);
+    }
+
+    private List<Write> wholeTables() {
+        return live.catalog().tables().keySet().stream()
+                .map(table -> new Write(table, "SELECT * FROM " + table))
+                .toList();
+    }
+
     EpochOutcome epoch(List<Write> writes, long fillRowsPerShard) throws SQLException {
+        return engine.epoch(running, changesOf(writes), fillRowsPerShard);
+    }
+
+    private List<RowChange> changesOf(List<Write> writes) throws SQLException {
         var changes = new ArrayList<RowChange>();
         for (Write write : writes) {
             Catalog.Writable table = live.catalog().tables().get(write.table);
@@ -97,7 +114,7 @@ final class PlannerRig implements AutoCloseable {
                 changes.add(write.sql.startsWith("DELETE") ? RowChange.delete(upsert.table(), upsert.key()) : upsert);
             }
         }
-        return engine.epoch(running, changes, fillRowsPerShard);
+        return changes;
     }
 
     List<List<String>> read(String view) {
@@ -107,13 +124,19 @@ final class PlannerRig implements AutoCloseable {
         }
     }
 
-    /** Requires every live view to equal PostgreSQL's. */
+    /** Requires every live view to equal PostgreSQL's. The first that fails there must fail here, and is the last compared. */
     void verify(String moment) throws SQLException {
         List<ViewDefinition> views = reader.read(live.sources()).views();
         Postgres.execute(postgres, "BEGIN");
         try {
             for (ViewDefinition view : views) {
-                Postgres.execute(postgres, view.sql());
+                try {
+                    Postgres.execute(postgres, view.sql());
+                } catch (SQLException expected) {
+                    assertThatThrownBy(() -> read(view.name()), "%s %s, as %s", view.name(), moment, expected)
+                            .isInstanceOf(SqlException.class);
+                    return;
+                }
                 assertThat(sorted(read(view.name())))
                         .as("%s %s", view.name(), moment)
                         .isEqualTo(sorted(Postgres.query(postgres, "SELECT * FROM " + view.name())));

@@ -6,6 +6,7 @@ import dev.shunt.algebra.SourceFile;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.explain.ViewDigest;
 import dev.shunt.query.QueryRunner;
 import dev.shunt.sql.BoundStatement;
@@ -107,10 +108,12 @@ class PremisesTest {
                 assertThat(formOf("first")).as(given.title).isNotEqualTo(formOf("second"));
                 assertThat(ask(first)).as(given.title).isNotEqualTo(ask(second));
             }
-            case WATCHED, UNWATCHED ->
-                assertThat(graph.catalog().relations().get("first").checks().isEmpty())
+            case WATCHED, UNWATCHED -> {
+                List<StoreId> anyway = given.queries.size() == 1 ? List.of() : checksOf("second");
+                assertThat(anyway.containsAll(checksOf("first")))
                         .as(given.title)
                         .isEqualTo(given.claim == Claim.UNWATCHED);
+            }
         }
     }
 
@@ -134,6 +137,10 @@ class PremisesTest {
                                 fields[i + 1],
                                 table.definition().columns().get(i).type()));
         return EngineRig.upsert(table, values);
+    }
+
+    private List<StoreId> checksOf(String view) {
+        return graph.catalog().relations().get(view).checks();
     }
 
     private List<Object> formOf(String view) {

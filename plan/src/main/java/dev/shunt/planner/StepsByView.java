@@ -47,7 +47,7 @@ final class StepsByView {
         Set<String> losing = transition.viewsLosingState();
         var changes = new ArrayList<TableChange>();
         for (String name : next.views().keySet()) {
-            List<BuildStep> own = steps.getOrDefault(name, List.of());
+            List<BuildStep> own = worthTelling(steps.getOrDefault(name, List.of()));
             var change = new Classifier.Change(
                     name,
                     definition(live, name),
@@ -103,6 +103,13 @@ final class StepsByView {
                                     .toList()));
         });
         return work;
+    }
+
+    /** The limit of a total is checked wherever one is built, which says nothing about the edit. */
+    private static List<BuildStep> worthTelling(List<BuildStep> own) {
+        List<BuildStep> others =
+                own.stream().filter(step -> !step.checksOnlyALimit()).toList();
+        return others.isEmpty() ? own : others;
     }
 
     private boolean isReadAlike(String view) {

@@ -6,6 +6,7 @@ import dev.shunt.expression.Expression.Constant;
 import dev.shunt.expression.Expression.Parameter;
 import dev.shunt.expression.Operands.Fixed;
 import dev.shunt.expression.builtin.Casts;
+import dev.shunt.expression.builtin.Integers;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.SqlException;
@@ -56,6 +57,7 @@ record ClosureCompiler(boolean lenient, SharedCalls shared) {
         return switch (function) {
             case CAST -> operands.unary(value -> Casts.cast(value, type));
             case EXACT_NUMERIC -> operands.unary(Casts::exactly);
+            case CLAMP -> operands.binary(Integers::clamp);
             case ASSIGN -> operands.unary(value -> Values.fit(Casts.toText(value), type));
             case SINGLE_VALUE -> singleValue(operands.get(0), operands.get(1));
             case HASH -> hash(operands.evaluators());

@@ -96,6 +96,8 @@ public enum Function {
 
     /** The exact NUMERIC of a stored total or a finite DOUBLE, and otherwise NULL. Sums of these can be undone. */
     EXACT_NUMERIC,
+    /** Takes a stored integer total, which may lie beyond a BIGINT's range, and a limit. Gives the nearest value within ±limit. */
+    CLAMP,
     /** A BIGINT that is the same for values that SQL does not tell apart. It is never stored, so it may change. */
     HASH,
     /** Takes a row count and a value, and fails if a scalar subquery gave more than one row. */

@@ -26,6 +26,7 @@ final class Names {
             Function.ASSIGN,
             Function.NEGATE,
             Function.EXACT_NUMERIC,
+            Function.CLAMP,
             Function.HASH,
             Function.SINGLE_VALUE,
             Function.FAILURE_OF);

@@ -55,6 +55,7 @@ final class Signatures {
             case SCALE -> gives(INT, NUMERIC);
             case TRIM_SCALE -> closed(1, NUMERIC);
             case EXACT_NUMERIC -> gives(NUMERIC, DOUBLE);
+            case CLAMP -> closed(2, BIGINT);
             case DATE_TRUNC -> Stream.of(TIMESTAMP, INTERVAL).flatMap(kind -> gives(kind, TEXT, kind));
             case EXTRACT -> Stream.of(DATE, TIMESTAMP, INTERVAL).flatMap(kind -> gives(NUMERIC, TEXT, kind));
             case DATE_PART -> Stream.of(TIMESTAMP, INTERVAL).flatMap(kind -> gives(DOUBLE, TEXT, kind));

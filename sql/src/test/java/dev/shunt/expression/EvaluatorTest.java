@@ -89,7 +89,7 @@ class EvaluatorTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"'a' ~ '\\ya'", "'a' ~ '(?=a)'", "to_char(date '2024-01-01', 'DDth')", "'NaN'::float8::numeric"})
+            strings = {"'a' ~ '\\ya'", "'a' ~ '(?=a)'", "to_char(date '2024-01-01', 'RM')", "'NaN'::float8::numeric"})
     void refusesWhatItWouldGetWrong(String sql) {
         assertThat(SampleTable.outcome(Evaluator.strict(SampleTable.parse(sql)), NO_ROW))
                 .isEqualTo("ERROR 0A000");

@@ -117,7 +117,7 @@ public final class Classifier {
             case PATCHED_ROLL_UP -> "it is rolled up from finer groups, and takes the rows that differ";
             case WIDEN -> "its rows stay, and are indexed again with other columns";
             case INDEX -> "a hidden index is added for its join";
-            case CHECK -> "its rows are tested before the swap";
+            case CHECK, RECHECK -> "its rows are tested before the swap";
             case BUILD -> "its new state is hidden until it is filled";
         };
     }
@@ -130,7 +130,7 @@ public final class Classifier {
             case ROLL_UP, PATCHED_ROLL_UP -> "no state holds its aggregates at this grain";
             case WIDEN -> "a column is missing from the index that it reads";
             case INDEX -> "no state is keyed for its join";
-            case CHECK -> "an expression could fail on a row that is already there";
+            case CHECK, RECHECK -> "an expression could fail on a row that is already there";
             case BUILD -> "no state holds its rows";
         };
     }
@@ -138,9 +138,9 @@ public final class Classifier {
     private String describe(Function<Method, String> text) {
         return change.steps.stream()
                 .map(BuildStep::method)
-                .distinct()
                 .sorted()
                 .map(text)
+                .distinct()
                 .collect(Collectors.joining("; "));
     }
 

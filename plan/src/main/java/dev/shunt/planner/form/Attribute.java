@@ -101,6 +101,12 @@ public sealed interface Attribute extends Identity.Bearer {
                     Stream.concat(Stream.of(finer), route.stream()).toList());
         }
 
+        /** A count or a sum as it is stored. */
+        public Measure total() {
+            return new Measure(
+                    Kind.TOTAL, kind == Kind.COUNT ? Terms.when(argument, Terms.ONE) : argument, levels, route);
+        }
+
         @Override
         public Type type() {
             return switch (kind) {

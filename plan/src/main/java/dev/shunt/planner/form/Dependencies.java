@@ -31,6 +31,14 @@ public final class Dependencies {
         return dependencies;
     }
 
+    /** What rows have in common if they come from the same row of one instance, which need not have a key. */
+    public static Dependencies ofRowOf(Rows rows, Instance instance) {
+        var dependencies = new Dependencies(rows, List.of());
+        dependencies.fixedInstances.add(instance);
+        dependencies.close();
+        return dependencies;
+    }
+
     /** Terms that no two of the rows share, if any are known. */
     public static Optional<List<Term>> keyOf(Rows rows) {
         var key = new ArrayList<Term>();

@@ -5,7 +5,6 @@ import dev.shunt.algebra.SortKey;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
-import dev.shunt.expression.Function;
 import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Attribute;
 import dev.shunt.planner.form.Dependencies;
@@ -65,7 +64,7 @@ public final class Blueprint {
     /** The check that holds the rows for which the hazard comes true, each with its key and the values at fault. */
     public StoreId watch(String view, Hazard hazard) {
         currentView = view;
-        Term failure = Terms.call(Function.FAILURE_OF, Type.TEXT, hazard.value());
+        Term failure = hazard.failure();
         Identity id = Identity.of("check").and(hazard.rows().id()).and(failure.id());
         RowDesign check = design(id, RowDesign.class, () -> {
             List<Term> fails = List.of(Terms.present(failure));
@@ -77,7 +76,7 @@ public final class Blueprint {
         if (hazard.rows().instances().size() == 1) {
             Dependencies.keyOf(hazard.rows()).orElse(List.of()).forEach(key -> check.read(key, view));
         }
-        Terms.leaves(hazard.value()).forEach(leaf -> check.read(leaf, view));
+        Terms.leaves(failure).forEach(leaf -> check.read(leaf, view));
         return check.shape().id();
     }
 

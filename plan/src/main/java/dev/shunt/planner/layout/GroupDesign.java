@@ -13,6 +13,7 @@ import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.Terms;
+import dev.shunt.planner.form.TotalLimits;
 import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Input;
 import dev.shunt.value.Type;
@@ -98,7 +99,7 @@ public final class GroupDesign implements Design {
     /** What the key column cannot give back as it was written, or is not in the key at all, is kept as a maximum. */
     private Term constant(Term term) {
         int position = key.terms().indexOf(term);
-        if (position >= 0 && (TermLogic.equalMeansSame(term) || term.type().kind() == Type.Kind.DOUBLE)) {
+        if (position >= 0 && TermLogic.equalMeansSame(term)) {
             return GroupKey.restore(term, StoredColumns.column(position, GroupKey.storedType(term)));
         }
         Optional<Term> overFiner = group.finer().flatMap(finer -> finer.restate(term));
@@ -108,12 +109,17 @@ public final class GroupDesign implements Design {
 
     private Term measure(Measure measure) {
         return switch (measure.kind()) {
-            case COUNT -> count(measure.argument(), measure);
+            case COUNT -> limited(count(measure.argument(), measure), measure);
             case SUM -> sum(measure);
             case TOTAL -> total(measure.argument(), measure);
             case MIN -> held(Kind.MINIMUM, measure.argument(), measure);
             case MAX -> held(Kind.MAXIMUM, measure.argument(), measure);
         };
+    }
+
+    private static Term limited(Term total, Measure measure) {
+        return TotalLimits.clamped(
+                total, TotalLimits.greatest(TotalLimits.digits(measure).orElseThrow()));
     }
 
     private Term count(Term filter, Measure measure) {
@@ -134,7 +140,7 @@ public final class GroupDesign implements Design {
         Term total = total(argument, measure);
         if (total.type().kind().integral()) {
             total = measure.type().equals(Type.BIGINT)
-                    ? total
+                    ? limited(total, measure)
                     : Terms.call(Function.EXACT_NUMERIC, Type.NUMERIC, total);
         } else {
             OptionalInt scale = TermLogic.scale(argument);

@@ -141,8 +141,7 @@ final class JoinOrder {
         var result = new HashSet<>(step.left);
         result.addAll(step.right);
         joined.set(joined.indexOf(step.left), result);
-        joined.remove(step.right);
-        unattached.removeAll(step.right);
+        step.attached.ifPresentOrElse(unattached::remove, () -> joined.remove(step.right));
         return step;
     }
 

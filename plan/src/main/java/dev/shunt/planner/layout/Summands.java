@@ -2,7 +2,6 @@ package dev.shunt.planner.layout;
 
 import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Attribute.Measure;
-import dev.shunt.planner.form.Instance;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
@@ -15,12 +14,12 @@ import java.util.List;
 final class Summands {
     private Summands() {}
 
-    /** A sum adds up as its stored total does, which is the same whatever type the sum is shown in. */
+    /** A sum or count adds up as its stored total does, which is the same whatever type and limit it is shown with. */
     static Term of(Term argument) {
         return argument instanceof Term.Leaf leaf
-                        && leaf.attribute() instanceof Measure sum
-                        && sum.kind() == Measure.Kind.SUM
-                ? leaf.instance().leaf(new Measure(Measure.Kind.TOTAL, sum.argument(), sum.levels(), sum.route()))
+                        && leaf.attribute() instanceof Measure measure
+                        && (measure.kind() == Measure.Kind.SUM || measure.kind() == Measure.Kind.COUNT)
+                ? leaf.instance().leaf(measure.total())
                 : argument;
     }
 
@@ -36,12 +35,9 @@ final class Summands {
                 || !usesMeasure(input.conditions())) {
             return Terms.ONE;
         }
-        Term beneath = weightOf(finer);
-        Instance groups = input.instances().getFirst();
-        return groups.leaf(
-                beneath.equals(Terms.ONE)
-                        ? new Measure(Measure.Kind.COUNT, Terms.TRUE, List.of(), List.of())
-                        : new Measure(Measure.Kind.TOTAL, beneath, List.of(), List.of()));
+        return input.instances()
+                .getFirst()
+                .leaf(new Measure(Measure.Kind.TOTAL, weightOf(finer), List.of(), List.of()));
     }
 
     private static boolean usesMeasure(List<Term> terms) {

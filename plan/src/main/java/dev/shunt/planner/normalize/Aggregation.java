@@ -1,5 +1,8 @@
 package dev.shunt.planner.normalize;
 
+import static dev.shunt.value.Gregorian.MICROS_PER_HOUR;
+import static dev.shunt.value.Gregorian.MICROS_PER_MINUTE;
+
 import dev.shunt.algebra.AggregateCall;
 import dev.shunt.expression.Function;
 import dev.shunt.planner.form.Attribute.Measure.Kind;
@@ -16,8 +19,11 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Writes each SQL aggregate as a formula over counts, sums and extremes. */
 final class Aggregation {
@@ -54,6 +60,17 @@ final class Aggregation {
             return filteredAfter(rows, keys, calls, lifted);
         }
         return EarlyRollUp.of(rows, keys, calls).orElseGet(() -> grouped(rows, keys, calls));
+    }
+
+    /** A sum of doubles or intervals is exact while it is stored, and may not fit its type when it is read. */
+    static List<Call> sumsThatCanOverflow(List<Call> calls) {
+        return calls.stream()
+                .filter(call -> call.kind() == AggregateCall.Kind.SUM || call.kind() == AggregateCall.Kind.AVG)
+                .filter(call ->
+                        call.type().kind() == Type.Kind.DOUBLE || call.type().kind() == Type.Kind.INTERVAL)
+                .map(call -> new Call(AggregateCall.Kind.SUM, call.argument(), call.distinct(), call.type()))
+                .distinct()
+                .toList();
     }
 
     private static NormalRelation grouped(Rows rows, List<Term> keys, List<Call> calls) {
@@ -127,14 +144,11 @@ final class Aggregation {
                 switch (call.kind()) {
                     case COUNT -> count(Terms.present(value), measurer);
                     case SUM -> Terms.cast(sum(value, measurer), type);
-                    case AVG -> {
-                        Type divisor = type.kind() == Type.Kind.NUMERIC ? Type.NUMERIC : Type.DOUBLE;
-                        yield Terms.call(
-                                Function.DIVIDE,
+                    case AVG ->
+                        mean(
                                 type,
                                 Terms.cast(sum(value, measurer), type),
-                                Terms.cast(nonZero(count(Terms.present(value), measurer)), divisor));
-                    }
+                                nonZero(count(Terms.present(value), measurer)));
                     case MIN -> measurer.measure(Kind.MIN, value);
                     case MAX -> measurer.measure(Kind.MAX, value);
                     case BOOL_OR -> ifAny(value, positive(count(value, measurer)), measurer);
@@ -143,6 +157,20 @@ final class Aggregation {
                         yield ifAny(value, Terms.test(Function.EQUAL, falsehoods, Terms.ZERO), measurer);
                     }
                 });
+    }
+
+    private static Term mean(Type type, Term sum, Term count) {
+        Term divisor = Terms.cast(count, type.kind() == Type.Kind.NUMERIC ? Type.NUMERIC : Type.DOUBLE);
+        Term quotient = Terms.call(Function.DIVIDE, type, sum, divisor);
+        if (type.kind() != Type.Kind.DOUBLE) {
+            return quotient;
+        }
+        // A division fails if it rounds to zero, but a mean does not. It does so at half of the least double or under.
+        Term size = Terms.call(Function.ABS, type, sum);
+        Term least = Terms.call(Function.MULTIPLY, type, divisor, Terms.literal(Double.MIN_VALUE, type));
+        Term roundsToZero = Terms.test(Function.LESS_OR_EQUAL, size, Terms.call(Function.SUBTRACT, type, least, size));
+        Term signedZero = Terms.call(Function.MULTIPLY, type, sum, Terms.literal(0.0, type));
+        return Terms.call(Function.CASE, type, roundsToZero, signedZero, quotient);
     }
 
     private static Term count(Term filter, Measurer measurer) {
@@ -175,25 +203,43 @@ final class Aggregation {
                 ifAny(value, Terms.cast(measurer.measure(Kind.TOTAL, exact), Type.DOUBLE), measurer));
     }
 
-    /** An interval's months, days and time add up apart, so each field is totalled alone. */
+    /**
+     * An interval's months, days and time add up apart, so each field is totalled alone. An interval can only be
+     * multiplied by a double, so the time is split into hours and the rest, for which both products are exact.
+     */
     private static Term sumOfIntervals(Term value, Measurer measurer) {
-        record Field(String name, Interval unit) {}
-        List<Field> fields = List.of(
-                new Field("year", new Interval(12, 0, 0)),
-                new Field("month", new Interval(1, 0, 0)),
-                new Field("day", new Interval(0, 1, 0)),
-                new Field("hour", new Interval(0, 0, 3_600_000_000L)),
-                new Field("minute", new Interval(0, 0, 60_000_000L)),
-                new Field("microseconds", new Interval(0, 0, 1)));
-        Term sum = Terms.literal(new Interval(0, 0, 0), Type.INTERVAL);
-        for (Field field : fields) {
-            Term part = Terms.call(Function.EXTRACT, Type.NUMERIC, Terms.literal(field.name(), Type.TEXT), value);
-            Term total = Terms.cast(measurer.measure(Kind.TOTAL, part), Type.DOUBLE);
-            Term unit = Terms.literal(field.unit(), Type.INTERVAL);
-            sum = Terms.call(
-                    Function.ADD, Type.INTERVAL, sum, Terms.call(Function.MULTIPLY, Type.INTERVAL, unit, total));
-        }
+        Term months = totalOfFields(value, Map.of("year", 12L, "month", 1L), measurer);
+        Term days = totalOfFields(value, Map.of("day", 1L), measurer);
+        Term micros = totalOfFields(
+                value, Map.of("hour", MICROS_PER_HOUR, "minute", MICROS_PER_MINUTE, "microseconds", 1L), measurer);
+        Term hours = Terms.call(Function.DIV, Type.NUMERIC, micros, number(MICROS_PER_HOUR));
+        Term rest = Terms.call(Function.MODULO, Type.NUMERIC, micros, number(MICROS_PER_HOUR));
+        Term sum = Stream.of(
+                        times(new Interval(1, 0, 0), months),
+                        times(new Interval(0, 1, 0), days),
+                        times(new Interval(0, 0, MICROS_PER_HOUR), hours),
+                        times(new Interval(0, 0, 1), rest))
+                .reduce((first, second) -> Terms.call(Function.ADD, Type.INTERVAL, first, second))
+                .orElseThrow();
         return ifAny(value, sum, measurer);
+    }
+
+    private static Term totalOfFields(Term interval, Map<String, Long> weights, Measurer measurer) {
+        Term sum = number(0);
+        for (var field : new TreeMap<>(weights).entrySet()) {
+            Term part = Terms.call(Function.EXTRACT, Type.NUMERIC, Terms.literal(field.getKey(), Type.TEXT), interval);
+            sum = Terms.call(
+                    Function.ADD,
+                    Type.NUMERIC,
+                    sum,
+                    Terms.call(Function.MULTIPLY, Type.NUMERIC, part, number(field.getValue())));
+        }
+        return measurer.measure(Kind.TOTAL, sum);
+    }
+
+    private static Term times(Interval unit, Term count) {
+        return Terms.call(
+                Function.MULTIPLY, Type.INTERVAL, Terms.literal(unit, Type.INTERVAL), Terms.cast(count, Type.DOUBLE));
     }
 
     private static Term ifAny(Term value, Term result, Measurer measurer) {

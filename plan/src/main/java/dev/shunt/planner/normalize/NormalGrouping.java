@@ -222,9 +222,12 @@ final class NormalGrouping {
         };
     }
 
+    /** A table that is looked up beside the finer groups may pass on the very term that they are keyed by. */
     private boolean isFinerKey(Term.Leaf leaf) {
-        return leaf.attribute() instanceof Attribute.Passed passed
-                && group.finer().orElseThrow().keys().contains(passed.term());
+        Group finer = group.finer().orElseThrow();
+        return leaf.instance().atom().id().equals(finer.id())
+                && leaf.attribute() instanceof Attribute.Passed passed
+                && finer.keys().contains(passed.term());
     }
 
     private Term addedUp(Measure inner, Term argument) {

@@ -12,8 +12,8 @@ import java.util.List;
  * @param inputs the tables and views that it names
  */
 public record NormalView(ViewDefinition definition, NormalRelation block, List<Hazard> hazards, List<String> inputs) {
-    /** The view fails while {@code value} cannot be evaluated for one of {@code rows}. */
-    public record Hazard(Rows rows, Term value) {}
+    /** The view fails while {@code failure}, a text as from FAILURE_OF, is not NULL for one of {@code rows}. */
+    public record Hazard(Rows rows, Term failure) {}
 
     public String name() {
         return definition.name();

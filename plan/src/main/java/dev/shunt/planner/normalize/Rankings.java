@@ -49,14 +49,16 @@ final class Rankings {
 
     /**
      * Two stores with one identity must number their rows alike, whichever other columns they hold. So ties are broken
-     * by a key, or failing that by every column.
+     * by a key, or failing that by every value that the store could come to hold. Those are the leaves beneath the columns, not their formulas: two rows of one day still differ in the time that is stored for it.
      */
     private static List<Order> withoutTies(NormalRelation input, List<Term> partition, List<Order> order) {
         List<Term> given =
                 Lists.concatenate(partition, order.stream().map(Order::value).toList());
         Dependencies fixed = Dependencies.of(input.rows(), given);
         var complete = new ArrayList<>(order);
-        for (Term term : Terms.sorted(Dependencies.keyOf(input.rows()).orElseGet(input::columns))) {
+        List<Term> tieBreakers =
+                Dependencies.keyOf(input.rows()).orElseGet(() -> List.copyOf(Terms.leaves(input.columns())));
+        for (Term term : Terms.sorted(tieBreakers)) {
             if (!given.contains(term) && !fixed.determines(term)) {
                 complete.add(new Order(term, false, false));
             }

@@ -10,6 +10,7 @@ import dev.shunt.planner.form.Attribute.Measure;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.Terms;
+import dev.shunt.planner.form.TotalLimits;
 import dev.shunt.value.Type;
 import java.math.BigDecimal;
 import java.util.HashMap;
@@ -18,13 +19,9 @@ import java.util.Map;
 import java.util.OptionalInt;
 
 /**
- * Decides which expressions need watching. It knows more than {@link Facts} does: a group has at least one row, a count
- * is under 10^13, and a sum of INTs is under 10^18, which takes 465 million of the largest to reach.
+ * Decides which expressions need watching. It knows more than {@link Facts} does: a group has at least one row, and counts and sums of INTs are within their {@link TotalLimits}.
  */
 final class Risks {
-    private static final int COUNT_DIGITS = 13;
-    private static final int INT_SUM_DIGITS = 18;
-
     private final Map<Term, Integer> numbers = new HashMap<>();
 
     private Risks() {}
@@ -107,14 +104,14 @@ final class Risks {
         }
         return switch (leaf.attribute()) {
             case Attribute.Slot _, Attribute.Choice _ -> OptionalInt.empty();
-            case Attribute.Rank _ -> OptionalInt.of(COUNT_DIGITS);
+            case Attribute.Rank _ ->
+                TotalLimits.countsStoredRows(((Atom.Ranked) leaf.instance().atom()).input())
+                        ? OptionalInt.of(TotalLimits.COUNT_DIGITS)
+                        : OptionalInt.empty();
             case Attribute.Passed passed -> digits(passed.term());
             case Measure measure ->
                 switch (measure.kind()) {
-                    case COUNT -> OptionalInt.of(COUNT_DIGITS);
-                    case SUM ->
-                        measure.type().equals(Type.BIGINT) ? OptionalInt.of(INT_SUM_DIGITS) : OptionalInt.empty();
-                    case TOTAL -> OptionalInt.empty();
+                    case COUNT, SUM, TOTAL -> TotalLimits.digits(measure);
                     case MIN, MAX -> digits(measure.argument());
                 };
         };

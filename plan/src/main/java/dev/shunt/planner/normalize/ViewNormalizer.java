@@ -9,12 +9,14 @@ import dev.shunt.algebra.SortKey;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
+import dev.shunt.expression.Function;
 import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.Terms;
 import dev.shunt.planner.normalize.NormalView.Hazard;
+import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,6 +40,7 @@ final class ViewNormalizer {
 
     NormalView normalize() {
         NormalRelation block = evaluated(view.query());
+        hazards.addAll(LimitChecks.of(block, inputs.stream().map(readable::get).toList(), hazards));
         return new NormalView(view, block, List.copyOf(hazards), List.copyOf(inputs));
     }
 
@@ -130,7 +133,12 @@ final class ViewNormalizer {
             }
             calls.add(new Aggregation.Call(call.kind(), argument, call.distinct(), call.type()));
         }
-        return Draft.safe(sharedGroups.aggregate(view.name(), input.block().rows(), keys, calls));
+        int width = keys.size() + calls.size();
+        calls.addAll(Aggregation.sumsThatCanOverflow(calls));
+        NormalRelation groups =
+                sharedGroups.aggregate(view.name(), input.block().rows(), keys, calls);
+        groups.columns().stream().skip(width).forEach(sum -> note(groups.rows(), sum));
+        return Draft.safe(groups.with(groups.columns().subList(0, width)));
     }
 
     private Draft inputOf(Relation.Aggregate aggregate) {
@@ -200,7 +208,8 @@ final class ViewNormalizer {
     private void note(Rows rows, Term value) {
         if (value instanceof Term.Call) {
             Term culprit = Risks.culprit(value);
-            hazards.add(new Hazard(rows.supplying(List.of(culprit)), culprit));
+            hazards.add(
+                    new Hazard(rows.supplying(List.of(culprit)), Terms.call(Function.FAILURE_OF, Type.TEXT, culprit)));
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.shunt.planner.reuse;
 
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Function;
 import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Part;
 import java.util.List;
@@ -30,12 +32,22 @@ public record BuildStep(Part part, Method method, String view, List<Edge> during
         INDEX,
         /** It holds the rows that fail. */
         CHECK,
+        /** The same, as a fork of a live check that tests the rows which differ. */
+        RECHECK,
         /** It is computed from nothing but its inputs. */
         BUILD;
 
         /** Whether the part starts with the rows of a live one. */
         boolean forks() {
-            return this == PATCH || this == RECOMPUTE;
+            return this == PATCH || this == RECOMPUTE || this == RECHECK;
         }
+    }
+
+    /** Any other check evaluates an expression of the view, to see whether it fails. */
+    public boolean checksOnlyALimit() {
+        return (method == Method.CHECK || method == Method.RECHECK)
+                && during.stream()
+                        .noneMatch(edge -> edge.columns().getFirst() instanceof Expression.Call failure
+                                && failure.function() == Function.FAILURE_OF);
     }
 }

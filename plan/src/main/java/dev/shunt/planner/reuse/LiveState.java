@@ -140,9 +140,10 @@ public final class LiveState implements Blueprint.Precedent {
         return catalog.relations().containsKey(view);
     }
 
-    /** Whether another store that is in use is fed from this one. */
+    /** Whether another store that is in use is fed from this one. A check does not count, as it is nearly always empty. */
     boolean feedsAnother(StoreId store) {
         return inUse.stream()
+                .filter(part -> !(circuit.store(part.store()) instanceof Store.Check))
                 .flatMap(part -> circuit.edgesInto(part).stream())
                 .anyMatch(edge -> edge.input().stores().contains(store));
     }

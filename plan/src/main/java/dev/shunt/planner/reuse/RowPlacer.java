@@ -81,7 +81,11 @@ final class RowPlacer {
                     } else {
                         store = Stores.like(store, new StoreId(reuse.nextNumber()), List.of(), Optional.of(store.id()));
                         reuse.add(
-                                new BuildStep(Part.whole(store.id()), Method.PATCH, design.view(), match.patch.edges()),
+                                new BuildStep(
+                                        Part.whole(store.id()),
+                                        store instanceof Store.Check ? Method.RECHECK : Method.PATCH,
+                                        design.view(),
+                                        match.patch.edges()),
                                 match.edges);
                     }
                     reuse.put(store, label(store.id(), match.positions));

@@ -7,6 +7,7 @@ import dev.shunt.value.CalendarUnit;
 import dev.shunt.value.Date;
 import dev.shunt.value.Gregorian;
 import dev.shunt.value.Interval;
+import dev.shunt.value.Numerics;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Timestamp;
@@ -23,6 +24,7 @@ public final class DateFields {
     private static final int SECOND_SCALE = 6;
     private static final long SECONDS_PER_DAY = 86_400;
     private static final long SECONDS_PER_YEAR = 31_557_600;
+    private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
 
     private DateFields() {}
 
@@ -37,6 +39,9 @@ public final class DateFields {
         String field = name.toLowerCase(Locale.ROOT);
         if (field.equals("epoch")) {
             return DateFields::epoch;
+        }
+        if (field.equals("julian") && kind != Kind.INTERVAL) {
+            return DateFields::julian;
         }
         Optional<IntUnaryOperator> ofDay = weekOrYearField(field);
         if (ofDay.isPresent() && kind != Kind.INTERVAL) {
@@ -132,5 +137,15 @@ public final class DateFields {
         return value instanceof Date date
                 ? BigDecimal.valueOf(date.days() * SECONDS_PER_DAY)
                 : BigDecimal.valueOf(((Timestamp) value).micros(), SECOND_SCALE);
+    }
+
+    private static BigDecimal julian(Object value) {
+        if (value instanceof Date date) {
+            return BigDecimal.valueOf(date.days() + JULIAN_DAY_OF_EPOCH);
+        }
+        var moment = (Timestamp) value;
+        return BigDecimal.valueOf(Gregorian.daysOf(moment) + JULIAN_DAY_OF_EPOCH)
+                .add(Numerics.divide(
+                        BigDecimal.valueOf(Gregorian.timeOf(moment)), BigDecimal.valueOf(24 * MICROS_PER_HOUR)));
     }
 }

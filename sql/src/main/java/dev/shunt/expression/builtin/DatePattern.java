@@ -17,9 +17,10 @@ import java.util.regex.Pattern;
 
 /** A pattern of {@code to_char}, with the common fields. Any other letter outside quotes is refused. */
 public final class DatePattern {
-    private static final Pattern PART = Pattern.compile("\\G(?:\"(?<quoted>[^\"\\\\]*)\"|(?<plain>[^A-Za-z\"\\\\]+)"
-            + "|(?<compact>FM|fm)?(?:(?<name>MONTH|[Mm]onth|MON|[Mm]on|DAY|[Dd]ay|DY|[Dd]y|[AP]M|[ap]m)"
-            + "|(?<number>(?i:YYYY|YY|IYYY|MM|DDD|DD|D|IDDD|ID|IW|WW|W|Q|HH24|HH12|HH|MI|S{4,5}|SS|MS|US))))");
+    private static final Pattern PART = Pattern.compile(
+            "\\G(?:\"(?<quoted>[^\"\\\\]*)\"|(?<plain>[^A-Za-z\"\\\\]+)"
+                    + "|(?<compact>FM|fm)?(?:(?<name>MONTH|[Mm]onth|MON|[Mm]on|DAY|[Dd]ay|DY|[Dd]y|[AP]M|[ap]m)"
+                    + "|(?<number>(?i:YYYY|YY|IYYY|MM|DDD|DD|D|IDDD|ID|IW|WW|W|Q|HH24|HH12|HH|MI|S{4,5}|SS|MS|US))(?<ordinal>TH|th)?))");
     private static final Pattern TIME_FIELD = Pattern.compile("(?i)HH|MI|SS|MS|US|[AP]M");
     private static final int LONGEST_NAME = 9;
     private static final int ABBREVIATION = 3;
@@ -42,7 +43,8 @@ public final class DatePattern {
             } else if (part.group("number") != null) {
                 String field = Texts.upper(part.group("number"));
                 int width = padded || field.equals("MS") || field.equals("US") ? width(field) : 1;
-                parts.add((days, time) -> digits(number(field, days, time), width));
+                String ordinal = part.group("ordinal");
+                parts.add((days, time) -> withSuffix(digits(number(field, days, time), width), ordinal));
             } else {
                 String text = part.group(part.group("quoted") == null ? "plain" : "quoted");
                 parts.add((_, _) -> text);
@@ -128,5 +130,20 @@ public final class DatePattern {
     private static String digits(long value, int width) {
         String digits = Long.toString(value);
         return digits.length() >= width ? digits : "0".repeat(width - digits.length()) + digits;
+    }
+
+    /** As in 1st and 12TH. {@code ordinal} gives the case, or is null for no suffix. */
+    private static String withSuffix(String digits, String ordinal) {
+        if (ordinal == null) {
+            return digits;
+        }
+        boolean teen = digits.length() > 1 && digits.charAt(digits.length() - 2) == '1';
+        String suffix = switch (teen ? '0' : digits.charAt(digits.length() - 1)) {
+            case '1' -> "st";
+            case '2' -> "nd";
+            case '3' -> "rd";
+            default -> "th";
+        };
+        return digits + (ordinal.equals("TH") ? Texts.upper(suffix) : suffix);
     }
 }

@@ -3,6 +3,7 @@ package dev.shunt.expression.builtin;
 import dev.shunt.value.Numerics;
 import dev.shunt.value.Type.Kind;
 import dev.shunt.value.Values;
+import java.math.BigDecimal;
 
 /** Integer arithmetic that fails where the result's type would overflow. */
 public final class Integers {
@@ -43,5 +44,11 @@ public final class Integers {
             throw Numerics.divisionByZero();
         }
         return divisor;
+    }
+
+    /** The total is a Long, or a BigDecimal if it does not fit one. */
+    public static Long clamp(Number total, Long limit) {
+        long value = total instanceof BigDecimal wide ? wide.signum() * Long.MAX_VALUE : total.longValue();
+        return Math.clamp(value, -limit, limit.longValue());
     }
 }

@@ -28,6 +28,15 @@ public final class Facts {
         return Failures.within(expression);
     }
 
+    /** Throws the SqlException that every row would get, if this call has a bad constant pattern or field name. */
+    public static void checkPattern(Expression expression) {
+        if (expression instanceof Call call && call.function() == Function.NOT) {
+            checkPattern(call.argument(0));
+        } else if (expression instanceof Call call) {
+            Failures.tryPattern(call);
+        }
+    }
+
     /** True only if lenient evaluation never gives NULL, so never for a call that can fail. */
     public static boolean neverNull(Expression expression, IntPredicate columnNeverNull) {
         return switch (expression) {
@@ -41,6 +50,12 @@ public final class Facts {
     /** As below, knowing only what the columns' types say. */
     public static OptionalInt scale(Expression expression) {
         return scale(expression, _ -> OptionalInt.empty());
+    }
+
+    /** False where equal values can be told apart: 1.0 and 1.00, 0 and -0, 1 day and 24 hours. */
+    public static boolean equalMeansSame(Expression expression) {
+        Kind kind = expression.type().kind();
+        return kind == Kind.NUMERIC ? scale(expression).isPresent() : kind != Kind.DOUBLE && kind != Kind.INTERVAL;
     }
 
     /**

@@ -1,5 +1,6 @@
 package dev.shunt.expression.logic;
 
+import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Call;
 import dev.shunt.expression.Expression.Constant;
@@ -13,6 +14,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Finds the calls that may fail. A function that is not listed here as safe is taken to be able to. */
@@ -91,6 +93,7 @@ final class Failures {
             case ROUND, TRUNC, CEIL, FLOOR, SIGN, SCALE, TRIM_SCALE, EXACT_NUMERIC, BIT_AND, BIT_OR, AGE -> true;
             case CONCATENATE, CONCAT, CONCAT_WS, UPPER, LOWER, INITCAP, LENGTH, OCTET_LENGTH, STRPOS, ASCII -> true;
             case LEFT, RIGHT, BTRIM, LTRIM, RTRIM, STARTS_WITH, REVERSE, TRANSLATE, MD5, HASH -> true;
+            case CLAMP -> true;
             case CAST -> isSafeCast(call);
             case ASSIGN -> call.type().includes(call.argument(0).type());
             case ADD, SUBTRACT, MULTIPLY, NEGATE, ABS -> cannotOverflow(call);
@@ -220,10 +223,28 @@ final class Failures {
 
     /** For functions that fail for all values of one argument or for none, depending on their other arguments. */
     private static boolean passesTrial(Call call, int varying) {
+        return trial(call, varying)
+                .filter(trial -> Expressions.fold(trial) instanceof Constant)
+                .isPresent();
+    }
+
+    /** Raises the error of a constant pattern or field name for which every row would fail. */
+    static void tryPattern(Call call) {
+        Optional<Call> trial = switch (call.function()) {
+            case DATE_TRUNC, EXTRACT, DATE_PART -> trial(call, 1);
+            case TO_CHAR, MATCHES, MATCHES_IGNORING_CASE -> trial(call, 0);
+            default -> Optional.empty();
+        };
+        trial.ifPresent(constant -> Evaluator.strict(constant).evaluate(new Object[0]));
+    }
+
+    /** The call for some value of one argument, if all the others are constants. */
+    private static Optional<Call> trial(Call call, int varying) {
         var arguments = new ArrayList<>(call.arguments());
         arguments.set(varying, sample(call.argument(varying).type()));
         return arguments.stream().allMatch(Constant.class::isInstance)
-                && Expressions.fold(new Call(call.function(), arguments, call.type())) instanceof Constant;
+                ? Optional.of(new Call(call.function(), arguments, call.type()))
+                : Optional.empty();
     }
 
     /** Some value of the type, and for a number, zero. */

@@ -76,9 +76,11 @@ record Range(BigDecimal low, BigDecimal high) {
                         ? of(first).map(range -> range.round(scale))
                         : Optional.empty();
             case EXTRACT ->
-                // Only the epoch and the fields of an interval can be larger than a minute's microseconds.
+                // Only the epoch, the Julian day and the fields of an interval can be larger than a minute's
+                // microseconds.
                 first instanceof Constant(String field, Type _)
                                 && !field.equalsIgnoreCase("epoch")
+                                && !field.equalsIgnoreCase("julian")
                                 && call.argument(1).type().kind() != Kind.INTERVAL
                         ? Optional.of(between(-Gregorian.MICROS_PER_MINUTE, Gregorian.MICROS_PER_MINUTE))
                         : Optional.empty();

@@ -46,6 +46,7 @@ interface Kernel {
                                 .orElse(null)
                         : null;
             case EXACT_NUMERIC -> unary((value, size) -> NumberKernels.cast(value, Type.NUMERIC, size));
+            case CLAMP -> binary(NumberKernels::clamp);
             default -> null;
         };
     }

@@ -124,4 +124,14 @@ final class NumberKernels {
         }
         return nulls;
     }
+
+    /** Declines if any total is beyond its limit, as the view then fails anyway. */
+    static Vector clamp(Longs totals, Longs limits, int size) {
+        for (int row = 0; row < size; row++) {
+            if (totals.values()[row] > limits.values()[row] || totals.values()[row] < -limits.values()[row]) {
+                return null;
+            }
+        }
+        return totals.form().kind() == LongForm.Kind.INTEGER ? totals : null;
+    }
 }

@@ -4,6 +4,7 @@ import dev.shunt.algebra.Schema;
 import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Parameter;
+import dev.shunt.expression.logic.Facts;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
@@ -84,7 +85,14 @@ public final class Binding {
 
     /** Runs a step of typing, so that its errors have a place and parameters learn from it. */
     public Expression typed(int offset, Supplier<Expression> step) {
-        Expression result = SourceError.at(offset, step);
+        Expression result = SourceError.at(offset, () -> {
+            Expression typed = step.get();
+            if (isDefinition()) {
+                // Otherwise the view would be accepted, and fail from its first row on.
+                Facts.checkPattern(typed);
+            }
+            return typed;
+        });
         parameters.observe(result);
         return result;
     }

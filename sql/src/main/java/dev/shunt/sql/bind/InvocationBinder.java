@@ -6,7 +6,6 @@ import dev.shunt.algebra.SortKey;
 import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Constant;
-import dev.shunt.expression.Expressions;
 import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.sql.syntax.Expr;
 import dev.shunt.sql.syntax.Name;
@@ -103,9 +102,9 @@ final class InvocationBinder {
         if (call.window().isEmpty()) {
             AggregateCall bound = aggregateCall(kind, call, Clause.AGGREGATE);
             List<Expression> operands = Relations.operands(bound).toList();
-            if (operands.stream()
-                            .allMatch(operand -> Expressions.columns(operand).isEmpty())
-                    && operands.stream().flatMap(Relations::leaves).anyMatch(Binding::isOuterReference)) {
+            List<Expression> used = operands.stream().flatMap(block::sourcesOf).toList();
+            if (used.stream().noneMatch(Expression.Column.class::isInstance)
+                    && used.stream().anyMatch(Binding::isOuterReference)) {
                 throw SourceError.unsupported(call.offset(), "an aggregate of only an enclosing query's columns");
             }
             return new Deferred.Aggregate(bound);

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The scope of one SELECT. Its columns are those of its source, then one for each {@link Deferred} value. */
 public final class SelectScope {
@@ -135,6 +136,21 @@ public final class SelectScope {
             }
         });
         return meanings;
+    }
+
+    /** The leaves of an expression, and in place of a subquery, the columns from outside it that it uses. */
+    Stream<Expression> sourcesOf(Expression expression) {
+        return Relations.leaves(expression).flatMap(leaf -> {
+            if (!(deferred(leaf).orElse(null) instanceof Deferred.Nested nested)) {
+                return Stream.of(leaf);
+            }
+            Relation whole =
+                    nested instanceof Deferred.Any any ? new Relation.Filter(any.query(), any.test()) : nested.query();
+            return Relations.parameters(whole).stream()
+                    .flatMap(reference -> nested.meanings().containsKey(reference)
+                            ? sourcesOf(nested.meanings().get(reference))
+                            : Stream.of(reference));
+        });
     }
 
     /** Refuses whatever in the expression may not stand in the clause. */

@@ -149,7 +149,7 @@ final class Lifter {
     /** An aggregate without keys has a row for every outer value, whether or not it has input. */
     private Lifted total(Relation.Aggregate aggregate) {
         Lifted groups = groups(aggregate);
-        int offset = correlation.references().size();
+        int offset = width(correlation.domain());
         Expression condition = correlation.overDomainAt(0, groups.conditionAfter(offset));
         return new Lifted(
                 new Relation.Join(JoinKind.LEFT, correlation.domain(), groups.rows(), condition),

@@ -13,36 +13,38 @@ import java.util.regex.Matcher;
 public final class RenamingComments {
     private RenamingComments() {}
 
-    /** Each takes the place of any that its name has already. */
+    /** They take the place of all such comments that the files have, which speak of an earlier change. */
     public static List<SourceFile> write(List<SourceFile> files, List<Renaming> renamings) {
-        return renamings.isEmpty()
-                ? files
-                : files.stream()
-                        .map(file -> new SourceFile(file.path(), write(file.text(), renamings)))
-                        .toList();
+        return files.stream()
+                .map(file -> new SourceFile(file.path(), write(file.text(), renamings)))
+                .toList();
     }
 
     private static String write(String text, List<Renaming> renamings) {
-        var formerByOffset = new TreeMap<Integer, String>();
+        var commentByOffset = new TreeMap<Integer, String>();
         for (Definition definition : DefinitionParser.parse(text)) {
-            for (Renaming renaming : renamings) {
-                if (definition instanceof Definition.Table table
-                        && table.name().text().equals(renaming.table())) {
-                    formerByOffset.put(subject(table, renaming).offset(), renaming.formerName());
-                }
+            if (definition instanceof Definition.Table table) {
+                commentByOffset.put(table.name().offset(), "");
+                table.columns()
+                        .forEach(column -> commentByOffset.put(column.name().offset(), ""));
+                renamings.stream()
+                        .filter(renaming -> table.name().text().equals(renaming.table()))
+                        .forEach(renaming ->
+                                commentByOffset.put(subject(table, renaming).offset(), comment(renaming)));
             }
         }
         var written = new StringBuilder(text);
-        formerByOffset.reversed().forEach((offset, former) -> {
+        commentByOffset.reversed().forEach((offset, comment) -> {
             var name = new TokenScanner(text, offset, text.length());
             name.advance();
             Matcher older = DefinitionParser.RENAMED.matcher(text).region(name.end(), text.length());
-            written.replace(
-                    name.end(),
-                    older.lookingAt() ? older.end() : name.end(),
-                    " /* renamed from \"%s\" */".formatted(former.replace("\"", "\"\"")));
+            written.replace(name.end(), older.lookingAt() ? older.end() : name.end(), comment);
         });
         return written.toString();
+    }
+
+    private static String comment(Renaming renaming) {
+        return " /* renamed from \"%s\" */".formatted(renaming.formerName().replace("\"", "\"\""));
     }
 
     private static Name subject(Definition.Table table, Renaming renaming) {
