@@ -6,8 +6,9 @@
   <version>${revision}</version>
   <packaging>pom</packaging>
 
-  <!-- Each uses only those before it. ARCHITECTURE.md says what they do. -->
+  <!-- From sql on, each uses only those before it. ARCHITECTURE.md says what they do. -->
   <modules>
+    <module>referee</module>
     <module>sql</module>
     <module>plan</module>
     <module>engine</module>

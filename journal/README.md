@@ -3,7 +3,7 @@
 One file for each key decision: the problem, the options with their numbers, what failed, and why we chose.
 [spikes/](spikes) keeps the source of the experiments that came before the project; it is not part of the build.
 
-"The referee" is an outside program, not in this repository, that plays a workload as a client and compares the answers
+The [referee](../referee/README.md) plays a workload as a client and compares the answers
 with PostgreSQL's. `shunt bench` plays the same kind of workload. Older entries name classes as they were at the time.
 
 ## Where we stand
