@@ -21,7 +21,7 @@
         <include>examples/**</include>
         <include>journal/*.md</include>
       </includes>
-      <excludes><exclude>deploy/release.xml</exclude></excludes>
+      <excludes><exclude>deploy/release.xml</exclude><exclude>deploy/Containerfile</exclude><exclude>deploy/compose.yml</exclude></excludes>
     </fileSet>
     <fileSet>
       <directory>${project.build.directory}/lib</directory>

@@ -1,0 +1,24 @@
+name: check
+on:
+  push:
+    branches: [main]
+  pull_request:
+permissions:
+  contents: read
+jobs:
+  check:
+    runs-on: ubuntu-latest
+    # The scripts install what the tests need from Debian, and the tests compare answers with its PostgreSQL 15.
+    container:
+      image: debian:bookworm
+      options: --init
+    timeout-minutes: 120
+    steps:
+      - run: apt-get update -qq && apt-get install -qq -y git procps
+      - uses: actions/checkout@v4
+      - uses: actions/setup-java@v4
+        with:
+          distribution: temurin
+          java-version: 25
+          cache: maven
+      - run: .ci/run
