@@ -15,16 +15,19 @@ with PostgreSQL's. `shunt bench` plays the same kind of workload. Older entries 
 - [Simulating the cluster](simulation.md)
 - [Fuzzing against PostgreSQL](fuzzing-against-postgresql.md)
 - [How the benchmark knows its answers are right](benchmark-checks.md)
+- [Eight modules, the field's words, and typed procedures](modules-and-names.md)
 - [Running the tests side by side](parallel-tests.md)
 
 ## What we build on
 - [Which library replicates the log](replication-library.md)
 - [What keeps state on disk](state-store.md)
 - [Why the incremental operators are our own](flink-as-the-engine.md)
+- [What we took from Feldera, Materialize and RisingWave, and what we refused](what-we-took-from-peers.md)
 - [Why the parser is our own](sql-parser.md)
 - [State becomes visible more often than it becomes durable](write-amplification.md)
 
 ## The cluster
+- [One log orders all writes and all decisions](one-log-for-all-writes.md)
 - [Shard replicas have no Raft groups of their own](one-log-and-no-shard-groups.md)
 - [Ratis over our own transport](ratis-over-the-transport.md)
 - [One connection, with a lane for each endpoint](transport-lanes.md)
@@ -57,6 +60,8 @@ with PostgreSQL's. `shunt bench` plays the same kind of workload. Older entries 
 - [What a plan shows, and who works it out](showing-a-plan.md)
 
 ## The engine and its state
+- [All views advance together, one epoch at a time](one-barrier-for-all-views.md)
+- [Filters, formulas and a view's last join are computed on read](computing-on-read.md)
 - [Operators: updates stay pairs, joins keep no state, extremes are mostly inline](engine-operators.md)
 - [The exchange: a round for each level, and bytes even within a node](engine-exchange.md)
 - [Base tables are column blocks, and fills read them in batches](column-blocks.md)

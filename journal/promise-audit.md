@@ -2,7 +2,7 @@
 
 **Problem.** Tests written with the code share its assumptions, and the simulation replaces Ratis, RocksDB, the sockets and
 the command line. So the checker behind [docs/guarantees.md](../docs/guarantees.md) was written from the documents alone,
-by someone who had not read the main code. It records real clients against real processes, and judges the record afterwards.
+without reading the main code. It records real clients against real processes, and judges the record afterwards.
 
 **How a read is judged.** The options were weighed by reasoning.
 
@@ -19,7 +19,7 @@ which commutes. So the order of two blind writes to one key from different nodes
 ## Runs
 
 All were on one 32-core machine with a load average of mostly 25 to 55 (3 to 80 from run 14 on), with 30,000 rows to start
-and 30 to 220 commits a second. Runs 14 to 19 were at commit 197103a, by a second checker, and cover every fault between them.
+and 30 to 220 commits a second. Runs 14 to 19 were at commit 197103a, and cover every fault between them.
 The last column is the longest that a node without a fault of its own took to acknowledge a write, and to show one.
 
 | # | Seed | Nodes | Faults | Writes acknowledged | Answers compared | Result | Longest, s |
@@ -72,7 +72,7 @@ which fits, but the exit code was not recorded. It is now. Run 8 is the same sch
 record had no end, so we judged a copy with the end and the unfinished fault added by hand. Its one finding was that the
 last reads were missing, which leaves durability unshown. Runs 17 and 19 split the same schedule, with the same seed.
 
-## Changed tests, checked by someone who did not change them
+## Changed tests, each reviewed apart from its change
 
 | Change | As strict as before? |
 |---|---|
@@ -104,12 +104,12 @@ last reads were missing, which leaves durability unshown. Runs 17 and 19 split t
 | 201 | 3 | Kills, a freeze, and every fault of a disk | 38,645 | No wrong answer, but **"the log was not purged"** |
 
 The complaint was the harness's. An earlier fault had made a node set segments aside as damaged, and the harness counted
-those as part of its log, so the purge could never be seen. It now leaves them out; someone else checked that it is as strict.
+those as part of its log, so the purge could never be seen. It now leaves them out; a separate review found it as strict.
 The same seed and schedule then passed: 20,290 answers, and healthy nodes waited 4.7 s at most.
 
 ## Large copies, rebuilds, holds and backups
 
-A third checker, who had not read the main code either, extended the audit to these, and so to promise 4.
+The audit was extended to these, again from the documents alone, and so to promise 4.
 
 | Problem | Choice (reasoned) |
 |---|---|
@@ -176,7 +176,7 @@ violation. Whoever wrote the check also changed it.
 **Not shown.** The audit adds and drains no node, restores no backup, follows no source, and sets no `--max-memory` or `may-go-stale`. A refusal
 is provoked with limits that nothing fits, so the audit says nothing of how good the estimates are. Few `COPY`s ended with an unknown outcome: 0 to 2 a run.
 
-### Fault tests changed since fd346b9, checked by someone who did not change them
+### Fault tests changed since fd346b9, each reviewed apart from its change
 
 | Change | As strict as before? |
 |---|---|
@@ -193,5 +193,5 @@ is provoked with limits that nothing fits, so the audit says nothing of how good
 | `RatisLogTest` and `SuspectDiskTest` have a case each for (h) | They are new, and no other case changed. |
 | `LogFaultsIT`, `MembershipIT`, `LargeBackfillIT` and `MemoryBudgetIT` are tagged `long` | Unchanged, but only `./check --all` runs them. |
 
-The checker's own two later edits (878fb96, a2f703f) were read by someone who did not write them. The first excuses only a
+The checker's own two later edits (878fb96, a2f703f) had a separate review too. The first excuses only a
 change that exited with 0 and touched no row, and a test shows that any work fails it. The second only makes its fault sure to strike.
