@@ -177,7 +177,11 @@ class LarkspurChangesTest {
                 .noneMatch(table -> table.changeClass() == ChangeClass.GREEN);
         assertThat(inputs(rebuild)).isLessThan(inputs(green));
         Map<StoreId, Store> meanwhile = rebuild.transition().storesById();
-        assertThat(Upkeep.readBy(live.next().catalog().relations().get("tax_ledger_monthly"))
+        assertThat(live.next()
+                        .catalog()
+                        .relations()
+                        .get("tax_ledger_monthly")
+                        .stores()
                         .map(meanwhile::get)
                         .filter(Store.Groups.class::isInstance))
                 .as("the old ledger")

@@ -35,12 +35,25 @@ public interface StatusApi {
             List<NodeStatus> nodes,
             Optional<MigrationReport> migration,
             Optional<CatchingUp> catchingUp,
-            List<SourceStatus> sources) {
+            List<SourceStatus> sources,
+            List<StaleViews> setAside) {
         /** The lag of the views that are catching up, which stopped when their migration began. */
         public double stoppedSeconds() {
             return migration.map(running -> running.elapsedMillis() / 1000.0).orElse(0.0);
         }
+
+        public Optional<StaleViews> setAside(String view) {
+            return setAside.stream().filter(group -> group.views.contains(view)).findFirst();
+        }
     }
+
+    /**
+     * Views that were set aside together, {@code seconds} ago.
+     *
+     * @param failed whether they give an error until they are mended; otherwise they are catching up
+     * @param point where they stand, if they can be read meanwhile
+     */
+    record StaleViews(List<String> views, boolean failed, String reason, Optional<Long> point, double seconds) {}
 
     /** The views that a rebuild has stopped at {@code point}. {@code secondsLeft} is 0 once the estimate has passed. */
     record CatchingUp(List<String> views, long point, double secondsLeft) {}

@@ -2,6 +2,7 @@ package dev.shunt.gateway;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
+import dev.shunt.database.SetAside;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
@@ -83,7 +84,13 @@ final class ClusterSnapshot implements Snapshot {
     @Override
     public Store store(StoreId id) {
         // An image is in no version, but has the shape of its origin.
-        return version.stores().get(freeze().map(frozen -> frozen.originOf(id)).orElse(id));
+        Store listed = version.stores().get(id);
+        return listed != null ? listed : version.stores().get(publication.originOf(id));
+    }
+
+    @Override
+    public List<SetAside> setAside() {
+        return publication.setAside();
     }
 
     @Override

@@ -82,13 +82,22 @@ public record ClusterState(
     /** If the frontier has the new version's stores, reads turn to that at once. Otherwise they do with the next epoch. */
     Optional<ClusterState> swap(Step.Swap step) {
         return journal.swap(step.migration()).map(swapped -> {
-            if (published.epoch().generation() != generation.number() || !journal.nextIsReadableAt(published)) {
+            if (published.epoch().generation() != generation.number()
+                    || !journal.nextIsReadableAt(published)
+                    || published.setAside().stream()
+                            .anyMatch(group -> group.freeze().isPresent())) {
                 return journalled(swapped);
             }
             Publication next = published.readAs(swapped.live().number());
             return new ClusterState(
                     shape, users, placement, generation, checkpoint, next, swapped.published(next, step.atMillis()));
         });
+    }
+
+    /** Voids whatever the running generation has yet to publish or record. */
+    ClusterState withGenerationEnded() {
+        var next = new Generation(generation.number() + 1, generation.leaders());
+        return new ClusterState(shape, users, placement, next, checkpoint, published, journal);
     }
 
     ClusterState journalled(Journal next) {

@@ -10,12 +10,14 @@ import dev.shunt.dataflow.Dataflow;
 import dev.shunt.estimate.Countdown;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
+import dev.shunt.planner.Rebuild;
 import dev.shunt.planner.Reversal;
 import dev.shunt.protocol.Publication;
 import dev.shunt.topology.NodeId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The versions of the graph, and where the one running migration stands.
@@ -227,8 +229,8 @@ public record Journal(
                 .filter(Running::readyToSwap)
                 .map(current -> new Journal(
                         current.plan().next(),
-                        current.isUndoing() ? prior : Optional.of(live),
-                        current.isUndoing() ? reverted : current.migration.revert(),
+                        keepsDefinitions(current) ? prior : Optional.of(live),
+                        keepsDefinitions(current) ? reverted : current.migration.revert(),
                         Optional.of(new Running(
                                 current.migration,
                                 true,
@@ -239,6 +241,11 @@ public record Journal(
                         history,
                         lastMigration,
                         firstFreeNumber));
+    }
+
+    /** Undoing a rebuild, or building views again that were set aside, does not change where a revert leads. */
+    private boolean keepsDefinitions(Running current) {
+        return current.isUndoing() || current.plan().next().sources().equals(live.sources());
     }
 
     Optional<Journal> rollBack(Step.RollBack step) {
@@ -280,6 +287,24 @@ public record Journal(
                 ? Optional.of(new Journal(
                         live.released(), prior, reverted, running, history, lastMigration, firstFreeNumber + 1))
                 : Optional.empty();
+    }
+
+    /** A plan that was made before cannot begin afterwards. */
+    Journal withNumbersTaken(int count) {
+        return new Journal(live, prior, reverted, running, history, lastMigration, firstFreeNumber + count);
+    }
+
+    /** Every dataflow that is in force or may come to be. */
+    List<Dataflow> possibleDataflows() {
+        var plans = running.stream()
+                .flatMap(current -> Stream.concat(
+                        Stream.of(current.migration.plan()),
+                        current.migration.plan().rebuild().map(Rebuild::restoration).stream()));
+        return Stream.concat(
+                        Stream.of(live.dataflow()),
+                        plans.flatMap(
+                                plan -> Stream.of(plan.transition(), plan.next().dataflow())))
+                .toList();
     }
 
     /** A coordinator may wake long after its migration has ended, so refusals count toward the newest one. */

@@ -3,8 +3,10 @@ package dev.shunt.ledger;
 import dev.shunt.codec.Codec;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
+import dev.shunt.database.Snapshot;
 import dev.shunt.database.SourceOffset;
 import dev.shunt.log.LogApplier;
+import dev.shunt.planner.GraphVersion;
 import dev.shunt.protocol.KeptFiles;
 import dev.shunt.protocol.LoadFile;
 import dev.shunt.protocol.WritePart;
@@ -12,6 +14,7 @@ import dev.shunt.security.Users;
 import dev.shunt.topology.ClusterShape;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -26,13 +29,20 @@ public final class Ledger implements LogApplier {
     }
 
     /** The input of an epoch. The two are taken together, or a write to a new table could meet an older dataflow. */
-    public record Work(Stretch writes, Journal journal) {}
+    public record Work(Stretch writes, Journal journal, SetAsides setAside) {}
 
-    record Saved(ClusterState state, Transactions.Saved transactions, Chronicle chronicle) {}
+    record Saved(
+            ClusterState state,
+            Transactions.Saved transactions,
+            Chronicle chronicle,
+            SetAsides setAside,
+            long publishedAtMillis) {}
 
     private final Leadership leadership;
     private volatile ClusterState state = ClusterState.EMPTY;
     private Chronicle chronicle = Chronicle.EMPTY;
+    private SetAsides setAside = SetAsides.NONE;
+    private long publishedAtMillis;
     private Transactions transactions = new Transactions(Transactions.EMPTY);
     private Set<Long> liveTables = Set.of();
 
@@ -49,6 +59,16 @@ public final class Ledger implements LogApplier {
         return chronicle;
     }
 
+    /** Like the chronicle, it is never behind {@link #state}. */
+    public synchronized SetAsides setAside() {
+        return setAside;
+    }
+
+    /** When the frontier last moved, by the clock of the coordinator that moved it. */
+    public synchronized long publishedAtMillis() {
+        return publishedAtMillis;
+    }
+
     /** All that were ever written or deleted. */
     public synchronized long committedRows() {
         return transactions.backlog().totalRows();
@@ -60,14 +80,23 @@ public final class Ledger implements LogApplier {
 
     /** Empty if a checkpoint has passed {@code from}, which only a later generation can have made. */
     public synchronized Optional<Work> workAfter(CommitPoint from, long maxRows, long maxBytes) {
+        return workBetween(from, committed(), maxRows, maxBytes);
+    }
+
+    /** The same, for an epoch that must not go beyond {@code limit}. */
+    public synchronized Optional<Work> workBetween(CommitPoint from, CommitPoint limit, long maxRows, long maxBytes) {
         // Views must stop exactly at their freeze, in a replay too: the writes up to it go through the live dataflow.
         Optional<CommitPoint> freezeAhead =
                 state.journal().freeze().map(Freeze::point).filter(point -> !from.covers(point));
         Journal journal = freezeAhead.isPresent() ? state.journal().beforeRunning() : state.journal();
+        CommitPoint to = Collections.min(List.of(
+                limit,
+                freezeAhead.orElse(committed()),
+                setAside.freezeAfter(from).orElse(limit)));
         return transactions
                 .backlog()
-                .between(from, freezeAhead.orElse(committed()), maxRows, maxBytes)
-                .map(writes -> new Work(writes, journal));
+                .between(from, to, maxRows, maxBytes)
+                .map(writes -> new Work(writes, journal, setAside.inForceAfter(from)));
     }
 
     public synchronized long unpublishedRows() {
@@ -124,6 +153,7 @@ public final class Ledger implements LogApplier {
             Verdict verdict = apply(term, entry);
             if (verdict.applied()) {
                 chronicle = chronicle.after(entry, before, state);
+                publishedAtMillis = entry.step() instanceof Step.Publish step ? step.atMillis() : publishedAtMillis;
             }
             return Codec.encode(verdict);
         }
@@ -161,6 +191,11 @@ public final class Ledger implements LogApplier {
             case Step.Swap step -> moveTo(state.swap(step));
             case Step.RollBack step -> moveTo(journal.rollBack(step).map(state::journalled));
             case Step.Release(long version) -> moveTo(journal.release(version).map(state::journalled));
+            case Step.SetAsideStores step -> {
+                setAside = setAside.with(step, state);
+                yield moveTo(Optional.of(state.withGenerationEnded()
+                        .journalled(journal.withNumbersTaken(1 + setAside.newestImageCount()))));
+            }
             case Step.CountRefusals(int count) -> moveTo(Optional.of(state.journalled(journal.refused(count))));
         };
     }
@@ -177,6 +212,11 @@ public final class Ledger implements LogApplier {
         if (next.get().journal().live().number() != state.journal().live().number()) {
             liveTables = fingerprints(next.get());
         }
+        GraphVersion before = state.journal().live();
+        GraphVersion live = next.get().journal().live();
+        if (live.number() != before.number() || live.retainsPrior() != before.retainsPrior()) {
+            setAside = setAside.after(before, next.get().journal());
+        }
         state = next.get();
         transactions.trimTo(state.checkpoint().point());
         return Verdict.APPLIED;
@@ -190,7 +230,7 @@ public final class Ledger implements LogApplier {
 
     @Override
     public synchronized Snapshot snapshot() {
-        var saved = new Saved(state, transactions.save(), chronicle);
+        var saved = new Saved(state, transactions.save(), chronicle, setAside, publishedAtMillis);
         return output -> Codec.write(saved, output);
     }
 
@@ -199,6 +239,8 @@ public final class Ledger implements LogApplier {
         Saved saved = Codec.read(snapshot, Saved.class);
         state = saved.state;
         chronicle = saved.chronicle;
+        setAside = saved.setAside;
+        publishedAtMillis = saved.publishedAtMillis;
         transactions = new Transactions(saved.transactions);
         liveTables = fingerprints(state);
     }

@@ -1,5 +1,7 @@
 package dev.shunt.ledger;
 
+import dev.shunt.database.SetAside;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.security.Users;
@@ -45,6 +47,9 @@ public sealed interface Step {
 
     /** Frees the state that this version, if it is still live, retains of the one before. */
     record Release(long version) implements Step {}
+
+    /** Stops keeping these stores and all below them fresh, from the published point on, and ends the generation. */
+    record SetAsideStores(List<StoreId> stores, SetAside.Cause cause, String reason, long atMillis) implements Step {}
 
     /** Notes orders of a deposed coordinator that workers refused. */
     record CountRefusals(int count) implements Step {}

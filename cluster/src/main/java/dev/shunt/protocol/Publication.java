@@ -2,9 +2,12 @@ package dev.shunt.protocol;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
+import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.RowFailure;
+import dev.shunt.dataflow.StoreId;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * An epoch that all shards have finished, and that reads may use: the frontier.
@@ -19,13 +22,42 @@ public record Publication(
         List<RowFailure> failures,
         Optional<Freeze> freeze,
         Optional<Long> held,
-        Optional<Long> filled) {
+        Optional<Long> filled,
+        List<SetAside> setAside) {
+    /** One in which nothing is set aside. */
+    public Publication(
+            EpochId epoch,
+            CommitPoint point,
+            long version,
+            List<RowFailure> failures,
+            Optional<Freeze> freeze,
+            Optional<Long> held,
+            Optional<Long> filled) {
+        this(epoch, point, version, failures, freeze, held, filled, List.of());
+    }
+
     public static final Publication NONE = new Publication(
-            EpochId.NONE, CommitPoint.START, 0, List.of(), Optional.empty(), Optional.empty(), Optional.empty());
+            EpochId.NONE,
+            CommitPoint.START,
+            0,
+            List.of(),
+            Optional.empty(),
+            Optional.empty(),
+            Optional.empty(),
+            List.of());
 
     /** The same state, read as a later version whose stores it has too. */
     public Publication readAs(long laterVersion) {
         return new Publication(
-                epoch, point, laterVersion, failures, Optional.empty(), Optional.empty(), Optional.empty());
+                epoch, point, laterVersion, failures, Optional.empty(), Optional.empty(), Optional.empty(), setAside);
+    }
+
+    /** The store that this one is an image of, for any view that stands at an earlier point, or else itself. */
+    public StoreId originOf(StoreId store) {
+        return Stream.concat(freeze.stream(), setAside.stream().flatMap(group -> group.freeze().stream()))
+                .map(frozen -> frozen.originOf(store))
+                .filter(origin -> !origin.equals(store))
+                .findFirst()
+                .orElse(store);
     }
 }

@@ -5,6 +5,7 @@ import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
+import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.estimate.sample.Depth;
 import dev.shunt.estimate.sample.EntryRun;
 import dev.shunt.replica.ShardReplicas;
@@ -90,10 +91,21 @@ public interface ToWorker {
             Optional<byte[]> dataflow,
             List<Portion> writes,
             boolean endsTransaction,
-            FillBudget fills) {}
+            FillBudget fills,
+            WorkLimit limit) {}
 
     /** {@code rowsWritten} has the entries that the epoch wrote to each store, where it wrote any. */
-    record EpochReport(EpochOutcome outcome, double unsavedPressure, Map<StoreId, Long> rowsWritten) {
+    record EpochReport(
+            EpochOutcome outcome,
+            double unsavedPressure,
+            Map<StoreId, Long> rowsWritten,
+            Optional<EpochFailure> failure) {
+        /** Nothing else in it means anything. */
+        public static EpochReport of(EpochFailure failure) {
+            return new EpochReport(
+                    new EpochOutcome(false, List.of(), Map.of(), Map.of(), 0), 0, Map.of(), Optional.of(failure));
+        }
+
         /**
          * The entries written for a migration that builds these stores, by their numbers. The engine knows only forks and
          * stores with a fill to be a migration's, and not those further down, which are filled by what their inputs pass on.

@@ -134,7 +134,7 @@ final class GenerationRun {
                         .thenComposeAsync(input -> compute(order, input), threads.loop())
                         .thenComposeAsync(outcome -> seal(order, outcome), threads.loop()),
                 result);
-        return result;
+        return result.exceptionallyCompose(failure -> EpochFailures.report(order.epoch(), failure));
     }
 
     CompletableFuture<Void> cut(ToWorker.CutCheckpoint order) {
@@ -209,7 +209,7 @@ final class GenerationRun {
             dataflow = next;
             stores = next.storesById();
         });
-        return engine.run(order.epoch().number(), dataflow, input.changes, order.fills());
+        return engine.run(order.epoch().number(), dataflow, input.changes, order.fills(), order.limit());
     }
 
     private CompletableFuture<EpochReport> seal(ToWorker.RunEpoch order, EpochOutcome outcome) {
@@ -228,7 +228,7 @@ final class GenerationRun {
                 .thenApplyAsync(
                         _ -> {
                             sealed = epoch;
-                            return new EpochReport(outcome, replicas.pressure().unsaved(), written);
+                            return new EpochReport(outcome, replicas.pressure().unsaved(), written, Optional.empty());
                         },
                         threads.loop());
     }

@@ -24,6 +24,25 @@ public interface Snapshot extends AutoCloseable {
     /** The views that stand at an earlier point, because they are being rebuilt. */
     Optional<Freeze> freeze();
 
+    /** The stores that are not kept fresh at this point, oldest first. */
+    List<SetAside> setAside();
+
+    /** The first group of those that the table or view reads from. It decides how a read is answered. */
+    default Optional<SetAside> setAside(String name) {
+        Catalog.Readable view = catalog().relations().get(name);
+        return setAside().stream()
+                .filter(group -> view != null && group.affects(view))
+                .findFirst();
+    }
+
+    /** Present if the view answers at an earlier point, for a rebuild or because it was set aside. */
+    default Optional<Freeze> freezeOf(String name) {
+        return setAside(name)
+                .map(SetAside::freeze)
+                .orElseGet(this::freeze)
+                .filter(freeze -> freeze.views().contains(name));
+    }
+
     /**
      * Streams a flow's rows, in no particular order.
      *

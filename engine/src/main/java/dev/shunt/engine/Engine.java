@@ -4,6 +4,8 @@ import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
+import dev.shunt.engine.guard.EpochGuard;
+import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.engine.program.Program;
 import dev.shunt.engine.shard.Shard;
 import dev.shunt.storage.ShardState;
@@ -32,6 +34,7 @@ public final class Engine {
 
     private Dataflow compiled;
     private Program program;
+    private EpochGuard latestGuard = new EpochGuard(WorkLimit.NONE);
     private CompletableFuture<EpochOutcome> latest = CompletableFuture.completedFuture(null);
 
     /**
@@ -58,7 +61,8 @@ public final class Engine {
      * @param changes the last change of a key wins, and those of unknown tables are ignored
      */
     public CompletableFuture<EpochOutcome> run(
-            long epoch, Dataflow dataflow, Map<ShardId, List<RowChange>> changes, FillBudget fills) {
+            long epoch, Dataflow dataflow, Map<ShardId, List<RowChange>> changes, FillBudget fills, WorkLimit limit) {
+        var guard = new EpochGuard(limit);
         CompletableFuture<EpochOutcome> outcome = new CompletableFuture<>();
         synchronized (this) {
             if (!latest.isDone()) {
@@ -68,10 +72,11 @@ public final class Engine {
                 return latest.copy();
             }
             latest = outcome;
+            latestGuard = guard;
         }
         var _ = tasks.submit(() -> compile(dataflow))
                 .thenCompose(current -> new EpochRun(epoch, current, states.navigableKeySet(), tasks, exchange)
-                        .start(id -> shard(id).begin(current, fills), changes))
+                        .start(id -> shard(id).begin(current, fills, guard), changes))
                 .whenComplete((result, failure) -> {
                     exchange.endEpoch(epoch);
                     if (failure == null) {
@@ -125,6 +130,7 @@ public final class Engine {
         CompletableFuture<EpochOutcome> abandoned;
         synchronized (this) {
             abandoned = latest;
+            latestGuard.abandon();
         }
         abandoned.completeExceptionally(new CancellationException("The engine is closed"));
         return drained;

@@ -11,7 +11,6 @@ import dev.shunt.inspect.Inspection.Verdict;
 import dev.shunt.query.QueryRunner;
 import dev.shunt.value.Lists;
 import dev.shunt.value.RowCursor;
-import java.util.Collections;
 import java.util.List;
 
 /**
@@ -21,9 +20,7 @@ import java.util.List;
 public record Verifier(QueryRunner runner, Snapshot snapshot) {
     public Finding verify(ViewDefinition view, Request request) {
         List<String> read = Lists.concatenate(List.of(view.name()), Definitions.inputs(view.query()));
-        if (snapshot.freeze()
-                .filter(freeze -> !Collections.disjoint(freeze.views(), read))
-                .isPresent()) {
+        if (read.stream().anyMatch(name -> snapshot.freezeOf(name).isPresent())) {
             return finding(view, Verdict.UNDECIDED, RowCounts.NONE, "it is being rebuilt");
         }
         var stored = new Relation.Scan(view.name(), view.query().types());

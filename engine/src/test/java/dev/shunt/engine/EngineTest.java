@@ -23,6 +23,7 @@ import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
+import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
@@ -76,11 +77,11 @@ class EngineTest {
     void anIdleEpochTakesOneRoundWhichMayArriveBeforeItStarts() {
         Engine early = node(0, new MemoryState());
         Engine late = node(1, new MemoryState());
-        CompletableFuture<EpochOutcome> earlyOutcome = early.run(1, CHAIN, Map.of(), FillBudget.of(0));
+        CompletableFuture<EpochOutcome> earlyOutcome = early.run(1, CHAIN, Map.of(), FillBudget.of(0), WorkLimit.NONE);
         runTasks();
         late.receive(new NodeId(0), sent.getFirst());
 
-        CompletableFuture<EpochOutcome> lateOutcome = late.run(1, CHAIN, Map.of(), FillBudget.of(0));
+        CompletableFuture<EpochOutcome> lateOutcome = late.run(1, CHAIN, Map.of(), FillBudget.of(0), WorkLimit.NONE);
         runTasks();
         assertThat(lateOutcome).isCompleted();
         assertThat(earlyOutcome).isNotDone();
@@ -95,7 +96,7 @@ class EngineTest {
     void onceClosedItLeavesTheStateAlone() {
         MemoryState state = new MemoryState();
         Engine engine = node(0, state);
-        CompletableFuture<EpochOutcome> outcome = engine.run(1, CHAIN, Map.of(), FillBudget.of(0));
+        CompletableFuture<EpochOutcome> outcome = engine.run(1, CHAIN, Map.of(), FillBudget.of(0), WorkLimit.NONE);
         tasks.remove().run();
 
         assertThat(engine.close()).isCompleted();

@@ -14,6 +14,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.Engine;
 import dev.shunt.engine.EpochOutcome;
+import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.storage.ShardState;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
@@ -165,7 +166,7 @@ public final class EngineRig implements AutoCloseable {
                         change -> new ShardId(Partitioner.shardOf(change.key(), change.key().length, states.size()))));
         epoch++;
         return engines.stream()
-                .map(engine -> engine.run(epoch, next, byShard, fills))
+                .map(engine -> engine.run(epoch, next, byShard, fills, WorkLimit.NONE))
                 .toList();
     }
 

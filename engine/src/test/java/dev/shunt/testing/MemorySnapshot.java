@@ -5,6 +5,7 @@ import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
+import dev.shunt.database.SetAside;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Flow;
@@ -116,6 +117,11 @@ public final class MemorySnapshot implements Snapshot {
     @Override
     public Store store(StoreId id) {
         return stores.get(id.number());
+    }
+
+    @Override
+    public List<SetAside> setAside() {
+        return List.of();
     }
 
     @Override

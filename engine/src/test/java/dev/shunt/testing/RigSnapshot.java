@@ -2,6 +2,7 @@ package dev.shunt.testing;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
+import dev.shunt.database.SetAside;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Flow;
@@ -62,5 +63,10 @@ record RigSnapshot(
     @Override
     public void close() {
         shards.forEach(StateSnapshot::close);
+    }
+
+    @Override
+    public List<SetAside> setAside() {
+        return List.of();
     }
 }

@@ -39,6 +39,11 @@ public record PlanOptions(
         return new PlanOptions(fullRefresh, true, allowDataLoss, budget, retainMillis, hold);
     }
 
+    /** The same, but that no view may stop for the change. */
+    public PlanOptions keepingViewsFresh() {
+        return new PlanOptions(fullRefresh, false, allowDataLoss, Optional.empty(), retainMillis, hold);
+    }
+
     public boolean letsGoStale(String view) {
         return !hold
                 && (allowRebuild

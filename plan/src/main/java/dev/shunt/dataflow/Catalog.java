@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** The names of one version of the graph, and how to read and write each over that version's dataflow. */
 public record Catalog(Map<String, Writable> tables, Map<String, Readable> relations) implements Schema {
@@ -47,6 +48,11 @@ public record Catalog(Map<String, Writable> tables, Map<String, Readable> relati
      */
     @SuppressWarnings("JavaLangClash") // Outside this file it is always Catalog.Readable.
     public record Readable(List<Field> fields, List<Flow> flows, List<StoreId> checks) {
+        /** The stores that a read of it looks at. */
+        public Stream<StoreId> stores() {
+            return Stream.concat(flows.stream().flatMap(flow -> flow.source().stores()), checks.stream());
+        }
+
         /** The same, from other stores of the same shapes. */
         public Readable over(UnaryOperator<StoreId> stores) {
             return new Readable(

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Every store that the shards must keep, each after those that feed it. It is declarative: a shard that is handed a
@@ -16,14 +15,8 @@ public record Dataflow(List<Store> stores) {
 
     /** The shapes of the stores that a source reads. */
     public static Dataflow readBy(Source source, Function<StoreId, Store> stores) {
-        Stream<StoreId> ids = switch (source) {
-            case Source.Unit _ -> Stream.empty();
-            case Source.Stored stored -> Stream.of(stored.store());
-            case Source.FedValues values -> Stream.of(values.store());
-            case Source.Joined joined ->
-                Stream.of(joined.left().store(), joined.right().store()).distinct();
-        };
-        return new Dataflow(ids.map(id -> stores.apply(id).shapeFor(id)).toList());
+        return new Dataflow(
+                source.stores().map(id -> stores.apply(id).shapeFor(id)).toList());
     }
 
     public Map<StoreId, Store> storesById() {

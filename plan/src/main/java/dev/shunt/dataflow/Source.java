@@ -3,9 +3,21 @@ package dev.shunt.dataflow;
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.expression.Expression;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Rows that each shard can list, and find the changes of, from its own state alone. */
 public sealed interface Source {
+    /** The stores that it reads. */
+    default Stream<StoreId> stores() {
+        return switch (this) {
+            case Unit _ -> Stream.empty();
+            case Stored stored -> Stream.of(stored.store);
+            case FedValues values -> Stream.of(values.store);
+            case Joined joined ->
+                Stream.of(joined.left.store, joined.right.store).distinct();
+        };
+    }
+
     /** One row of no columns, which lives on shard 0 and never changes. */
     record Unit() implements Source {}
 

@@ -2,6 +2,7 @@ package dev.shunt.planner;
 
 import dev.shunt.change.ChangeClass;
 import dev.shunt.change.TableChange;
+import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -121,7 +122,7 @@ final class RebuildPlanning {
     private Set<StoreId> readBy(Collection<String> relations) {
         return relations.stream()
                 .map(live.catalog().relations()::get)
-                .flatMap(Upkeep::readBy)
+                .flatMap(Catalog.Readable::stores)
                 .collect(Collectors.toSet());
     }
 

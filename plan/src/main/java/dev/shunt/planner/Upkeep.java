@@ -1,6 +1,5 @@
 package dev.shunt.planner;
 
-import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -12,7 +11,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** Which stores of a dataflow have to be kept fresh for which. */
 final class Upkeep {
@@ -20,12 +18,6 @@ final class Upkeep {
 
     Upkeep(Dataflow dataflow) {
         stores = dataflow.storesById();
-    }
-
-    /** The stores that a read of the table or view looks at. */
-    static Stream<StoreId> readBy(Catalog.Readable readable) {
-        return Stream.concat(
-                readable.flows().stream().flatMap(flow -> Lifting.storesOf(flow).stream()), readable.checks().stream());
     }
 
     static List<StoreInput> inputsOf(Store store) {

@@ -17,6 +17,11 @@ record MemoryBudget(long heapBytes) {
     /** Only loads come near this. Writes that pass through the coordinator are held to a number of bytes first. */
     private static final long EPOCH_ROWS_PER_NODE = 150_000;
 
+    private static final long HEAP_PER_CHANGED_ENTRY = 1 << 10;
+
+    /** About two seconds' work. */
+    private static final long FAN_OUT_ENTRIES_PER_CORE = 500_000;
+
     static MemoryBudget ofThisProcess() {
         return new MemoryBudget(Runtime.getRuntime().maxMemory());
     }
@@ -45,7 +50,10 @@ record MemoryBudget(long heapBytes) {
                 Math.min(
                         Math.max(500_000, EPOCH_ROWS_PER_NODE * shape.staying().size()),
                         clusterHeapBytes / HEAP_PER_WRITTEN_ROW / 2),
-                Math.min(1_000_000, clusterHeapBytes / shape.shardCount() / HEAP_PER_SCANNED_ROW));
+                Math.min(1_000_000, clusterHeapBytes / shape.shardCount() / HEAP_PER_SCANNED_ROW),
+                Math.min(
+                        heapBytes / HEAP_PER_CHANGED_ENTRY,
+                        FAN_OUT_ENTRIES_PER_CORE * Runtime.getRuntime().availableProcessors()));
     }
 
     private long backlogBytes() {

@@ -35,6 +35,8 @@ import java.util.stream.Stream;
 /** Runs the statements that read or write rows, each bound against the catalog that its rows belong to. */
 final class DataStatements {
     private static final int MAX_ATTEMPTS = 8;
+    private static final Duration FLUSH_PATIENCE = Duration.ofSeconds(30);
+    private static final Duration FLUSH_POLL = Duration.ofMillis(100);
     private static final Duration FIRST_BACKOFF = Duration.ofMillis(5);
 
     private static final int LARGE_STATEMENT_CHARACTERS = 256 << 10;
@@ -118,8 +120,17 @@ final class DataStatements {
         return new Result.CopyOut(new CopyFormatter(format, result.fields()), result.rows());
     }
 
+    /** Waits for a while for views that a heavy write has set aside, and warns of those that are still behind. */
     void flush() {
-        transaction.flush();
+        long deadline = System.nanoTime() + FLUSH_PATIENCE.toNanos();
+        List<String> behind = transaction.flush(FrozenViews::catchingUp);
+        while (!behind.isEmpty() && System.nanoTime() - deadline < 0) {
+            LockSupport.parkNanos(FLUSH_POLL.toNanos());
+            behind = transaction.flush(FrozenViews::catchingUp);
+        }
+        if (!behind.isEmpty()) {
+            client.warn(SqlState.CATCHING_UP, "these views are still catching up: " + String.join(", ", behind));
+        }
     }
 
     /** Each table and view, as its name, its kind and its columns. */
@@ -167,7 +178,9 @@ final class DataStatements {
     private void admitViews(Relation rows, Snapshot snapshot) {
         Supplier<Stream<String>> ofTheGraph =
                 () -> namesIn(rows).distinct().filter(snapshot.catalog().relations()::containsKey);
-        snapshot.freeze().ifPresent(freeze -> FrozenViews.admit(ofTheGraph.get().toList(), freeze, client));
+        if (snapshot.freeze().isPresent() || !snapshot.setAside().isEmpty()) {
+            FrozenViews.admit(ofTheGraph.get().toList(), snapshot, client);
+        }
         if (transaction.hasWrites()) {
             ofTheGraph
                     .get()

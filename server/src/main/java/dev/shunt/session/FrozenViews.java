@@ -1,26 +1,50 @@
 package dev.shunt.session;
 
 import dev.shunt.database.Freeze;
+import dev.shunt.database.SetAside;
+import dev.shunt.database.Snapshot;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 
 /** What a statement is told when it reads a view that is being rebuilt. */
 final class FrozenViews {
     private FrozenViews() {}
 
     /** Warns of each frozen view among the names that a statement reads. Throws if others are fresh. */
-    static void admit(List<String> names, Freeze freeze, Client client) {
-        List<String> frozen = names.stream().filter(freeze.views()::contains).toList();
-        if (frozen.isEmpty()) {
-            return;
-        }
+    static void admit(List<String> names, Snapshot snapshot, Client client) {
+        names.stream()
+                .flatMap(name -> snapshot.freezeOf(name).stream())
+                .findFirst()
+                .ifPresent(freeze -> admit(names, freeze, snapshot, client));
+    }
+
+    /** The views that are set aside and have yet to catch up. */
+    static List<String> catchingUp(Snapshot snapshot) {
+        return snapshot.setAside().isEmpty()
+                ? List.of()
+                : snapshot.catalog().relations().keySet().stream()
+                        .filter(name -> snapshot.setAside(name)
+                                .filter(SetAside::isCatchingUp)
+                                .isPresent())
+                        .sorted()
+                        .toList();
+    }
+
+    private static void admit(List<String> names, Freeze freeze, Snapshot snapshot, Client client) {
+        List<String> frozen = names.stream()
+                .filter(name -> snapshot.freezeOf(name).map(Freeze::point).equals(Optional.of(freeze.point())))
+                .toList();
         names.stream().filter(name -> !frozen.contains(name)).findFirst().ifPresent(fresh -> {
             throw new SqlException(
                     SqlState.NOT_IN_PREREQUISITE_STATE,
-                    "%s, so one statement cannot combine it with \"%s\", which is fresh; read them apart, or wait"
-                            .formatted(describe(frozen.getFirst(), freeze), fresh));
+                    "%s, so one statement cannot combine it with \"%s\", which is %s; read them apart, or wait"
+                            .formatted(
+                                    describe(frozen.getFirst(), freeze),
+                                    fresh,
+                                    snapshot.setAside(fresh).isEmpty() ? "fresh" : "at another point"));
         });
         double seconds = freeze.secondsLeft(System.currentTimeMillis());
         String outlook =

@@ -60,9 +60,17 @@ record ClusterTables(CatalogTables listing, Database database) {
     private Stream<Object[]> freshness(Status status) {
         double stoppedSeconds = status.stoppedSeconds();
         return listing.names()
-                .map(name -> status.catchingUp()
-                        .filter(frozen -> frozen.views().contains(name))
-                        .map(frozen -> row(name, "catching up", frozen.point(), stoppedSeconds, frozen.secondsLeft()))
+                .map(name -> status.setAside(name)
+                        .map(group -> row(
+                                name,
+                                group.failed() ? "failed" : "catching up",
+                                group.point(),
+                                group.seconds(),
+                                Optional.empty()))
+                        .or(() -> status.catchingUp()
+                                .filter(frozen -> frozen.views().contains(name))
+                                .map(frozen ->
+                                        row(name, "catching up", frozen.point(), stoppedSeconds, frozen.secondsLeft())))
                         .orElseGet(() ->
                                 row(name, "fresh", status.publishedPoint(), status.lagSeconds(), Optional.empty())));
     }

@@ -4,6 +4,7 @@ import dev.shunt.algebra.Relation;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
 import dev.shunt.database.Freeze;
+import dev.shunt.database.SetAside;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Flow;
@@ -55,6 +56,11 @@ public final class SystemSnapshot implements Snapshot {
     @Override
     public List<RowFailure> failures() {
         return data.failures();
+    }
+
+    @Override
+    public List<SetAside> setAside() {
+        return data.setAside();
     }
 
     @Override

@@ -5,8 +5,10 @@ import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
+import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.Freeze;
 import dev.shunt.database.Load;
+import dev.shunt.database.SetAside;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.SourceOffset;
 import dev.shunt.database.Write;
@@ -262,6 +264,11 @@ public final class FakeDatabase implements Database {
                     .filter(store -> store.id().equals(id))
                     .findAny()
                     .orElseThrow();
+        }
+
+        @Override
+        public List<SetAside> setAside() {
+            return List.of();
         }
 
         @Override

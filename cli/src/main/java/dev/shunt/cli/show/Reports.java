@@ -73,6 +73,13 @@ public final class Reports {
                         status.publishedPoint()));
         status.migration().map(Reports::migration).ifPresent(text::add);
         status.catchingUp().map(Reports::catchingUp).ifPresent(text::add);
+        status.setAside()
+                .forEach(group -> text.add(Words.format(
+                        "%s, set aside %.0f s ago because %s: %s.",
+                        group.failed() ? "Failed" : "Catching up",
+                        group.seconds(),
+                        group.reason(),
+                        String.join(", ", group.views()))));
         text.add("").add("node  state  membership  voter  leads  replicas  behind  address                host");
         status.nodes()
                 .forEach(node -> text.add("%4d  %-5s  %-10s  %-5s  %5d  %8d  %6d  %-21s  %s"

@@ -1,13 +1,16 @@
 package dev.shunt.coordinator.command;
 
+import dev.shunt.admin.StatusApi;
 import dev.shunt.admin.StatusApi.CatchingUp;
 import dev.shunt.admin.StatusApi.NodeStatus;
 import dev.shunt.admin.StatusApi.Status;
 import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
+import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.ledger.ClusterState;
+import dev.shunt.planner.Downstream;
 import dev.shunt.topology.MembershipState;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
@@ -58,11 +61,26 @@ final class StatusReporter {
                 generations.migration(state),
                 state.published()
                         .freeze()
+                        .or(() -> state.published().setAside().stream()
+                                .flatMap(group -> group.freeze().stream())
+                                .findFirst())
                         .map(freeze -> new CatchingUp(
                                 freeze.views(),
                                 freeze.point().position(),
                                 freeze.secondsLeft(term.loop().wallMillis()))),
-                term.sources().status());
+                term.sources().status(),
+                term.ledger().setAside().withViewsIn(state.journal().live()).stream()
+                        .map(group -> describe(group, catalog))
+                        .toList());
+    }
+
+    private StatusApi.StaleViews describe(SetAside group, Catalog catalog) {
+        return new StatusApi.StaleViews(
+                Downstream.views(group.stores(), catalog),
+                !group.isCatchingUp(),
+                group.reason(),
+                group.freeze().map(freeze -> freeze.point().position()),
+                Math.max(0, term.loop().wallMillis() - group.sinceMillis()) / 1000.0);
     }
 
     private NodeStatus describe(Peer peer, ClusterState state) {

@@ -9,12 +9,14 @@ import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
+import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.estimate.Countdown;
 import dev.shunt.ledger.Checkpoint;
 import dev.shunt.ledger.FillProgress;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Ledger;
 import dev.shunt.ledger.Migration;
+import dev.shunt.ledger.SetAsides;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Stretch;
 import dev.shunt.protocol.EpochId;
@@ -45,6 +47,7 @@ final class EpochDriver {
     private final LeaderTerm term;
     private final GenerationWorkers workers;
     private final Pace pace;
+    private final EpochFailureHandler failures;
     private final Checkpointer checkpoints;
     private EpochId epoch;
     private CommitPoint point;
@@ -67,17 +70,25 @@ final class EpochDriver {
     private Optional<Long> served = Optional.empty();
 
     /** Which dataflow is in force: that of a version, or the transition of a migration from it or back to it. */
-    private record Stage(long version, boolean retainsPrior, Optional<Long> migration, boolean undoing) {
-        static Stage of(Journal journal) {
+    private record Stage(long version, boolean retainsPrior, Optional<Long> migration, boolean undoing, int setAside) {
+        static Stage of(Journal journal, SetAsides setAside) {
             return new Stage(
                     journal.live().number(),
                     journal.live().retainsPrior(),
                     journal.filling().map(running -> running.migration().id()),
-                    journal.filling().filter(Journal.Running::isUndoing).isPresent());
+                    journal.filling().filter(Journal.Running::isUndoing).isPresent(),
+                    setAside.all().size());
         }
     }
 
-    EpochDriver(LeaderTerm term, Roster roster, GenerationWorkers workers, Pace pace, Checkpoint from) {
+    EpochDriver(
+            LeaderTerm term,
+            Roster roster,
+            GenerationWorkers workers,
+            Pace pace,
+            EpochFailureHandler failures,
+            Checkpoint from) {
+        this.failures = failures;
         this.term = term;
         this.workers = workers;
         this.pace = pace;
@@ -117,7 +128,7 @@ final class EpochDriver {
             return;
         }
         workOfUpTo(0).ifPresent(idle -> {
-            enter(idle.journal());
+            enter(idle);
             nextPiece().ifPresentOrElse(piece -> run(idle, piece, true), () -> reviewWrites(urgent));
         });
     }
@@ -136,8 +147,9 @@ final class EpochDriver {
 
     private void reviewWrites(boolean urgent) {
         Journal journal = term.state().journal();
-        boolean redefined =
-                unsent.isPresent() || !stage.equals(Optional.of(Stage.of(journal))) || !served.equals(heldBy(journal));
+        boolean redefined = unsent.isPresent()
+                || !stage.equals(Optional.of(Stage.of(journal, term.ledger().setAside())))
+                || !served.equals(heldBy(journal));
         boolean due = urgent
                 || !caughtUp
                 || (wantsToFill() && fills.orElseThrow().isReady(term.loop().now()))
@@ -146,7 +158,7 @@ final class EpochDriver {
         if (redefined || (hasWrites() && due)) {
             writesTakenAt = term.loop().now();
             workOfUpTo(caughtUp ? pace.epochRows() : term.limits().epochRows()).ifPresent(work -> {
-                enter(work.journal());
+                enter(work);
                 run(work, wantsToFill() ? fills.orElseThrow().besideWrites() : FillBudget.of(0), false);
             });
         }
@@ -157,7 +169,8 @@ final class EpochDriver {
     }
 
     private Optional<Ledger.Work> workOfUpTo(long rows) {
-        Optional<Ledger.Work> work = term.ledger().workAfter(point, rows, MAX_EPOCH_BYTES);
+        Optional<Ledger.Work> work =
+                term.ledger().workBetween(point, failures.latestEndAfter(point), rows, MAX_EPOCH_BYTES);
         if (work.isEmpty()) {
             workers.fail("the log has been trimmed past it");
         }
@@ -173,6 +186,7 @@ final class EpochDriver {
         busy = true;
         Duration startedAt = term.loop().now();
         epoch = epoch.next();
+        failures.epochStarted(point, work.writes().end());
         Optional<Dataflow> dataflow = unsent;
         unsent = Optional.empty();
         served = heldBy(work.journal());
@@ -193,26 +207,27 @@ final class EpochDriver {
         workers.prepare(
                 () -> EpochInput.of(
                         dataflow, work.writes(), workers.generation().leaders()),
-                input -> workers.order(
-                        ToWorker.RUN,
+                input -> workers.run(
                         (node, fence) -> new ToWorker.RunEpoch(
                                 fence,
                                 epoch,
                                 input.dataflow(),
                                 input.writes().get(node),
                                 work.writes().endsTransaction(),
-                                piece),
+                                piece,
+                                WorkLimit.of(work.writes().rows(), term.limits().fanOutEntries())),
                         done));
     }
 
     /** Turns to the journal's dataflow, which the next epoch brings to the workers. */
-    private void enter(Journal journal) {
-        Optional<Stage> next = Optional.of(Stage.of(journal));
+    private void enter(Ledger.Work work) {
+        Journal journal = work.journal();
+        Optional<Stage> next = Optional.of(Stage.of(journal, work.setAside()));
         if (next.equals(stage)) {
             return;
         }
         stage = next;
-        unsent = Optional.of(journal.dataflow());
+        unsent = Optional.of(work.setAside().over(journal));
         filled = false;
         scansEnded = false;
         boolean judged = journal.filling()
@@ -227,6 +242,7 @@ final class EpochDriver {
     private void finish(Ledger.Work work, List<EpochReport> reports) {
         Stretch writes = work.writes();
         point = writes.end();
+        this.failures.epochEnded();
         busy = false;
         List<EpochOutcome> outcomes = reports.stream().map(EpochReport::outcome).toList();
         List<RowFailure> failures = oneForEachCheck(outcomes);
@@ -244,7 +260,8 @@ final class EpochDriver {
                     work.journal()
                             .filling()
                             .filter(running -> filled && !running.isUndoing())
-                            .map(running -> running.migration().id()));
+                            .map(running -> running.migration().id()),
+                    work.setAside().published(work.journal()));
             workers.record(new Step.Publish(publication, term.loop().wallMillis()), () -> {});
         }
     }

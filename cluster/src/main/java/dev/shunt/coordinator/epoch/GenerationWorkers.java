@@ -5,6 +5,7 @@ import dev.shunt.coordinator.term.Roster;
 import dev.shunt.ledger.Generation;
 import dev.shunt.ledger.Step;
 import dev.shunt.loop.Futures;
+import dev.shunt.protocol.EpochFailure;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Endpoint;
@@ -26,6 +27,7 @@ final class GenerationWorkers {
     private final Generation generation;
     private final SortedMap<NodeId, ToWorker.Fence> fences = new TreeMap<>();
     private Optional<String> failure = Optional.empty();
+    private Optional<EpochFailure> epochFailure = Optional.empty();
 
     GenerationWorkers(LeaderTerm term, Roster roster, Generation generation) {
         this.term = term;
@@ -40,6 +42,9 @@ final class GenerationWorkers {
 
     /** Why the generation cannot go on, if it cannot. */
     Optional<String> trouble() {
+        if (term.state().generation().number() > generation.number()) {
+            fail("stores were set aside");
+        }
         SortedSet<NodeId> usable = roster.usable();
         fences.forEach((node, fence) -> {
             if (!usable.contains(node)) {
@@ -62,6 +67,32 @@ final class GenerationWorkers {
         var calls = new ArrayList<CompletableFuture<R>>();
         fences.forEach((node, fence) -> calls.add(term.transport().call(node, endpoint, request.apply(node, fence))));
         proceed(Futures.all(calls), endpoint.name(), then);
+    }
+
+    /** Present if it ended in an epoch that would fail again. */
+    Optional<EpochFailure> epochFailure() {
+        return epochFailure;
+    }
+
+    /** Has each member run an epoch. One that reports a failure ends the generation at once, as the others wait for it. */
+    void run(BiFunction<NodeId, ToWorker.Fence, ToWorker.RunEpoch> request, Consumer<List<ToWorker.EpochReport>> then) {
+        var calls = new ArrayList<CompletableFuture<ToWorker.EpochReport>>();
+        fences.forEach(
+                (node, fence) -> calls.add(term.transport().call(node, ToWorker.RUN, request.apply(node, fence))));
+        calls.forEach(call -> proceed(call, ToWorker.RUN.name(), this::noteFailure));
+        proceed(Futures.all(calls), ToWorker.RUN.name(), reports -> {
+            reports.forEach(this::noteFailure);
+            if (failure.isEmpty()) {
+                then.accept(reports);
+            }
+        });
+    }
+
+    private void noteFailure(ToWorker.EpochReport report) {
+        report.failure().ifPresent(reported -> {
+            epochFailure = epochFailure.or(report::failure);
+            fail(reported.error().orElse("an epoch had too much to do"));
+        });
     }
 
     /** Does slow work off the loop, which also answers reads and writes. */

@@ -31,6 +31,7 @@ public final class Generations {
     private final LeaderTerm term;
     private final Roster roster;
     private final Pace pace;
+    private final EpochFailureHandler failures;
     private Optional<EpochDriver> running = Optional.empty();
     private boolean starting;
 
@@ -38,6 +39,7 @@ public final class Generations {
         this.term = term;
         this.roster = roster;
         this.pace = pace;
+        failures = new EpochFailureHandler(term);
     }
 
     /** Whether the published state is that of the running generation, so that reads will find it. */
@@ -61,7 +63,13 @@ public final class Generations {
                 .map(current -> current.report(term.loop().wallMillis(), unsaved));
     }
 
+    /** Present while an internal error keeps every epoch from finishing. */
+    public Optional<String> internalError() {
+        return failures.unexplainedError();
+    }
+
     public void review(boolean urgent) {
+        failures.watchForStall();
         running.flatMap(driver -> driver.workers().trouble()).ifPresent(this::abandon);
         if (running.isPresent() && running.get().isAtCheckpoint() && allReplicasCaughtUp() && !isBalanced()) {
             abandon("its leaders are no longer the best placed");
@@ -80,7 +88,9 @@ public final class Generations {
         workers.fail(reason);
         running = Optional.empty();
         starting = true;
-        term.loop().schedule(RETRY_DELAY, () -> starting = false);
+        term.afterwards(
+                failures.generationEnded(workers.epochFailure()),
+                () -> term.loop().schedule(RETRY_DELAY, () -> starting = false));
     }
 
     private void start(List<NodeId> leaders) {
@@ -94,7 +104,7 @@ public final class Generations {
                 workers.generation().members().size(),
                 from.id().number(),
                 from.point().position());
-        var driver = new EpochDriver(term, roster, workers, pace, from);
+        var driver = new EpochDriver(term, roster, workers, pace, failures, from);
         running = Optional.of(driver);
         workers.record(
                 new Step.StartGeneration(workers.generation(), from.id()),

@@ -2,6 +2,7 @@ package dev.shunt.coordinator.migration;
 
 import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.admin.Problem;
+import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Budget;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.PlanOptions;
@@ -108,9 +109,7 @@ public final class Admissions {
     /** What the same change would take as a full refresh, for comparison. Empty if that cannot be planned. */
     CompletableFuture<Optional<Double>> secondsToRecompute(Journal journal, PlanRequest request) {
         var options = new PlanOptions(true, false, true, Optional.empty());
-        return CompletableFuture.supplyAsync(
-                        () -> planner.plan(journal.live(), request.sources(), options, journal.firstFreeNumber()),
-                        background)
+        return CompletableFuture.supplyAsync(() -> plan(journal, request.sources(), options), background)
                 .thenCompose(plan -> Migration.needsFilling(plan)
                         ? rule(candidate(journal, plan, Budget.UNLIMITED), Look.GLANCE, Duration.ZERO)
                                 .thenApply(ruling ->
@@ -131,7 +130,7 @@ public final class Admissions {
     private CompletableFuture<Admission> plan(Journal journal, PlanRequest request, Look look) {
         Plan plan;
         try {
-            plan = planner.plan(journal.live(), request.sources(), request.options(), journal.firstFreeNumber());
+            plan = plan(journal, request.sources(), request.options());
         } catch (SqlException badInput) {
             return CompletableFuture.completedFuture(refused(Problem.Kind.BAD_INPUT, badInput.getMessage()));
         } catch (Refusal refusal) {
@@ -149,15 +148,15 @@ public final class Admissions {
                         : rebuildRemedy(journal, request, plan).thenApply(rebuild -> refused(ruling, rebuild)));
     }
 
+    private Plan plan(Journal journal, List<SourceFile> sources, PlanOptions options) {
+        return term.ledger().setAside().plan(planner, journal, sources, options);
+    }
+
     /** Present if letting every view go stale gives another plan, and that one would be admitted. */
     private CompletableFuture<Optional<String>> rebuildRemedy(Journal journal, PlanRequest request, Plan refused) {
         Plan plan = request.options().allowRebuild()
                 ? refused
-                : planner.plan(
-                        journal.live(),
-                        request.sources(),
-                        request.options().allowingRebuild(),
-                        journal.firstFreeNumber());
+                : plan(journal, request.sources(), request.options().allowingRebuild());
         Optional<List<String>> stale = plan.rebuild().map(Rebuild::views);
         if (stale.equals(refused.rebuild().map(Rebuild::views))) {
             return CompletableFuture.completedFuture(Optional.empty());

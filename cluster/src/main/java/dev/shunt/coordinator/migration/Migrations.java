@@ -38,6 +38,7 @@ public final class Migrations {
     private final Generations generations;
     private final List<Watcher> watchers = new ArrayList<>();
     private final MigrationLog log;
+    private final SetAsideRebuilds rebuilds;
     private boolean swapping;
 
     public Migrations(LeaderTerm term, Admissions admissions, Generations generations) {
@@ -45,6 +46,7 @@ public final class Migrations {
         this.term = term;
         this.admissions = admissions;
         log = new MigrationLog(term.state().journal());
+        rebuilds = new SetAsideRebuilds(term, this::admit);
     }
 
     public CompletableFuture<PlanReply> plan(PlanRequest request) {
@@ -53,6 +55,10 @@ public final class Migrations {
     }
 
     public CompletableFuture<ApplyReply> apply(ApplyRequest request) {
+        return rebuilds.applyFirst(request);
+    }
+
+    private CompletableFuture<ApplyReply> admit(ApplyRequest request) {
         Journal journal = term.state().journal();
         Optional<ApplyReply> answer = answerWithoutPlanning(request, journal);
         if (answer.isPresent()) {
@@ -122,6 +128,7 @@ public final class Migrations {
 
     public void review() {
         log.follow(term.state().journal());
+        rebuilds.review(generations.isServing());
         Optional<Journal.Running> running = term.state().journal().running();
         if (!swapping
                 && running.filter(current ->
@@ -164,7 +171,7 @@ public final class Migrations {
                                 throw LeaderTerm.notCoordinator();
                             }
                             term.wake();
-                            return apply(request);
+                            return admit(request);
                         },
                         term.loop())
                 .thenComposeAsync(

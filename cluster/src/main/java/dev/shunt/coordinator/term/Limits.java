@@ -6,5 +6,11 @@ package dev.shunt.coordinator.term;
  * @param backlogBytes committed writes that may wait for a checkpoint
  * @param epochRows the most written rows in one epoch
  * @param fillRowsPerShard the most rows that a shard scans for a migration in one epoch
+ * @param fanOutEntries the most entries that an epoch may change on one node, beyond those that its writes explain
  */
-public record Limits(long backlogBytes, long epochRows, long fillRowsPerShard) {}
+public record Limits(long backlogBytes, long epochRows, long fillRowsPerShard, long fanOutEntries) {
+    /** With no limit that any write could reach. */
+    public Limits(long backlogBytes, long epochRows, long fillRowsPerShard) {
+        this(backlogBytes, epochRows, fillRowsPerShard, Integer.MAX_VALUE);
+    }
+}

@@ -56,6 +56,13 @@ public final class ReadPoints {
             confirmed.removeIf(waiting ->
                     state.published().point().covers(waiting.atLeast) && waiting.question.answer.complete(frontier));
         }
+        generations
+                .internalError()
+                .ifPresent(error ->
+                        confirmed.removeIf(waiting -> waiting.question.answer.completeExceptionally(new SqlException(
+                                SqlState.INTERNAL_ERROR,
+                                "no epoch can finish, because of an internal error: " + error
+                                        + "; see the nodes' logs"))));
         confirmed.removeIf(waiting -> term.loop().since(waiting.question.since).compareTo(LONGEST_WAIT) > 0
                 && waiting.question.answer.completeExceptionally(new SqlException(
                         SqlState.CLUSTER_UNAVAILABLE, "the shards have not caught up; see shunt status")));

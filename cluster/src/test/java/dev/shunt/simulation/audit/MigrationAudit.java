@@ -41,6 +41,8 @@ public final class MigrationAudit implements Observer {
     private final Set<Long> awaitingPromotion = new HashSet<>();
     private final Map<Long, Expected> heldVersions = new HashMap<>();
     private long reportedHeld;
+    private boolean expectsSetAside;
+    private boolean anySetAside;
     private long versionReportedDone;
 
     MigrationAudit(World world) {
@@ -56,6 +58,11 @@ public final class MigrationAudit implements Observer {
 
     public void cancelling(long migration) {
         cancelled.add(migration);
+    }
+
+    /** Otherwise no fault, replay or ordinary write may set a view aside. */
+    public void expectSetAside() {
+        expectsSetAside = true;
     }
 
     public void promoting(long migration) {
@@ -126,6 +133,14 @@ public final class MigrationAudit implements Observer {
             case Step.BeginMigration(Migration migration, var _) -> {
                 world.check(!tokens.containsValue(migration.token()), "%s began twice", migration.token());
                 tokens.put(migration.id(), migration.token());
+                if (migration
+                        .plan()
+                        .next()
+                        .sources()
+                        .equals(commit.before().journal().live().sources())) {
+                    world.check(anySetAside, "%s changes nothing", migration.token());
+                    requested.putIfAbsent(migration.token(), live());
+                }
                 if (migration.hold()) {
                     world.check(migration.plan().rebuild().isEmpty(), "a hold stops views");
                     awaitingPromotion.add(migration.id());
@@ -160,6 +175,10 @@ public final class MigrationAudit implements Observer {
                                 || definitionOf(step.migration()).has(Feature.FAILING),
                         "%s without cause",
                         step);
+            }
+            case Step.SetAsideStores step -> {
+                world.check(expectsSetAside, "%s without cause", step);
+                anySetAside = true;
             }
             default -> {}
         }

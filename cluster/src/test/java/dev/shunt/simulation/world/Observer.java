@@ -27,4 +27,7 @@ public interface Observer {
 
     /** {@code term} is the one in which the entry was appended. */
     record Commit(long term, Entry entry, Verdict verdict, ClusterState before, ClusterState after, CommitPoint end) {}
+
+    /** A shard is about to write to a space. What this throws, the write does. */
+    default void writing(int space) {}
 }

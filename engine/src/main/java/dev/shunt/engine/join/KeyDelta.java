@@ -1,6 +1,7 @@
 package dev.shunt.engine.join;
 
 import dev.shunt.algebra.JoinKind;
+import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.engine.row.Change;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,6 +47,8 @@ final class KeyDelta {
     private byte[] beforeAt;
 
     private byte[] afterAt;
+
+    private int pairsUncounted;
 
     /** {@code sharedPosition} is null if each row has its outer row's. */
     KeyDelta(Pass pass, byte[] sharedPosition, Input outer, Input inner, Consumer<Change> output) {
@@ -125,6 +128,7 @@ final class KeyDelta {
             if (pass.givesPairs()) {
                 matched |= emitPair(outerChange, change);
             } else {
+                countPair();
                 matched |= times(pass.matches(before, change.before()), pass.matches(after, change.after()));
                 if (matched == possible) {
                     break;
@@ -144,6 +148,7 @@ final class KeyDelta {
                 if (next == null) {
                     break;
                 }
+                countPair();
                 matched |= times(pass.matches(before, next.row()), pass.matches(after, next.row()));
             }
         }
@@ -159,6 +164,7 @@ final class KeyDelta {
 
     /** Returns the times at which the two match. Where both stay, the new row is the old one with what differs. */
     private int emitPair(Change first, Change second) {
+        countPair();
         long count = first.count() * second.count();
         Object[] before = pass.pair(first.before(), second.before());
         if (before == null || first.after() == null || second.after() == null) {
@@ -180,6 +186,14 @@ final class KeyDelta {
             output.accept(new Change(beforeAt, before, afterAt, after, count));
         }
         return present;
+    }
+
+    /** Only keys with many pairs are counted, and only those can hold up an epoch. */
+    private void countPair() {
+        if (++pairsUncounted == EpochGuard.ROWS_BETWEEN_COUNTS) {
+            EpochGuard.countRows(pairsUncounted);
+            pairsUncounted = 0;
+        }
     }
 
     private static int times(boolean before, boolean after) {

@@ -1,13 +1,16 @@
 package dev.shunt.engine.program;
 
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.join.Join;
 import dev.shunt.engine.row.BatchProjection;
 import dev.shunt.engine.store.CompiledInput;
 import dev.shunt.engine.store.FedValues;
 import dev.shunt.engine.store.StoreReader;
 import dev.shunt.expression.SharedCalls;
+import dev.shunt.value.Lists;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * One source and all the inputs that read it, so that its changes are found once.
@@ -17,6 +20,19 @@ import java.util.Optional;
  *     wait for that would give rows only to retract them
  */
 public record SourceNode(Input input, List<InputNode> inputs, List<FillNode> fills, boolean awaitsMatches) {
+    /** The stores that it feeds. */
+    public List<StoreId> targets() {
+        return Lists.concatenate(idsOf(inputs.stream()), filledTargets());
+    }
+
+    public List<StoreId> filledTargets() {
+        return idsOf(fills.stream().flatMap(fill -> fill.inputs().stream()));
+    }
+
+    private static List<StoreId> idsOf(Stream<InputNode> inputs) {
+        return inputs.map(input -> input.target().store().id()).toList();
+    }
+
     /** Where the changes come from; the numbers are {@link StoreNode#index indexes}. */
     public sealed interface Input {
         record Unit() implements Input {}

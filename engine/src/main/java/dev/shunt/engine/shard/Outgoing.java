@@ -2,6 +2,7 @@ package dev.shunt.engine.shard;
 
 import dev.shunt.engine.exchange.Packer;
 import dev.shunt.engine.exchange.Parcel;
+import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.engine.program.Program;
 import dev.shunt.engine.program.SourceNode.InputNode;
 import dev.shunt.engine.program.StoreNode;
@@ -25,6 +26,8 @@ final class Outgoing {
      * here, and a small table stays in the processor's cache and out of the collector's way.
      */
     private static final int MOST_PARTIALS = 4096;
+
+    private static final int MOST_UNCOUNTED_BYTES = 1 << 20;
 
     private final Program program;
     private final List<KeyMap<PartialAggregate>> partialsByInlet;
@@ -53,13 +56,35 @@ final class Outgoing {
 
     /** Feeds the rows that are behind the cursor. An update across it becomes an insert or a delete. */
     void feed(InputNode input, List<Change> changes, FillCursor cursor) {
+        for (int start = 0; start < changes.size(); start += EpochGuard.ROWS_BETWEEN_COUNTS) {
+            feedCounting(
+                    input,
+                    changes.subList(start, Math.min(changes.size(), start + EpochGuard.ROWS_BETWEEN_COUNTS)),
+                    cursor);
+        }
+    }
+
+    private void feedCounting(InputNode input, List<Change> changes, FillCursor cursor) {
+        int fed = 0;
+        int made = 0;
+        long keyBytes = 0;
         CompiledInput compiledInput = input.compiledInput();
         KeyMap<PartialAggregate> partials = null;
         for (Change change : changes) {
             Change passed = cursor.finished() ? change : behind(change, cursor);
             if (passed != null && passed.affects(input.mask())) {
                 partials = partials == null ? partialsOf(input) : partials;
+                List<PartialAggregate> values = partials.values();
+                int known = values.size();
                 compiledInput.add(passed.widened(input.shared()), partials, scratch);
+                fed++;
+                for (; known < values.size(); known++, made++) {
+                    keyBytes += values.get(known).key().length;
+                }
+                if (keyBytes > MOST_UNCOUNTED_BYTES) {
+                    EpochGuard.countEntries(0, keyBytes);
+                    keyBytes = 0;
+                }
                 if (partials.values().size() >= MOST_PARTIALS) {
                     pack(input.target(), input.inlet());
                     partials = new KeyMap<>(MOST_PARTIALS);
@@ -67,6 +92,8 @@ final class Outgoing {
                 }
             }
         }
+        EpochGuard.countRows(fed);
+        EpochGuard.countEntries(made, keyBytes);
     }
 
     private static Change behind(Change change, FillCursor cursor) {

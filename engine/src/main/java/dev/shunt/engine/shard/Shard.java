@@ -3,6 +3,7 @@ package dev.shunt.engine.shard;
 import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.engine.program.FillInlet;
 import dev.shunt.engine.program.Program;
 import dev.shunt.engine.program.StoreNode;
@@ -50,11 +51,11 @@ public final class Shard {
     }
 
     @SuppressWarnings("ReferenceEquality") // A dataflow is compiled once, so another program is another object.
-    public ShardEpoch begin(Program next, FillBudget fills) {
+    public ShardEpoch begin(Program next, FillBudget fills, EpochGuard guard) {
         if (next != program) {
             adopt(next);
         }
-        return new ShardEpoch(this, next, fills);
+        return new ShardEpoch(this, next, fills, guard);
     }
 
     private void adopt(Program next) {

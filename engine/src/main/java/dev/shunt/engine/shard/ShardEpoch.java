@@ -7,6 +7,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.exchange.Inbox;
 import dev.shunt.engine.exchange.Parcel;
 import dev.shunt.engine.exchange.Shipment;
+import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.engine.program.Program;
 import dev.shunt.engine.program.SourceNode;
 import dev.shunt.engine.program.SourceNode.Input;
@@ -29,6 +30,7 @@ public final class ShardEpoch {
     private final Program program;
     private final Outgoing outgoing;
     private final FillScans fills;
+    private final EpochGuard guard;
     private final Map<Integer, Long> writtenBefore;
 
     /** Each store's changes, by its index, from when it is applied until its last reader has run. */
@@ -41,7 +43,8 @@ public final class ShardEpoch {
     private final BitSet unfilledLevels;
     private long rowsChanged;
 
-    ShardEpoch(Shard shard, Program program, FillBudget budget) {
+    ShardEpoch(Shard shard, Program program, FillBudget budget, EpochGuard guard) {
+        this.guard = guard;
         this.shard = shard;
         this.program = program;
         this.outgoing = new Outgoing(program, shard.id, shard.shardCount, shard.lastPartials);
@@ -75,7 +78,7 @@ public final class ShardEpoch {
         Intake intake = new Intake(shard, fills, new Inbox(parcels), outgoing, fillingAbove);
         for (StoreNode node : program.levels().get(level).stores()) {
             if (node instanceof StoreNode.Derived derived) {
-                apply(derived, intake.take(derived));
+                guard.run(List.of(derived.store().id()), () -> apply(derived, intake.take(derived)));
             }
         }
         runSources(level, fillingAbove);
@@ -112,10 +115,10 @@ public final class ShardEpoch {
     private void runSources(int level, boolean fillingAbove) {
         for (SourceNode source : program.levels().get(level).sources()) {
             if (levelsWithChanges.get(level) || source.input() instanceof Input.Values) {
-                feedChanges(source);
+                guard.run(source.targets(), () -> feedChanges(source));
             }
             if (unfilledLevels.get(level) && !(fillingAbove && source.awaitsMatches())) {
-                fills.advance(source, () -> arrivals(source.input()));
+                guard.run(source.filledTargets(), () -> fills.advance(source, () -> arrivals(source.input())));
             }
         }
         applied.clear();
@@ -169,12 +172,18 @@ public final class ShardEpoch {
     }
 
     private void feed(SourceNode source, List<Change> batch) {
-        source.inputs().forEach(storeInput -> outgoing.feed(storeInput, batch, FillCursor.END));
+        source.inputs().forEach(storeInput -> feed(storeInput, batch, FillCursor.END));
         for (SourceNode.FillNode fill : source.fills()) {
             FillCursor cursor = shard.cursors.of(fill.id());
             if (cursor.started()) {
-                fill.inputs().forEach(storeInput -> outgoing.feed(storeInput, batch, cursor));
+                fill.inputs().forEach(storeInput -> feed(storeInput, batch, cursor));
             }
+        }
+    }
+
+    private void feed(SourceNode.InputNode input, List<Change> batch, FillCursor cursor) {
+        if (!batch.isEmpty()) {
+            guard.run(List.of(input.target().store().id()), () -> outgoing.feed(input, batch, cursor));
         }
     }
 

@@ -2,6 +2,7 @@ package dev.shunt.engine.store;
 
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreInput;
+import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.Projection;
@@ -14,6 +15,9 @@ import java.util.function.IntUnaryOperator;
 
 /** Maintains a ranking by listing the shown rows of each touched partition before and after, and comparing. */
 final class RankingOperator implements Operator {
+    /** A listed row is held in memory twice, and may become a change. */
+    private static final int STEPS_PER_LISTED_ROW = 4;
+
     private final Store.Ranking ranking;
     private final RankingLayout layout;
 
@@ -57,6 +61,9 @@ final class RankingOperator implements Operator {
         try (RankingScan scan = layout.scan(state, RowScan.Range.within(partition))) {
             while (scan.next()) {
                 rows.add(new Ranked(scan.entryKey(), scan.rank(), scan.count()));
+                if (rows.size() % EpochGuard.ROWS_BETWEEN_COUNTS == 0) {
+                    EpochGuard.countRows(STEPS_PER_LISTED_ROW * EpochGuard.ROWS_BETWEEN_COUNTS);
+                }
             }
         }
         return rows;

@@ -1,5 +1,6 @@
 package dev.shunt.query.scan;
 
+import dev.shunt.database.Freeze;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Flow;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /** The rows of some flows. Until the first is pulled, filters and projections that cannot fail can be folded in. */
@@ -39,8 +41,12 @@ public final class ShardRead implements RowCursor {
         if (listed == null) {
             throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name));
         }
+        Optional<Freeze> freeze = snapshot.freezeOf(name);
+        snapshot.setAside(name).filter(_ -> freeze.isEmpty()).ifPresent(group -> {
+            throw group.errorFor(name);
+        });
         Catalog.Readable readable =
-                snapshot.freeze().map(freeze -> freeze.redirect(name, listed)).orElse(listed);
+                freeze.map(frozen -> frozen.redirect(name, listed)).orElse(listed);
         // A failure turns into NULLs further down, which can fail in turn. Checks are listed with causes first.
         snapshot.failures().stream()
                 .filter(failure -> readable.checks().contains(failure.check()))
@@ -49,10 +55,7 @@ public final class ShardRead implements RowCursor {
                     StoreId check = listed.checks().get(readable.checks().indexOf(failure.check()));
                     throw explain(failure, check, name, snapshot.catalog());
                 });
-        boolean frozen = snapshot.freeze()
-                .filter(freeze -> freeze.views().contains(name))
-                .isPresent();
-        return new ShardRead(snapshot, readable.flows(), frozen);
+        return new ShardRead(snapshot, readable.flows(), freeze.isPresent());
     }
 
     public ShardRead filter(Expression condition) {

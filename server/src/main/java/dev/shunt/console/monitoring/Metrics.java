@@ -96,8 +96,19 @@ public final class Metrics {
         views.gauge(
                 "view_lag_seconds",
                 "How far the view is behind the writes.",
-                name -> stopped.contains(name) ? status.stoppedSeconds() : status.lagSeconds());
-        views.gauge("view_catching_up", "Whether a rebuild has stopped it.", name -> one(stopped.contains(name)));
+                name -> status.setAside(name)
+                        .map(StatusApi.StaleViews::seconds)
+                        .orElse(stopped.contains(name) ? status.stoppedSeconds() : status.lagSeconds()));
+        views.gauge(
+                "view_catching_up",
+                "Whether a rebuild or a heavy write has stopped it.",
+                name -> one(status.setAside(name).map(group -> !group.failed()).orElse(stopped.contains(name))));
+        views.gauge(
+                "view_failed",
+                "Whether it is set aside until it is mended.",
+                name -> one(status.setAside(name)
+                        .filter(StatusApi.StaleViews::failed)
+                        .isPresent()));
     }
 
     private void nodes(Vitals vitals) {

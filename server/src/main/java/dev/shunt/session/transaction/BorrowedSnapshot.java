@@ -2,6 +2,7 @@ package dev.shunt.session.transaction;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
+import dev.shunt.database.SetAside;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Flow;
@@ -27,6 +28,11 @@ record BorrowedSnapshot(Snapshot snapshot) implements Snapshot {
     @Override
     public Store store(StoreId id) {
         return snapshot.store(id);
+    }
+
+    @Override
+    public List<SetAside> setAside() {
+        return snapshot.setAside();
     }
 
     @Override

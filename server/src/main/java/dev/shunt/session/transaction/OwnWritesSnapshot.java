@@ -2,6 +2,7 @@ package dev.shunt.session.transaction;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
+import dev.shunt.database.SetAside;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Flow;
@@ -76,6 +77,11 @@ final class OwnWritesSnapshot implements Snapshot {
     public Store store(StoreId id) {
         Store.Table store = storeByAlias.get(id);
         return store == null ? committed.store(id) : new Store.Table(id, store.keyColumns(), store.missingValues());
+    }
+
+    @Override
+    public List<SetAside> setAside() {
+        return committed.setAside();
     }
 
     @Override

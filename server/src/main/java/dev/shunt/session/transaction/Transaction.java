@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -103,9 +104,10 @@ public final class Transaction {
     }
 
     /** Makes later statements see every write that has been acknowledged by now, unless a snapshot is already held. */
-    public void flush() {
+    public <T> T flush(Function<Snapshot, T> inspection) {
         try (Snapshot flushed = pinFlushed()) {
             lastCommit = Collections.max(List.of(lastCommit, flushed.point()));
+            return inspection.apply(flushed);
         }
     }
 

@@ -1,0 +1,215 @@
+package dev.shunt.coordinator.epoch;
+
+import dev.shunt.change.Phase;
+import dev.shunt.change.TableChange;
+import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.SetAside;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.ledger.ClusterState;
+import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.Step;
+import dev.shunt.ledger.Verdict;
+import dev.shunt.planner.Downstream;
+import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.Plan;
+import dev.shunt.protocol.EpochFailure;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * Sees to it that an epoch which failed is not simply run again, to fail in the same way. It tries in turn: shorter
+ * epochs, rolling back the migration whose stores are to blame, and setting the live ones aside.
+ *
+ * <p>A node that dies or hangs in an epoch blames no store. So if no epoch can finish while a migration waits, the
+ * stores that only its views need are set aside too, and dropping or redefining a view always works.
+ */
+final class EpochFailureHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(EpochFailureHandler.class);
+
+    /** An epoch that had too much to do is run again in so many parts, in case it was only too long. */
+    private static final int PARTS = 16;
+
+    /** Each try costs a replay, so a part with no more transactions than this is not split again. */
+    private static final int FEW_TRANSACTIONS = 64;
+
+    /** Faults of nodes must not be taken for a stall: it is this long without a publication, though epochs are tried. */
+    private static final Duration STALL = Duration.ofSeconds(30);
+
+    private static final int GENERATIONS_OF_A_STALL = 5;
+
+    private record Epoch(CommitPoint from, CommitPoint to, Duration startedAt) {
+        long transactions() {
+            return to.position() - from.position();
+        }
+    }
+
+    private record Split(CommitPoint until, long transactionsEach) {}
+
+    private final LeaderTerm term;
+    private Optional<Epoch> running = Optional.empty();
+    private Split split = new Split(CommitPoint.START, 1);
+    private Optional<String> unexplainedError = Optional.empty();
+    private long lastStalledMigration;
+
+    EpochFailureHandler(LeaderTerm term) {
+        this.term = term;
+    }
+
+    void epochStarted(CommitPoint from, CommitPoint to) {
+        running = Optional.of(new Epoch(from, to, term.loop().now()));
+    }
+
+    void epochEnded() {
+        running = Optional.empty();
+        if (term.state().published().epoch().generation()
+                == term.state().generation().number()) {
+            unexplainedError = Optional.empty();
+        }
+    }
+
+    /** How far the epoch that starts at this point may go. */
+    CommitPoint latestEndAfter(CommitPoint point) {
+        CommitPoint committed = term.ledger().committed();
+        return point.covers(split.until)
+                ? committed
+                : new CommitPoint(Math.min(committed.position(), point.position() + split.transactionsEach));
+    }
+
+    /** An internal error that stops every view, as it is not that of any store. */
+    Optional<String> unexplainedError() {
+        return unexplainedError;
+    }
+
+    /** The next generation should wait for the result. */
+    CompletableFuture<?> generationEnded(Optional<EpochFailure> failure) {
+        Optional<Epoch> last = running;
+        running = Optional.empty();
+        if (failure.isEmpty() || last.isEmpty() || (failure.get().error().isEmpty() && split(last.get()))) {
+            return CompletableFuture.completedFuture(null);
+        }
+        List<StoreId> stores = failure.get().stores();
+        Optional<String> error = failure.get().error();
+        String reason = error.map(text -> "of an internal error: " + text)
+                .orElseGet(() -> "a write just before commit point %d changes too many of its rows at once"
+                        .formatted(last.get().to.position()));
+        if (stores.isEmpty()) {
+            LOG.error("no epoch can finish, because {}", reason);
+            unexplainedError = error;
+            return rollBack("an epoch failed because " + reason);
+        }
+        return blame(stores, error.isPresent() ? SetAside.Cause.INTERNAL_ERROR : SetAside.Cause.HEAVY_WRITE, reason);
+    }
+
+    /** Call it with every review. */
+    void watchForStall() {
+        Journal journal = term.state().journal();
+        Optional<Journal.Running> waiting = journal.running()
+                .filter(current -> current.migration().id() != lastStalledMigration && current.phase() != Phase.HELD)
+                .filter(current -> term.loop().wallMillis()
+                                - Math.max(
+                                        current.migration().startedAtMillis(),
+                                        term.ledger().publishedAtMillis())
+                        > STALL.toMillis());
+        if (waiting.isEmpty() || !isStalled()) {
+            return;
+        }
+        lastStalledMigration = waiting.get().migration().id();
+        List<String> replaced = waiting.get().swapped()
+                ? List.of()
+                : waiting.get().migration().plan().tables().stream()
+                        .map(TableChange::name)
+                        .toList();
+        var stores = new ArrayList<>(Downstream.neededOnlyBy(replaced, journal.live()));
+        term.ledger().setAside().all().forEach(group -> stores.removeAll(group.stores()));
+        if (!stores.isEmpty()) {
+            String reason =
+                    "no epoch could finish while migration %d waited to replace it".formatted(lastStalledMigration);
+            if (builds(stores)) {
+                term.afterwards(
+                        rollBack("no epoch could finish; its views are set aside, so apply it again"), () -> {});
+            }
+            term.afterwards(setAside(stores, SetAside.Cause.INTERNAL_ERROR, reason), () -> {});
+        }
+    }
+
+    private boolean isStalled() {
+        ClusterState state = term.state();
+        return state.generation().number() - state.published().epoch().generation() >= GENERATIONS_OF_A_STALL
+                || running.filter(epoch -> term.loop().since(epoch.startedAt).compareTo(STALL) > 0)
+                        .isPresent();
+    }
+
+    private boolean split(Epoch failed) {
+        boolean wasPart = !failed.from.covers(split.until);
+        boolean replayed = !failed.from.covers(term.state().published().point());
+        if (failed.transactions() <= (wasPart && !replayed ? FEW_TRANSACTIONS : 1)) {
+            return false;
+        }
+        split = new Split(Collections.max(List.of(split.until, failed.to)), Math.max(1, failed.transactions() / PARTS));
+        return true;
+    }
+
+    private CompletableFuture<?> blame(List<StoreId> stores, SetAside.Cause cause, String reason) {
+        Journal journal = term.state().journal();
+        Map<StoreId, Store> live = journal.live().dataflow().storesById();
+        Optional<Journal.Running> migration = journal.filling().filter(current -> !current.isUndoing());
+        if (migration.isEmpty() || !builds(stores)) {
+            return setAside(stores, cause, reason);
+        }
+        Plan plan = migration.get().plan();
+        List<String> views = Downstream.views(
+                Downstream.of(stores, List.of(plan.transition(), plan.next().dataflow())),
+                plan.next().catalog());
+        CompletableFuture<?> rolledBack =
+                rollBack("%s could not be built, because %s".formatted(String.join(", ", views), reason));
+        // What the migration has added to a live store may be all that is wrong with it.
+        Map<StoreId, Store> planned = plan.transition().storesById();
+        List<StoreId> untouched = stores.stream()
+                .filter(store -> Objects.equals(live.get(store), planned.get(store)))
+                .toList();
+        return untouched.isEmpty()
+                ? rolledBack
+                : rolledBack.thenComposeAsync(_ -> setAside(untouched, cause, reason), term.loop());
+    }
+
+    /** Whether the running migration builds anything that depends on these stores. */
+    private boolean builds(List<StoreId> stores) {
+        Journal journal = term.state().journal();
+        Map<StoreId, Store> live = journal.live().dataflow().storesById();
+        Map<StoreId, Store> planned = journal.dataflow().storesById();
+        return Downstream.of(stores, List.of(journal.dataflow())).stream()
+                .anyMatch(store -> !Objects.equals(live.get(store), planned.get(store)));
+    }
+
+    private CompletableFuture<?> rollBack(String reason) {
+        return term.state()
+                .journal()
+                .filling()
+                .<CompletableFuture<?>>map(current -> term.append(new Step.RollBack(
+                        current.migration().id(), reason, term.loop().wallMillis())))
+                .orElse(CompletableFuture.completedFuture(null));
+    }
+
+    private CompletableFuture<Verdict> setAside(List<StoreId> stores, SetAside.Cause cause, String reason) {
+        GraphVersion live = term.state().journal().live();
+        LOG.atLevel(cause == SetAside.Cause.HEAVY_WRITE ? Level.WARN : Level.ERROR)
+                .log(
+                        "setting aside the views {}, of the stores {}, because {}",
+                        Downstream.views(Downstream.of(stores, List.of(live.dataflow())), live.catalog()),
+                        stores.stream().map(StoreId::number).toList(),
+                        reason);
+        return term.append(
+                new Step.SetAsideStores(stores, cause, reason, term.loop().wallMillis()));
+    }
+}

@@ -1,0 +1,232 @@
+package dev.shunt.ledger;
+
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Freeze;
+import dev.shunt.database.SetAside;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.planner.Downstream;
+import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.Plan;
+import dev.shunt.planner.Planner;
+import dev.shunt.planner.SetAsidePlanning;
+import dev.shunt.planner.wiring.Stores;
+import dev.shunt.value.Lists;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * The groups of stores that are set aside, oldest first. They lie over whichever dataflow the journal has in force.
+ *
+ * <p>A group with a freeze is computed up to its point, in a replay too. From there on its stores have no inputs, and
+ * the fresh stores that its views read are forked for them. A group without one is not computed or kept at all. A group
+ * ends when a migration has replaced or dropped all its stores.
+ */
+public record SetAsides(List<SetAside> all) {
+    static final SetAsides NONE = new SetAsides(List.of());
+
+    /** What the shards must keep, in place of the journal's dataflow. */
+    public Dataflow over(Journal journal) {
+        Dataflow planned = journal.dataflow();
+        if (all.isEmpty()) {
+            return planned;
+        }
+        Set<StoreId> stopped =
+                all.stream().flatMap(group -> group.stores().stream()).collect(Collectors.toSet());
+        var stores = new LinkedHashMap<StoreId, Store>();
+        planned.stores().stream()
+                .filter(store -> !stopped.contains(store.id()))
+                .forEach(store -> stores.put(store.id(), store));
+        Map<StoreId, Store> live = journal.live().dataflow().storesById();
+        for (SetAside group : all) {
+            group.freeze().ifPresent(freeze -> {
+                group.stores().stream()
+                        .filter(live::containsKey)
+                        .forEach(id -> stores.put(id, live.get(id).shapeFor(id)));
+                freeze.images()
+                        .forEach((origin, image) -> stores.put(
+                                image,
+                                Stores.like((Store.Derived) live.get(origin), image, List.of(), Optional.of(origin))));
+            });
+        }
+        return new Dataflow(List.copyOf(stores.values()));
+    }
+
+    /** Plans a change that computes nothing from these stores. If there is no change, it builds their views again. */
+    public Plan plan(Planner planner, Journal journal, List<SourceFile> desired, PlanOptions options) {
+        List<SetAside> read = withViewsIn(journal.live());
+        // A view that has failed may well fail again, and must not take with it those that only have to catch up.
+        boolean anyCatchingUp = read.stream().anyMatch(SetAside::isCatchingUp);
+        List<StoreId> rebuilt = read.stream()
+                .filter(group -> group.isCatchingUp() || !anyCatchingUp)
+                .flatMap(group -> group.stores().stream())
+                .toList();
+        return new SetAsidePlanning(
+                        planner,
+                        journal.live(),
+                        all.stream().map(SetAside::stores).toList())
+                .plan(desired, options, journal.firstFreeNumber(), rebuilt);
+    }
+
+    /** As reads see them: due when the migration that is building their views again is expected to end. */
+    public List<SetAside> published(Journal journal) {
+        return journal.filling()
+                .map(Journal.Running::migration)
+                .map(migration -> migration.startedAtMillis()
+                        + (long) (1000 * migration.estimate().seconds()))
+                .map(due -> all.stream()
+                        .map(group -> group.with(group.freeze().map(freeze -> freeze.dueAt(due))))
+                        .toList())
+                .orElse(all);
+    }
+
+    /** The others have only stores that are retained for a revert. */
+    public List<SetAside> withViewsIn(GraphVersion version) {
+        return all.stream()
+                .filter(group ->
+                        !Downstream.views(group.stores(), version.catalog()).isEmpty())
+                .toList();
+    }
+
+    /** The next point at which an epoch must end. */
+    Optional<CommitPoint> freezeAfter(CommitPoint point) {
+        return all.stream()
+                .flatMap(group -> group.freeze().stream())
+                .map(Freeze::point)
+                .filter(at -> !point.covers(at))
+                .findFirst();
+    }
+
+    /** Those that apply to the writes after the point. */
+    SetAsides inForceAfter(CommitPoint point) {
+        return new SetAsides(all.stream()
+                .filter(group -> group.freeze()
+                        .map(freeze -> point.covers(freeze.point()))
+                        .orElse(true))
+                .toList());
+    }
+
+    /**
+     * Adds a group, whose images take numbers from the journal's first free one on. If its stores were set aside before,
+     * then even the replay up to their freeze has failed, or their rebuild was refused, so it replaces that group.
+     */
+    SetAsides with(Step.SetAsideStores step, ClusterState state) {
+        Journal journal = state.journal();
+        var roots = new LinkedHashSet<>(step.stores());
+        var kept = new ArrayList<SetAside>();
+        for (SetAside group : all) {
+            if (Collections.disjoint(group.stores(), step.stores())) {
+                kept.add(group);
+            } else {
+                roots.addAll(group.stores());
+            }
+        }
+        var added = new SetAside(
+                List.copyOf(Downstream.of(roots, journal.possibleDataflows())),
+                step.cause(),
+                step.reason(),
+                step.atMillis(),
+                Optional.empty());
+        // The shards can go back to the published point unless a checkpoint has passed it, in a long transaction.
+        boolean freezes = added.isCatchingUp()
+                && kept.size() == all.size()
+                && journal.freeze().isEmpty()
+                && state.published().point().covers(state.checkpoint().point());
+        if (freezes) {
+            added = added.with(Optional.of(freeze(added, state)));
+        } else {
+            // A replay could not bring these to their freeze without the stores that have just been given up.
+            SetAside lost = added;
+            kept.replaceAll(group -> group.freeze()
+                            .filter(freeze ->
+                                    freeze.point().covers(state.checkpoint().point())
+                                            && !Collections.disjoint(storesOf(group), lost.stores()))
+                            .isPresent()
+                    ? group.with(Optional.empty())
+                    : group);
+        }
+        kept.add(added);
+        return new SetAsides(List.copyOf(kept));
+    }
+
+    /** How many numbers the newest group has taken for its images. */
+    int newestImageCount() {
+        return all.getLast().freeze().map(freeze -> freeze.images().size()).orElse(0);
+    }
+
+    /** After a swap or a release. A view stays readable at its freeze only if it is read just as it was before. */
+    SetAsides after(GraphVersion before, Journal journal) {
+        if (all.isEmpty()) {
+            return this;
+        }
+        Set<StoreId> existing = journal.possibleDataflows().stream()
+                .flatMap(dataflow -> dataflow.stores().stream())
+                .map(Store::id)
+                .collect(Collectors.toSet());
+        Set<StoreId> live = journal.live().dataflow().storesById().keySet();
+        return new SetAsides(all.stream()
+                .filter(group -> group.stores().stream()
+                        .anyMatch(journal.filling().isPresent() ? existing::contains : live::contains))
+                .map(group -> group.with(group.freeze().map(freeze -> carriedOver(freeze, before, journal.live()))))
+                .toList());
+    }
+
+    private static Freeze carriedOver(Freeze freeze, GraphVersion before, GraphVersion now) {
+        Map<StoreId, Store> storesBefore = before.dataflow().storesById();
+        Map<StoreId, Store> storesNow = now.dataflow().storesById();
+        List<String> views = freeze.views().stream()
+                .filter(view -> before.catalog()
+                        .relations()
+                        .get(view)
+                        .equals(now.catalog().relations().get(view)))
+                .filter(view -> now.catalog()
+                        .relations()
+                        .get(view)
+                        .stores()
+                        .allMatch(id -> storesBefore
+                                .get(id)
+                                .shapeFor(id)
+                                .equals(storesNow.get(id).shapeFor(id))))
+                .toList();
+        var images = new LinkedHashMap<>(freeze.images());
+        images.keySet().retainAll(storesNow.keySet());
+        return new Freeze(freeze.point(), views, images, freeze.dueAtMillis());
+    }
+
+    /** A view that is computed on read from a table cannot stand still, as a table cannot be forked. */
+    private Freeze freeze(SetAside added, ClusterState state) {
+        GraphVersion live = state.journal().live();
+        Map<StoreId, Store> stores = live.dataflow().storesById();
+        var views = new ArrayList<String>();
+        var images = new LinkedHashMap<StoreId, StoreId>();
+        for (String name : Downstream.views(added.stores(), live.catalog())) {
+            Catalog.Readable view = live.catalog().relations().get(name);
+            if (all.stream().noneMatch(earlier -> earlier.affects(view))
+                    && view.stores().map(stores::get).allMatch(Store.Derived.class::isInstance)) {
+                views.add(name);
+                view.stores()
+                        .filter(store -> !added.stores().contains(store))
+                        .forEach(store -> images.putIfAbsent(
+                                store, new StoreId(state.journal().firstFreeNumber() + images.size())));
+            }
+        }
+        return new Freeze(state.published().point(), List.copyOf(views), images, added.sinceMillis());
+    }
+
+    private static List<StoreId> storesOf(SetAside group) {
+        return Lists.concatenate(
+                group.stores(),
+                List.copyOf(group.freeze().orElseThrow().images().keySet()));
+    }
+}

@@ -1,0 +1,56 @@
+package dev.shunt.worker;
+
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.guard.StoreFailure;
+import dev.shunt.loop.Futures;
+import dev.shunt.protocol.EpochFailure;
+import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.storage.StorageException;
+import dev.shunt.transport.TransportException;
+import dev.shunt.value.SqlException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Tells the failures that a replay would repeat from those of a node or a link, which the next generation mends. */
+final class EpochFailures {
+    private static final Logger LOG = LoggerFactory.getLogger(EpochFailures.class);
+    private static final int MOST_ERROR_CHARACTERS = 500;
+
+    private EpochFailures() {}
+
+    static CompletableFuture<ToWorker.EpochReport> report(EpochId epoch, Throwable failure) {
+        return switch (Futures.cause(failure)) {
+            case StoreFailure overrun
+            when overrun.getCause() == null ->
+                CompletableFuture.completedFuture(
+                        ToWorker.EpochReport.of(new EpochFailure(overrun.stores(), Optional.empty())));
+            case StoreFailure bug -> internalError(epoch, bug.stores(), bug.getCause());
+            case SqlException _,
+                    StorageException _,
+                    TransportException _,
+                    CancellationException _,
+                    IOException _,
+                    UncheckedIOException _ -> CompletableFuture.failedFuture(failure);
+            case Throwable bug -> internalError(epoch, List.of(), bug);
+        };
+    }
+
+    private static CompletableFuture<ToWorker.EpochReport> internalError(
+            EpochId epoch, List<StoreId> stores, Throwable bug) {
+        LOG.error(
+                "internal error in {}, in the stores {}; the coordinator's log names their views",
+                epoch,
+                stores.stream().map(StoreId::number).toList(),
+                bug);
+        String error = bug.toString();
+        String brief = error.substring(0, Math.min(error.length(), MOST_ERROR_CHARACTERS));
+        return CompletableFuture.completedFuture(ToWorker.EpochReport.of(new EpochFailure(stores, Optional.of(brief))));
+    }
+}

@@ -1,0 +1,53 @@
+package dev.shunt.database;
+
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Stores that are no longer kept fresh, so that all the others can be. They include every store that depends on them.
+ *
+ * @param reason for people; it completes the words "was set aside because"
+ * @param freeze present if some of their views can be read as they stood at one point. Reading any other is an error
+ */
+public record SetAside(List<StoreId> stores, Cause cause, String reason, long sinceMillis, Optional<Freeze> freeze) {
+    public enum Cause {
+        /** One write changed too many of their rows for an epoch. They are being built again. */
+        HEAVY_WRITE(SqlState.NOT_IN_PREREQUISITE_STATE),
+        /** Building them again was refused, as it would fill a disk or never end. */
+        TOO_LARGE(SqlState.DISK_FULL),
+        /** Computing them threw an exception, or no epoch could finish with them. */
+        INTERNAL_ERROR(SqlState.INTERNAL_ERROR);
+
+        private final SqlState state;
+
+        Cause(SqlState state) {
+            this.state = state;
+        }
+    }
+
+    /** If not, the views have failed, and somebody must mend the rows or the definitions. */
+    public boolean isCatchingUp() {
+        return cause == Cause.HEAVY_WRITE;
+    }
+
+    public boolean affects(Catalog.Readable view) {
+        return view.stores().anyMatch(stores::contains);
+    }
+
+    public SetAside with(Optional<Freeze> other) {
+        return new SetAside(stores, cause, reason, sinceMillis, other);
+    }
+
+    /** What a reader is told if the view cannot be read at the point of a freeze. */
+    public SqlException errorFor(String view) {
+        String outlook = isCatchingUp()
+                ? "It is catching up, and can be read again once it has"
+                : "Mend the rows and run shunt apply, or redefine or drop the view";
+        return new SqlException(
+                cause.state, "view \"%s\" was set aside because %s. %s.".formatted(view, reason, outlook));
+    }
+}

@@ -1,0 +1,23 @@
+package dev.shunt.engine.guard;
+
+/**
+ * How much an epoch may do on one node beyond what its writes explain. Work is counted in steps and not in time, so
+ * that a slow or paused node never looks like a heavy write. Looking at a row is one step.
+ *
+ * @param ordinarySteps what each part of the dataflow may take for nothing
+ * @param excessSteps what all parts together may take beyond that
+ */
+public record WorkLimit(long ordinarySteps, long excessSteps) {
+    public static final WorkLimit NONE = new WorkLimit(0, Long.MAX_VALUE);
+
+    /** A changed entry is sent, probed, written and kept in memory until a checkpoint. */
+    static final int STEPS_PER_ENTRY = 16;
+
+    /** A write may retract one entry and insert another, each of a few hundred bytes. */
+    private static final int STEPS_PER_WRITE = 4 * STEPS_PER_ENTRY;
+
+    /** An epoch without writes has only a migration's work, which has a budget of its own. */
+    public static WorkLimit of(long rowsWritten, long excessEntries) {
+        return rowsWritten == 0 ? NONE : new WorkLimit(rowsWritten * STEPS_PER_WRITE, excessEntries * STEPS_PER_ENTRY);
+    }
+}

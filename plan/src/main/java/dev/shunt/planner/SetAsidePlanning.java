@@ -1,0 +1,132 @@
+package dev.shunt.planner;
+
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.ChangeClass;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.change.TableChange;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Plans a change while some live stores are set aside, and so have missed writes.
+ *
+ * <p>Safety: nothing is ever computed from such a store. A plan that leaves a group of them alone is used as it is, so
+ * that one failed view does not hold up changes to others. Otherwise the change is planned again from a version that
+ * has neither those stores nor their views, and the planner builds the views as if they were new.
+ */
+public final class SetAsidePlanning {
+    private static final String OBSTACLE = "it was set aside, so its state has missed writes";
+
+    private final Planner planner;
+    private final GraphVersion live;
+    private final List<List<StoreId>> groups;
+
+    /** Each of the {@code groups} holds stores that were set aside together, with all that depend on them. */
+    public SetAsidePlanning(Planner planner, GraphVersion live, List<List<StoreId>> groups) {
+        this.planner = planner;
+        this.live = live;
+        this.groups = groups;
+    }
+
+    /** {@code rebuilt} names the stores to build again if the graph itself has not changed. */
+    public Plan plan(List<SourceFile> desired, PlanOptions options, int firstFreeNumber, List<StoreId> rebuilt) {
+        if (groups.isEmpty()) {
+            return planner.plan(live, desired, options, firstFreeNumber);
+        }
+        // The way back from a rebuild could lead to a version that lacks the views which were set aside.
+        PlanOptions fresh = options.keepingViewsFresh();
+        Plan plan = planner.plan(live, desired, fresh, firstFreeNumber);
+        var discarded = new HashSet<>(plan.tables().isEmpty() ? rebuilt : usedBy(plan));
+        while (!discarded.isEmpty()) {
+            plan = planWithout(Downstream.of(discarded, List.of(live.dataflow())), desired, fresh, firstFreeNumber);
+            if (!discarded.addAll(usedBy(plan))) {
+                break;
+            }
+        }
+        return plan;
+    }
+
+    /** The stores of every group that the plan reads, alters, or gives a changed view to read. */
+    private List<StoreId> usedBy(Plan plan) {
+        Set<StoreId> setAside = groups.stream().flatMap(List::stream).collect(Collectors.toSet());
+        Map<StoreId, Store> before = live.dataflow().storesById();
+        Map<StoreId, Store> during = plan.transition().storesById();
+        List<String> changed = plan.tables().stream().map(TableChange::name).toList();
+        List<Dataflow> dataflows = List.of(plan.transition(), plan.next().dataflow());
+        return groups.stream()
+                .filter(group -> !setAside.containsAll(Downstream.of(group, dataflows))
+                        || group.stream().anyMatch(store -> !Objects.equals(before.get(store), during.get(store)))
+                        || !Collections.disjoint(
+                                changed, Downstream.views(group, plan.next().catalog())))
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private Plan planWithout(
+            Set<StoreId> discarded, List<SourceFile> desired, PlanOptions options, int firstFreeNumber) {
+        List<String> lost = Downstream.views(discarded, live.catalog());
+        Plan plan = planner.plan(without(discarded, lost), desired, options, firstFreeNumber);
+        // Every transition has all the live stores: the old views are read from them until the swap.
+        var transition = new ArrayList<>(plan.transition().stores());
+        live.dataflow().stores().stream()
+                .filter(store -> discarded.contains(store.id()))
+                .forEach(transition::add);
+        var tables = new ArrayList<TableChange>();
+        plan.tables().forEach(table -> tables.add(lost.contains(table.name()) ? rebuilt(table, plan.next()) : table));
+        lost.stream()
+                .filter(view -> !plan.next().catalog().relations().containsKey(view))
+                .forEach(view -> tables.add(new TableChange(
+                        view, TableChange.Action.DROP, ChangeClass.METADATA, "its state is freed", "", List.of())));
+        return new Plan(
+                List.copyOf(tables),
+                new Dataflow(List.copyOf(transition)),
+                plan.next(),
+                plan.nextFreeNumber(),
+                plan.work());
+    }
+
+    private GraphVersion without(Set<StoreId> stores, List<String> views) {
+        var relations = new LinkedHashMap<>(live.catalog().relations());
+        var digests = new LinkedHashMap<>(live.views());
+        views.forEach(relations::remove);
+        views.forEach(digests::remove);
+        return new GraphVersion(
+                live.number(),
+                List.of(),
+                new Catalog(live.catalog().tables(), relations),
+                new Dataflow(live.dataflow().stores().stream()
+                        .filter(store -> !stores.contains(store.id()))
+                        .toList()),
+                live.labels().stream()
+                        .filter(label -> !stores.contains(label.store()))
+                        .toList(),
+                digests,
+                live.retainMillis());
+    }
+
+    private TableChange rebuilt(TableChange created, GraphVersion next) {
+        boolean edited = !live.views()
+                .get(created.name())
+                .text()
+                .equals(next.views().get(created.name()).text());
+        boolean built = created.changeClass() != ChangeClass.METADATA;
+        return new TableChange(
+                created.name(),
+                edited ? TableChange.Action.ALTER : TableChange.Action.DOWNSTREAM,
+                built ? ChangeClass.REBUILD : ChangeClass.METADATA,
+                built ? "it is computed again from its inputs" : created.reason(),
+                built ? OBSTACLE : "",
+                created.readsFrom());
+    }
+}
