@@ -52,6 +52,7 @@ with PostgreSQL's. `shunt bench` plays the same kind of workload. Older entries 
 - [A held version is the transition, read through a second set of names](holding-a-version.md)
 - [Base columns are widened and renamed without touching a row](base-columns.md)
 - [Estimates come from samples taken on demand](estimates.md)
+- [Estimates are bounded by what keys prove](estimates-bounded-by-keys.md)
 - [A write to a row with many partners stays in one epoch](hot-rows.md)
 - [A rebuild stops stores at a logged point, and is undone by filling them again](rebuilds.md)
 - [What a change costs before it does any work](fixed-cost-of-a-change.md)

@@ -5,4 +5,9 @@ import dev.shunt.protocol.Portion;
 import java.util.List;
 
 /** The writes of one epoch. Reads may see its end only if that is also the end of a transaction. */
-public record Stretch(List<Portion> portions, long rows, CommitPoint end, boolean endsTransaction) {}
+public record Stretch(List<Portion> portions, long rows, CommitPoint end, boolean endsTransaction) {
+    /** A load goes as fast as the cluster lets it, so its epochs say nothing of the rate that views must keep up with. */
+    public boolean includesLoad() {
+        return portions.stream().anyMatch(portion -> !portion.files().isEmpty());
+    }
+}

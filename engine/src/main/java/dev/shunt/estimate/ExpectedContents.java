@@ -2,6 +2,7 @@ package dev.shunt.estimate;
 
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.dataflow.Accumulator;
+import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -14,9 +15,9 @@ import dev.shunt.estimate.sample.Sample;
 import dev.shunt.expression.Expression;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /** Samples of what each store and source will hold once the fills have finished. */
 final class ExpectedContents {
@@ -24,9 +25,12 @@ final class ExpectedContents {
     private static final int ENTRY_BYTES = 12;
 
     private final Scope scope;
+    private final ProvenKeys keys;
+    private final DistinctValues distinct;
     private final Map<StoreId, List<EntryRun>> runs;
     private final Map<StoreId, Sample> stores = new HashMap<>();
     private final Map<Source, Supply> sources = new HashMap<>();
+    private final IdentityHashMap<StoreInput, Sample> given = new IdentityHashMap<>();
 
     /**
      * A source's rows, and the steps that it takes to list them.
@@ -53,6 +57,8 @@ final class ExpectedContents {
     ExpectedContents(Scope scope, Map<StoreId, List<EntryRun>> runs) {
         this.scope = scope;
         this.runs = runs;
+        keys = new ProvenKeys(scope);
+        distinct = new DistinctValues(scope, this);
     }
 
     /** A store that starts with rows is taken to stay as it is. Any other must have been {@link #define defined}. */
@@ -70,24 +76,57 @@ final class ExpectedContents {
         });
     }
 
+    /** The rows that an input gives to its store. */
+    Sample givenBy(StoreInput input) {
+        Flow flow = input.flow();
+        Sample rows = given.get(input);
+        if (rows == null) {
+            rows = of(flow.source()).rows().where(flow.filter()).select(flow.columns());
+            given.put(input, rows);
+        }
+        return rows;
+    }
+
     boolean isTable(Source source) {
         return source instanceof Source.Stored(StoreId store) && scope.store(store) instanceof Store.Table;
     }
 
     /** Makes a new store's sample from the rows that each of its inputs gives. */
-    void define(Store.Derived store, List<StoreInput> inputs, List<Sample> given) {
-        if (store instanceof Store.Groups groups) {
-            var sample = new GroupSample(groups);
-            IntStream.range(0, inputs.size()).forEach(index -> sample.add(inputs.get(index), given.get(index)));
-            stores.put(store.id(), sample.groups());
-        } else {
-            Sample rows = given.stream().reduce(Sample.EMPTY, Sample::plus);
-            stores.put(
-                    store.id(),
-                    store instanceof Store.Ranking ranking
-                            ? ranked(ranking, rows)
-                            : new KeyCounts(rows, store.keyColumns()).withoutCopies());
-        }
+    void define(Store.Derived store, List<StoreInput> inputs) {
+        Sample rows = inputs.stream().map(this::givenBy).reduce(Sample.EMPTY, Sample::plus);
+        stores.put(
+                store.id(),
+                switch (store) {
+                    case Store.Groups groups -> grouped(groups, inputs);
+                    case Store.Ranking ranking -> ranked(ranking, rows, mostKeysAmong(ranking, inputs));
+                    case Store.Index _, Store.Check _ -> new KeyCounts(rows, store.keyColumns()).withoutCopies();
+                });
+    }
+
+    private Sample grouped(Store.Groups groups, List<StoreInput> inputs) {
+        var sample = new GroupSample(groups);
+        inputs.forEach(input -> sample.add(input, givenBy(input)));
+        // Only the first accumulator makes groups. The other inputs give the same keys again.
+        List<StoreInput> making = inputs.stream()
+                .filter(input -> input.accumulators()
+                        .contains(groups.accumulators().getFirst().id()))
+                .toList();
+        Sample sampled = sample.groups();
+        double most =
+                making.stream().mapToDouble(input -> keysAmong(groups, input)).sum();
+        return sampled.resized(Math.min(most, Math.max(sampled.size(), mostKeysAmong(groups, making))));
+    }
+
+    private double mostKeysAmong(Store store, List<StoreInput> inputs) {
+        return inputs.stream()
+                .mapToDouble(input -> keysAmong(store, input))
+                .max()
+                .orElse(0);
+    }
+
+    /** How many values of the store's key there are among the rows that an input gives. */
+    double keysAmong(Store store, StoreInput input) {
+        return distinct.among(input.flow(), givenBy(input), store.keyColumns());
     }
 
     /** The bytes of an entry that an input writes, given the rows that it feeds. */
@@ -109,8 +148,7 @@ final class ExpectedContents {
         return scope.holderOf(store).map(runs::get).orElse(List.of());
     }
 
-    private static Sample ranked(Store.Ranking ranking, Sample rows) {
-        double partitions = new KeyCounts(rows, ranking.keyColumns()).distinct();
+    private static Sample ranked(Store.Ranking ranking, Sample rows, double partitions) {
         double shown = Math.min(1, partitions * ranking.limit().orElse(Long.MAX_VALUE) / Math.max(1, rows.size()));
         return new Sample(rows.rows().stream()
                         .map(row -> {
@@ -141,7 +179,7 @@ final class ExpectedContents {
     private Supply join(Source.Joined joined) {
         StoreId left = joined.left().store();
         StoreId right = joined.right().store();
-        JoinSample join = JoinSample.of(joined, scope.store(left), of(left), scope.store(right), of(right));
+        JoinSample join = JoinSample.of(joined, sideOf(joined, joined.left()), sideOf(joined, joined.right()));
         double rows = join.rows().size();
         // A scan skips the left rows whose key has no match. With no other test, that leaves a semi join's own.
         boolean readsOnlyItsRows = joined.kind() == JoinKind.SEMI
@@ -155,5 +193,9 @@ final class ExpectedContents {
                 join.indivisiblePairs() * Math.min(1, rows / Math.max(1, join.pairs())),
                 join.indivisiblePairs() * Steps.PAIR,
                 join.partners());
+    }
+
+    private JoinSample.Stored sideOf(Source.Joined join, Source.Side side) {
+        return new JoinSample.Stored(scope.store(side.store()), of(side.store()), keys.isUnique(join, side));
     }
 }

@@ -92,6 +92,12 @@ final class FanOut {
 
     private void add(WorkCount.InputWork edge) {
         double below = edge.writes().entries() * stepsBelow.getOrDefault(edge.target(), 0.0);
+        if (edge.input().fill().isPresent()) {
+            // Paths that meet again are counted once each above, but a fill's rows set off no more than the whole fill
+            // does.
+            below = Math.min(
+                    below, count.stepsSetOffBy(edge.input().fill().getAsInt()) / Math.max(1, edge.sourceRows()));
+        }
         double steps = edge.steps() + below;
         if (edge.writes().drainCharge(bulk) > 0) {
             double rows = edge.sourceRows();

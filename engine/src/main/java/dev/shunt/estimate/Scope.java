@@ -6,6 +6,8 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.estimate.sample.Depth;
+import dev.shunt.planner.wiring.Stores;
+import dev.shunt.value.Lists;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,11 +23,13 @@ public final class Scope {
 
     private final Map<StoreId, Store> live;
     private final Map<StoreId, Store> stores;
+    private final List<Store> inOrder;
     private final Map<StoreId, List<StoreInput>> added = new LinkedHashMap<>();
 
     public Scope(Dataflow live, Dataflow transition) {
         this.live = live.storesById();
         stores = transition.storesById();
+        inOrder = Lists.concatenate(live.stores(), transition.stores());
         for (Store store : transition.stores()) {
             if (store instanceof Store.Derived derived) {
                 List<StoreInput> before =
@@ -62,6 +66,23 @@ public final class Scope {
 
     private int inputs() {
         return Math.max(1, added.values().stream().mapToInt(List::size).sum());
+    }
+
+    /**
+     * The stores of both versions, each with inputs that say what it holds and not how it is patched. A fork has those
+     * of its original, as an edit that can be patched seldom changes a key. Groups need none, as their key is known.
+     */
+    Dataflow asFinished() {
+        var all = new LinkedHashMap<StoreId, Store>();
+        for (Store store : inOrder) {
+            Store model = holderOf(store.id()).map(live::get).orElse(store);
+            all.put(
+                    store.id(),
+                    model instanceof Store.Derived derived && !(model instanceof Store.Groups)
+                            ? Stores.like(derived, store.id(), derived.inputs(), Optional.empty())
+                            : store.shapeFor(store.id()));
+        }
+        return new Dataflow(List.copyOf(all.values()));
     }
 
     /** In the order of the dataflow. */

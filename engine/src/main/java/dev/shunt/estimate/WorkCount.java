@@ -10,6 +10,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -22,13 +25,14 @@ final class WorkCount {
     /** A smaller store may owe its entries to the writes that are yet to come. */
     private static final double LEAST_ENTRIES = 10_000;
 
-    /** One added input, and what it does for each row of its source. */
+    /** One added input, and what it does for each row of its source. Its writes are shared among {@code sharers} inputs. */
     record InputWork(
             StoreInput input,
             StoreId target,
             ExpectedContents.Supply supply,
             double inputSteps,
             Writes writes,
+            long sharers,
             boolean inBatches) {
         Source source() {
             return input.flow().source();
@@ -72,6 +76,11 @@ final class WorkCount {
         double upkeepSteps;
         double changesPerSecond;
 
+        /** The rows that the migration changes, which the stores below then take. */
+        private Changes migrated = Changes.NONE;
+        /** The rows that writers change each second. */
+        private Changes traffic = Changes.NONE;
+
         /** How many times its even share the fullest shard gets. */
         double skew = 1;
 
@@ -95,6 +104,8 @@ final class WorkCount {
     private final List<InputWork> edges = new ArrayList<>();
     private final Map<StoreId, StoreWork> stores = new LinkedHashMap<>();
     private final Map<Integer, ExpectedContents.Supply> fills = new LinkedHashMap<>();
+
+    private Changes stepsBelowFills = Changes.NONE;
 
     WorkCount(Scope scope, Observations observed) {
         this.scope = scope;
@@ -131,6 +142,11 @@ final class WorkCount {
                         .sum();
     }
 
+    /** The steps that inputs without a fill take, for the changes that this fill makes above them. */
+    double stepsSetOffBy(int fill) {
+        return stepsBelowFills.rowsByCause().getOrDefault(fill, 0.0);
+    }
+
     /** The changes of live stores that the added inputs take in. */
     double arrivalsPerSecond() {
         return edges.stream()
@@ -143,79 +159,92 @@ final class WorkCount {
 
     private void count(Store.Derived store, List<StoreInput> inputs) {
         var work = new StoreWork();
-        var given = new ArrayList<Sample>();
-        for (StoreInput input : inputs) {
-            ExpectedContents.Supply supply = contents.of(input.flow().source());
-            Sample fed = supply.rows()
-                    .where(input.flow().filter())
-                    .select(input.flow().columns());
-            given.add(fed);
-            double rows = Math.max(1, supply.rows().size());
-            boolean inBatches =
-                    input.fill().isPresent() && contents.isTable(input.flow().source());
-            var edge = new InputWork(
-                    input,
-                    store.id(),
-                    supply,
-                    Steps.FILTER + Steps.INPUT * fed.size() / rows,
-                    Writes.of(
-                                    store,
-                                    input,
-                                    fed,
-                                    rows,
-                                    observed.shape().shardCount(),
-                                    contents.heldEntries(store.id()),
-                                    inBatches)
-                            .dividedBy(rows * sharers(store, input, inputs)),
-                    inBatches);
-            work.entryBytes = Math.max(work.entryBytes, ExpectedContents.entryBytes(store, fed));
-            edges.add(edge);
-            charge(edge, work);
-        }
-        if (scope.holderOf(store.id()).isEmpty()) {
-            contents.define(store, inputs, given);
+        Optional<StoreId> holder = scope.holderOf(store.id());
+        if (holder.isEmpty()) {
+            contents.define(store, inputs);
             work.skew = skew(store);
             work.entries = rowsOf(store.id());
         } else {
             work.heldEntryBytes = contents.heldEntryBytes(store.id());
             work.entries = contents.heldEntries(store.id());
         }
-        scope.holderOf(store.id())
-                .ifPresent(holder -> work.changesPerSecond = observed.traffic().of(holder));
+        for (StoreInput input : inputs) {
+            InputWork edge = workOf(store, input, sharers(store, input, inputs));
+            work.entryBytes = Math.max(work.entryBytes, ExpectedContents.entryBytes(store, contents.givenBy(input)));
+            edges.add(edge);
+            charge(edge, work);
+        }
+        holder.ifPresent(live -> work.traffic = trafficOf(live));
+        work.changesPerSecond = work.traffic.rows();
         stores.put(store.id(), work);
     }
 
-    private void charge(InputWork edge, StoreWork work) {
-        double rows = edge.sourceRows();
-        double migrated = edge.input.fill().isPresent() ? rows : changes(edge, this::migrated);
-        edge.input.fill().ifPresent(fill -> fills.put(fill, edge.supply));
-        double probes = edge.source() instanceof Source.Joined ? Steps.PROBE : 0;
-        work.steps += migrated * (edge.steps() + (edge.input.fill().isPresent() ? 0 : probes));
-        work.rowsWritten += migrated * edge.writes.entries();
-        work.valueBytes += migrated * edge.writes.extremes().keptBytes();
-        work.spools = work.spools.plus(Spools.of(edge.writes, migrated, work.entryBytes));
+    private InputWork workOf(Store store, StoreInput input, long sharers) {
+        ExpectedContents.Supply supply = contents.of(input.flow().source());
+        double rows = Math.max(1, supply.rows().size());
+        boolean inBatches =
+                input.fill().isPresent() && contents.isTable(input.flow().source());
+        Writes writes = Writes.of(store, input, contents, observed.shape().shardCount(), inBatches);
+        double steps = Steps.FILTER + Steps.INPUT * contents.givenBy(input).size() / rows;
+        return new InputWork(input, store.id(), supply, steps, writes.dividedBy(rows * sharers), sharers, inBatches);
+    }
 
-        double changes = changes(edge, this::changesPerSecond);
-        work.upkeepSteps += changes * (edge.inputSteps + edge.writes.ofAChange() * Steps.WRITE + probes);
-        work.changesPerSecond += changes * edge.writes.ofAChange();
+    private void charge(InputWork edge, StoreWork work) {
+        OptionalInt fill = edge.input.fill();
+        fill.ifPresent(number -> fills.put(number, edge.supply));
+        // However the changes above add up, each row of the source changes at most once.
+        Changes migrated = fill.isPresent()
+                ? Changes.of(fill.getAsInt(), edge.sourceRows())
+                : changes(edge, this::migrated).atMost(edge.sourceRows());
+        double rows = migrated.rows();
+        double probes = edge.source() instanceof Source.Joined ? Steps.PROBE : 0;
+        Changes written = migrated.times(fill.isPresent() ? edge.writes.entries() : entriesOfEach(edge, rows));
+        work.steps += rows * (fill.isPresent() ? edge.steps() : ROWS_OF_A_CHANGE * (edge.steps() + probes));
+        if (fill.isEmpty()) {
+            stepsBelowFills = stepsBelowFills.plus(migrated.times(ROWS_OF_A_CHANGE * (edge.steps() + probes)));
+        }
+        work.rowsWritten += written.rows();
+        work.migrated = combined(edge, work.migrated, written.times(edge.sharers));
+        work.valueBytes += rows * edge.writes.extremes().keptBytes();
+        work.spools = work.spools.plus(Spools.of(edge.writes, rows, work.entryBytes));
+
+        Changes arriving = changes(edge, this::traffic);
+        work.upkeepSteps += arriving.rows() * (edge.inputSteps + edge.writes.ofAChange() * Steps.WRITE + probes);
+        work.traffic = combined(edge, work.traffic, arriving.times(edge.writes.ofAChange() * edge.sharers));
+    }
+
+    /** A few changed rows fall into a group each. The more there are, the more of them share one. */
+    private double entriesOfEach(InputWork edge, double changedRows) {
+        double passing = edge.writes.aggregated() * edge.sharers();
+        double groups = edge.writes.entries() * edge.sharers() * edge.sourceRows();
+        if (!(scope.store(edge.target) instanceof Store.Groups) || changedRows * passing * groups == 0) {
+            return edge.writes.entries();
+        }
+        return groups * -Math.expm1(-changedRows * passing / groups) / changedRows / edge.sharers();
+    }
+
+    /** The inputs of groups mostly give the same keys, each for other accumulators. */
+    private Changes combined(InputWork edge, Changes soFar, Changes more) {
+        return scope.store(edge.target) instanceof Store.Groups ? soFar.alongWith(more) : soFar.plus(more);
     }
 
     /** A source changes by the same share of its rows as its stores do. */
-    private double changes(InputWork edge, ToDoubleFunction<StoreId> changesOfStore) {
+    private Changes changes(InputWork edge, Function<StoreId, Changes> changesOfStore) {
         return Scope.storesOf(edge.source()).stream()
-                .mapToDouble(
-                        store -> changesOfStore.applyAsDouble(store) * edge.sourceRows() / Math.max(1, rowsOf(store)))
-                .sum();
+                .map(store -> changesOfStore.apply(store).times(edge.sourceRows() / Math.max(1, rowsOf(store))))
+                .reduce(Changes.NONE, Changes::alongWith);
     }
 
-    private double migrated(StoreId store) {
-        return stores.containsKey(store) ? stores.get(store).rowsWritten * ROWS_OF_A_CHANGE : 0;
+    private Changes migrated(StoreId store) {
+        return stores.containsKey(store) ? stores.get(store).migrated : Changes.NONE;
     }
 
-    private double changesPerSecond(StoreId store) {
-        return stores.containsKey(store)
-                ? stores.get(store).changesPerSecond
-                : observed.traffic().of(store);
+    private Changes traffic(StoreId store) {
+        return stores.containsKey(store) ? stores.get(store).traffic : trafficOf(store);
+    }
+
+    private Changes trafficOf(StoreId live) {
+        return Changes.of(live.number(), observed.traffic().of(live));
     }
 
     /** Inputs of one source into the same groups mostly add to the same partial aggregates. */

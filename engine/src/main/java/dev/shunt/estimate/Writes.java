@@ -48,15 +48,12 @@ record Writes(double entries, double aggregated, double spooled, double groups, 
     /** The engine goes by their bytes, and this holds for a key and one amount. */
     private static final int PARTIALS_FOR_A_ROW = 4;
 
-    /** {@code given} is what the input gives for {@code sourceRows} rows. The store starts with {@code heldEntries}. */
-    static Writes of(
-            Store store,
-            StoreInput input,
-            Sample given,
-            double sourceRows,
-            int shards,
-            double heldEntries,
-            boolean inBatches) {
+    /** For all the rows of the input's source. */
+    static Writes of(Store store, StoreInput input, ExpectedContents contents, int shards, boolean inBatches) {
+        Sample given = contents.givenBy(input);
+        double sourceRows =
+                Math.max(1, contents.of(input.flow().source()).rows().size());
+        double heldEntries = contents.heldEntries(store.id());
         if (!(store instanceof Store.Groups groups)) {
             return asChanges(given.size(), given.size());
         }
@@ -71,7 +68,8 @@ record Writes(double entries, double aggregated, double spooled, double groups, 
         boolean addsGroups = heldEntries == 0
                 || input.accumulators()
                         .contains(groups.accumulators().getFirst().id());
-        double count = addsGroups ? keys.distinct() : Math.min(keys.distinct(), heldEntries);
+        double distinct = Math.min(fed.size(), contents.keysAmong(groups, input));
+        double count = addsGroups ? distinct : Math.min(distinct, heldEntries);
         double epochs = Math.ceil(sourceRows / (ROWS_OF_AN_EPOCH * shards));
         Map<Integer, Double> values = valuesOfExtremes(groups, input, fed);
         double overflowing = values.values().stream()

@@ -201,7 +201,7 @@ final class EpochDriver {
                             .sum(),
                     piece.rows(),
                     took.toMillis());
-            measure(took, work.writes().rows(), forFills, reports);
+            measure(took, work.writes(), forFills, reports);
             finish(work, reports);
         };
         workers.prepare(
@@ -279,7 +279,7 @@ final class EpochDriver {
         return freeze.dueAt(countdown.orElseThrow().dueAtMillis(term.loop().wallMillis()));
     }
 
-    private void measure(Duration took, long rowsWritten, boolean forFills, List<EpochReport> reports) {
+    private void measure(Duration took, Stretch writes, boolean forFills, List<EpochReport> reports) {
         checkpoints.worked(
                 took,
                 forFills,
@@ -290,10 +290,10 @@ final class EpochDriver {
                     .collect(Collectors.toSet());
             fills.orElseThrow().scanned(took, scans);
         } else {
-            pace.observe(took, rowsWritten);
+            pace.observe(took, writes.rows());
             fills.ifPresent(turns -> turns.wrote(took, term.loop().now()));
         }
-        if (caughtUp && fills.isEmpty()) {
+        if (caughtUp && fills.isEmpty() && !writes.includesLoad()) {
             pace.meter()
                     .countEpoch(
                             term.loop().now(),

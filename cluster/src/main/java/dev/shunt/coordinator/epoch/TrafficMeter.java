@@ -10,7 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The present rate of writes to each store, and how busy they keep the cluster. Epochs of migrations do not count. */
+/** The present rate of writes to each store, and how busy they keep the cluster. Epochs of migrations and loads do not count. */
 public final class TrafficMeter {
     private static final Duration WINDOW = Duration.ofSeconds(2);
 

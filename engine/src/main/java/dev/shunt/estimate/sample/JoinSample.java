@@ -23,10 +23,20 @@ public record JoinSample(Sample rows, double pairs, double indivisiblePairs, dou
     /** Rare keys are taken to match, so some share must be allowed for those that do not. */
     private static final double LEAST_UNMATCHED = 0.01;
 
-    public static JoinSample of(
-            Source.Joined join, Store leftStore, Sample leftRows, Store rightStore, Sample rightRows) {
-        Side left = Side.of(join.left(), leftStore, leftRows, join.keyWidth());
-        Side right = Side.of(join.right(), rightStore, rightRows, join.keyWidth());
+    private static final int LEAST_PAIRS = 256;
+    /** A prime, so that it comes to every partner before any comes twice. */
+    private static final long STRIDE = 7_919;
+
+    /**
+     * One of the joined stores.
+     *
+     * @param unique whether it is proved to have at most one row for each value of the join's key
+     */
+    public record Stored(Store store, Sample rows, boolean unique) {}
+
+    public static JoinSample of(Source.Joined join, Stored leftStore, Stored rightStore) {
+        Side left = Side.of(join.left(), leftStore, join.keyWidth());
+        Side right = Side.of(join.right(), rightStore, join.keyWidth());
         var common = new LinkedHashSet<List<Object>>();
         left.addKnownKeys(common);
         right.addKnownKeys(common);
@@ -44,6 +54,9 @@ public record JoinSample(Sample rows, double pairs, double indivisiblePairs, dou
             indivisible =
                     Math.max(indivisible, join.kind() == JoinKind.FULL ? lefts * rights : Math.min(lefts, rights));
         }
+        // Whatever the samples suggest, a row finds at most one partner on a side whose key is unique.
+        pairs = Math.min(pairs, rightStore.unique ? left.columns.size() : pairs);
+        pairs = Math.min(pairs, leftStore.unique ? right.columns.size() : pairs);
         Sample paired = pairs == 0 ? Sample.EMPTY : pair(left, right, left.size() >= right.size() ? onRight : onLeft);
         return of(join, left, right, paired.scaled(pairs / paired.size()), indivisible, partners);
     }
@@ -74,13 +87,18 @@ public record JoinSample(Sample rows, double pairs, double indivisiblePairs, dou
         Side leader = leftLeads ? left : right;
         Side follower = leftLeads ? right : left;
         var rows = new ArrayList<Sample.Row>();
-        for (Sample.Row row : leader.keyed.rows()) {
+        // A partner that is used again and again would make its values look common.
+        Sample leading = follower.counts.isWhole()
+                ? leader.keyed
+                : leader.keyed.thinnedTo(
+                        Math.max(LEAST_PAIRS, follower.keyed.rows().size()));
+        for (Sample.Row row : leading.rows()) {
             List<Object> key = leader.counts.keyOf(row);
             double partners = partnersOfKey.applyAsDouble(key);
             if (partners > 0) {
                 KeyCounts.Bucket bucket = follower.counts.buckets().get(key);
                 List<Sample.Row> choice = bucket == null ? follower.keyed.rows() : bucket.rows;
-                Sample.Row partner = choice.get(31 * rows.size() % choice.size());
+                Sample.Row partner = choice.get((int) (STRIDE * rows.size() % choice.size()));
                 rows.add(pair(left, right, leftLeads, row, partner).scaled(partners));
             }
         }
@@ -104,9 +122,10 @@ public record JoinSample(Sample rows, double pairs, double indivisiblePairs, dou
 
     /** {@code keyed} has the side's columns, and then its join key. */
     private record Side(int width, Sample columns, Sample keyed, KeyCounts counts, double keys) {
-        static Side of(Source.Side side, Store store, Sample stored, int keyWidth) {
+        static Side of(Source.Side side, Stored stored, int keyWidth) {
+            Store store = stored.store;
             int width = side.columns().size();
-            Sample passed = stored.where(side.filter());
+            Sample passed = stored.rows.where(side.filter());
             Sample columns = passed.select(side.columns());
             var keyed = new ArrayList<Sample.Row>();
             for (Sample.Row row : columns.rows()) {
@@ -120,9 +139,9 @@ public record JoinSample(Sample rows, double pairs, double indivisiblePairs, dou
             var counts = new KeyCounts(
                     new Sample(keyed),
                     IntStream.range(width, width + keyWidth).boxed().toList());
-            boolean unique =
-                    !(store instanceof Store.Index) && store.keyColumns().size() == keyWidth;
-            return new Side(width, columns, new Sample(keyed), counts, unique ? columns.size() : counts.distinct());
+
+            return new Side(
+                    width, columns, new Sample(keyed), counts, stored.unique ? columns.size() : counts.distinct());
         }
 
         double size() {

@@ -62,6 +62,11 @@ public final class KeyCounts {
         return whole || bucket.runs >= RUNS_OF_A_KNOWN_KEY;
     }
 
+    /** Whether the keys repeat so much that the sample can have missed few. */
+    public boolean seesMostKeys() {
+        return whole || RUNS_OF_A_KNOWN_KEY * buckets.size() <= sample.rows().size();
+    }
+
     /** Zero if no key is common. */
     public double rowsOfHottestKey() {
         return buckets.values().stream()

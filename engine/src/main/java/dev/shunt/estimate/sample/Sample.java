@@ -122,6 +122,11 @@ public record Sample(List<Row> rows) {
                 .toList());
     }
 
+    /** The same rows, standing for so many in all. */
+    public Sample resized(double size) {
+        return rows.isEmpty() ? this : scaled(size / size());
+    }
+
     public Sample scaled(double factor) {
         return factor > 0
                 ? new Sample(rows.stream().map(row -> row.scaled(factor)).toList())
@@ -131,13 +136,18 @@ public record Sample(List<Row> rows) {
     /** The rows of both, thinned out so that samples do not grow on their way down a graph. */
     public Sample plus(Sample other) {
         int most = Math.max(1024, Math.max(rows.size(), other.rows.size()));
-        List<Row> both = Stream.concat(rows.stream(), other.rows.stream()).toList();
-        if (both.size() <= most + most / 2) {
-            return new Sample(both);
+        var both = new Sample(Stream.concat(rows.stream(), other.rows.stream()).toList());
+        return both.rows.size() <= most + most / 2 ? both : both.thinnedTo(both.rows.size() / 2);
+    }
+
+    /** At most so many of the rows, evenly spread, which stand for as many as all did. */
+    Sample thinnedTo(int count) {
+        if (rows.size() <= count) {
+            return this;
         }
-        var half = new Sample(IntStream.range(0, both.size() / 2)
-                .mapToObj(index -> both.get(2 * index))
-                .toList());
-        return half.scaled((size() + other.size()) / half.size());
+        List<Row> kept = IntStream.range(0, count)
+                .mapToObj(index -> rows.get((int) ((long) index * rows.size() / count)))
+                .toList();
+        return new Sample(kept).resized(size());
     }
 }

@@ -13,7 +13,12 @@ import java.util.stream.IntStream;
 public record Uniqueness(Circuit circuit) {
     /** Whether no left row has two rows to choose from. */
     public boolean findsOne(Input.Join join) {
-        return holds(join.right(), keyOf(join.right(), join.keyWidth()));
+        return holdsForKey(join.right(), join.keyWidth());
+    }
+
+    /** Whether no two rows agree on so many leading columns of the store's key. */
+    public boolean holdsForKey(StoreId store, int width) {
+        return holds(store, keyOf(store, width));
     }
 
     private boolean holds(StoreId id, Set<Integer> columns) {

@@ -1,0 +1,49 @@
+package dev.shunt.estimate;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+
+/**
+ * How many rows change, kept apart by what set the change off: a fill, or the writes to a live store.
+ *
+ * <p>Where two paths from one cause meet again, as when an order's totals are joined back to its parcels, they change the
+ * same rows. Adding them up would double the count at every such join.
+ */
+record Changes(Map<Integer, Double> rowsByCause) {
+    static final Changes NONE = new Changes(Map.of());
+
+    static Changes of(int cause, double rows) {
+        return rows > 0 ? new Changes(Map.of(cause, rows)) : NONE;
+    }
+
+    double rows() {
+        return rowsByCause.values().stream().mapToDouble(Double::doubleValue).sum();
+    }
+
+    /** With changes to other rows, as of another branch of a union. */
+    Changes plus(Changes other) {
+        return merged(other, Double::sum);
+    }
+
+    /** With changes that reach the same rows by another path. */
+    Changes alongWith(Changes other) {
+        return merged(other, Math::max);
+    }
+
+    Changes times(double factor) {
+        var scaled = new TreeMap<>(rowsByCause);
+        scaled.replaceAll((_, rows) -> rows * factor);
+        return new Changes(scaled);
+    }
+
+    Changes atMost(double most) {
+        return rows() > most ? times(most / rows()) : this;
+    }
+
+    private Changes merged(Changes other, BinaryOperator<Double> combine) {
+        var both = new TreeMap<>(rowsByCause);
+        other.rowsByCause.forEach((cause, rows) -> both.merge(cause, rows, combine));
+        return new Changes(both);
+    }
+}
