@@ -47,6 +47,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Node {{ $labels.node }} does not answer the coordinator"}
 
+      - alert: ShuntNodeSlow
+        expr: max by (job, node) (shunt_node_slow) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Node {{ $labels.node }} is slow, and the others do its work"}
+
       - alert: ShuntDegraded
         expr: max by (job) (shunt_healthy) == 0
         for: 30m

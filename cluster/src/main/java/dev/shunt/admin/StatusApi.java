@@ -58,6 +58,7 @@ public interface StatusApi {
     /** The views that a rebuild has stopped at {@code point}. {@code secondsLeft} is 0 once the estimate has passed. */
     record CatchingUp(List<String> views, long point, double secondsLeft) {}
 
+    /** {@code slow} is "processor", "disk" or "network" while the node counts as slow. */
     record NodeStatus(
             int node,
             String host,
@@ -67,7 +68,8 @@ public interface StatusApi {
             boolean voter,
             int shardsLed,
             int replicas,
-            int replicasBehind) {
+            int replicasBehind,
+            Optional<String> slow) {
         /** The earlier name of {@link #membershipState}, which scripts may still read. */
         @JsonProperty(access = JsonProperty.Access.READ_ONLY)
         public MembershipState standing() {

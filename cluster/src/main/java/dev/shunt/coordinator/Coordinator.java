@@ -10,6 +10,7 @@ import dev.shunt.coordinator.migration.Explanations;
 import dev.shunt.coordinator.migration.Migrations;
 import dev.shunt.coordinator.migration.RetentionTimer;
 import dev.shunt.coordinator.migration.Surveyor;
+import dev.shunt.coordinator.placement.LeadKeeper;
 import dev.shunt.coordinator.placement.Prober;
 import dev.shunt.coordinator.placement.ReplicaKeeper;
 import dev.shunt.coordinator.placement.VoterKeeper;
@@ -37,6 +38,7 @@ final class Coordinator {
     private final Prober prober;
     private final ReplicaKeeper replicas;
     private final VoterKeeper voters;
+    private final LeadKeeper lead;
     private final Membership membership;
     private final Pace pace;
     private final Generations generations;
@@ -66,6 +68,7 @@ final class Coordinator {
         retention = new RetentionTimer(term);
         monitor = new Monitor(term, roster, generations, pace);
         voters = new VoterKeeper(term, roster);
+        lead = new LeadKeeper(term, roster);
         membership = new Membership(term, roster, replicas, generations);
         administration = new Administration(
                 term,
@@ -136,6 +139,8 @@ final class Coordinator {
     private void review() {
         pace.meter().committed(term.loop().now(), term.ledger().committed());
         prober.review();
+        roster.review();
+        lead.review();
         replicas.review();
         voters.review();
         membership.review();

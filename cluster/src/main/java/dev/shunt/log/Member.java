@@ -180,6 +180,13 @@ final class Member {
         return candidacy.answer(true, sought);
     }
 
+    byte[] stand(byte[] request) throws IOException {
+        if (!trusted) {
+            throw new IOException(self + " may not stand before it has caught up");
+        }
+        return requireVoter().stand(request);
+    }
+
     LogMessages.Appended follow(byte[] request) throws IOException {
         return voterForLeader().follow(request);
     }

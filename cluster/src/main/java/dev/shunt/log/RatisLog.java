@@ -91,6 +91,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         thread.execute(() -> orFail(() -> member.start(firstStart)));
         var _ = thread.scheduleWithFixedDelay(() -> orFail(member::tick), 0, Member.TICK_MILLIS, MILLISECONDS);
         serve(LogMessages.VOTE, thread, request -> member.vote(Candidacy.parse(request)));
+        serve(LogMessages.STAND, thread, member::stand);
         serve(LogMessages.APPEND, thread, member::follow);
         serve(LogMessages.SNAPSHOT, thread, member::receive);
         serve(
@@ -158,6 +159,13 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         return on(thread, member::voter)
                 .thenComposeAsync(
                         voter -> voter.map(open -> open.changeVoters(voters)).orElseGet(RaftVoter::notLeading), thread);
+    }
+
+    @Override
+    public CompletableFuture<Void> handOver(NodeId successor) {
+        return on(thread, member::voter)
+                .thenComposeAsync(
+                        voter -> voter.map(open -> open.handOver(successor)).orElseGet(RaftVoter::notLeading), thread);
     }
 
     /** For tests, which share a process among nodes. */

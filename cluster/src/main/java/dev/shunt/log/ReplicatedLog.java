@@ -32,4 +32,7 @@ public interface ReplicatedLog {
 
     /** On the leader, moves the voters to these nodes, which catch up before they count. */
     CompletableFuture<Void> changeVoters(SortedSet<NodeId> voters);
+
+    /** On the leader, has another voter stand for election as soon as it has every entry. Appends fail meanwhile. */
+    CompletableFuture<Void> handOver(NodeId successor);
 }

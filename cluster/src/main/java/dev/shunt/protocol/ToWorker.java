@@ -8,6 +8,9 @@ import dev.shunt.engine.EpochOutcome;
 import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.estimate.sample.Depth;
 import dev.shunt.estimate.sample.EntryRun;
+import dev.shunt.health.Latencies;
+import dev.shunt.health.Resource;
+import dev.shunt.replica.Followers;
 import dev.shunt.replica.ShardReplicas;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.ClusterShape;
@@ -53,6 +56,8 @@ public interface ToWorker {
      *
      * @param assigned the shards that this node should have a replica of
      * @param repairs for those of them that it lacks, a node to copy from
+     * @param lagging those of them of which some replica is behind or away
+     * @param slowIn why this node counts as slow, if it does
      */
     record Probe(
             long term,
@@ -63,12 +68,15 @@ public interface ToWorker {
             Retention retention,
             SortedSet<ShardId> assigned,
             Map<ShardId, NodeId> repairs,
+            SortedSet<ShardId> lagging,
+            Optional<Resource> slowIn,
             KeptFiles files) {}
 
     /**
      * @param held the shards that this node can restore to {@code checkpoint}
      * @param brokenGeneration the newest generation that this node cannot go on with, or 0
      * @param staleOrders how many orders of deposed coordinators this process has refused
+     * @param slowIn what the probe before this one said, which is how a new coordinator learns who is slow
      */
     record Report(
             long incarnation,
@@ -80,7 +88,9 @@ public interface ToWorker {
             Retention retention,
             ShardReplicas.Pressure pressure,
             int staleOrders,
-            List<Long> openLoads) {}
+            List<Long> openLoads,
+            Latencies latencies,
+            Optional<Resource> slowIn) {}
 
     record StartGeneration(Fence fence, long generation, List<NodeId> leaders, CheckpointId checkpoint) {}
 
@@ -128,7 +138,7 @@ public interface ToWorker {
             EpochId after,
             CheckpointId parent,
             CheckpointId checkpoint,
-            Map<ShardId, SortedSet<NodeId>> followers) {}
+            Map<ShardId, Followers> followers) {}
 
     record AwaitCheckpoint(Fence fence, CheckpointId checkpoint) {}
 

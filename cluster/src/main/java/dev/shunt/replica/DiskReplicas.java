@@ -113,13 +113,18 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
 
     @Override
     public CompletableFuture<Save> save(
-            ShardId shard, CheckpointId parent, CheckpointId checkpoint, Set<NodeId> followers) {
+            ShardId shard, CheckpointId parent, CheckpointId checkpoint, Followers followers) {
         return saves.save(shard, parent, checkpoint, followers);
     }
 
     @Override
+    public void keepInstalledFiles(Set<ShardId> shards) {
+        replicas.forEach((shard, replica) -> replica.keepInstalledFiles(shards.contains(shard)));
+    }
+
+    @Override
     public CompletableFuture<Void> repair(ShardId shard, NodeId from) {
-        return repairs.repair(shard, from);
+        return repairs.repair(shard, from, saves.downloadsUnderWay(shard));
     }
 
     @Override

@@ -5,10 +5,10 @@ import dev.shunt.replica.files.Downloader;
 import dev.shunt.replica.files.FileServer;
 import dev.shunt.replica.files.Offer;
 import dev.shunt.replica.files.Scratch;
+import dev.shunt.replica.local.Holdings;
 import dev.shunt.replica.local.Replica;
 import dev.shunt.replica.local.Resources;
 import dev.shunt.replica.local.StagedFile;
-import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.StorageException;
 import dev.shunt.storage.disk.ShardDatabase;
 import dev.shunt.topology.NodeId;
@@ -24,10 +24,14 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Both sides of a repair: the source offers hard links to its replica, and the target downloads and verifies them. */
+/** Both sides of a repair: the source offers hard links to what the target lacks, and the target downloads and verifies them. */
 final class Repairs {
-    private static final Endpoint<ShardId, Offer> EXPORT = new Endpoint<>("replica.export", ShardId.class, Offer.class);
+    private static final Logger LOG = LoggerFactory.getLogger(Repairs.class);
+    private static final Endpoint<Request, Offered> EXPORT =
+            new Endpoint<>("replica.export", Request.class, Offered.class);
     private static final Endpoint<Offer, Void> WITHDRAW = new Endpoint<>("replica.withdraw", Offer.class, Void.class);
     private static final Endpoint<ShardId, Void> VERIFY = new Endpoint<>("replica.verify", ShardId.class, Void.class);
     private static final long EXPORT_PATIENCE_SECONDS = 60;
@@ -42,29 +46,35 @@ final class Repairs {
         this.resources = resources;
         this.server = server;
         this.replicas = replicas;
-        transport.serve(EXPORT, (from, shard) -> resources.submit(() -> export(shard)));
+        transport.serve(EXPORT, (from, request) -> resources.submit(() -> export(request)));
         transport.serve(VERIFY, (from, shard) -> replicas.apply(shard).verify());
         transport.serve(
                 WITHDRAW,
                 (from, offer) -> CompletableFuture.runAsync(() -> server.withdraw(offer.id()), resources.executor()));
     }
 
-    CompletableFuture<Void> repair(ShardId shard, NodeId source) {
+    /** It first waits for {@code downloads}, which may bring all that is lacking. */
+    CompletableFuture<Void> repair(ShardId shard, NodeId source, CompletableFuture<?> downloads) {
         Replica.Repair repair = replicas.apply(shard).beginRepair();
         return resources.submit(() -> {
             try (repair;
                     Scratch.Place copy = resources.scratch().newPlace()) {
-                download(shard, source, copy.path());
-                return repair.finish(copy, verify(shard, source, copy.path())).get();
+                downloads.get();
+                Replica.Export export = download(shard, source, copy.path());
+                dropDamagedFiles(shard, source, copy.path());
+                return repair.finish(copy, export.whole() ? verify(shard, source, copy.path()) : export)
+                        .get();
             }
         });
     }
 
-    private Offer export(ShardId shard) throws IOException, InterruptedException, ExecutionException {
+    private Offered export(Request request) throws IOException, InterruptedException, ExecutionException {
         Scratch.Place links = resources.scratch().newPlace();
         try {
-            replicas.apply(shard).export(links.path()).get();
-            return server.offer(links);
+            Replica.Export export = replicas.apply(request.shard())
+                    .export(links.path(), request.holdings())
+                    .get();
+            return new Offered(server.offer(links), export);
         } catch (IOException | ExecutionException e) {
             links.close();
             throw e;
@@ -72,29 +82,39 @@ final class Repairs {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // An offer that is not withdrawn expires.
-    private void download(ShardId shard, NodeId source, Path folder)
+    private Replica.Export download(ShardId shard, NodeId source, Path folder)
             throws IOException, InterruptedException, ExecutionException, TimeoutException {
-        Offer offer = transport.call(source, EXPORT, shard).get(EXPORT_PATIENCE_SECONDS, TimeUnit.SECONDS);
+        var request = new Request(shard, replicas.apply(shard).holdings().get());
+        Offered offered = transport.call(source, EXPORT, request).get(EXPORT_PATIENCE_SECONDS, TimeUnit.SECONDS);
+        if (offered.export().whole()) {
+            LOG.info("copying {} from {}", shard, source);
+        }
         try {
-            new Downloader(transport).download(source, offer, folder);
+            new Downloader(transport).download(source, offered.offer(), folder);
         } finally {
-            transport.send(source, WITHDRAW, offer);
+            transport.send(source, WITHDRAW, offered.offer());
         }
         Disk.flush(folder);
+        return offered.export();
     }
 
     /** The chunks' checksums vouch only for the way here; the source's own disk may have rotted unnoticed. */
     @SuppressWarnings("FutureReturnValueIgnored") // If the source does not hear of it, the next repair tells it again.
-    private CheckpointId verify(ShardId shard, NodeId source, Path copy) throws IOException {
+    private void dropDamagedFiles(ShardId shard, NodeId source, Path copy) throws IOException {
         for (Path path : Disk.list(copy)) {
             Optional<StagedFile> staged = StagedFile.named(path);
             if (staged.isPresent() && !staged.get().isIntactIn(copy)) {
                 Files.delete(path);
+                transport.send(source, VERIFY, shard);
             }
         }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // As above.
+    private Replica.Export verify(ShardId shard, NodeId source, Path copy) {
         try (ShardDatabase database = ShardDatabase.open(resources.rocks(), copy, damage -> {})) {
             database.verify();
-            return database.checkpoint();
+            return new Replica.Export(database.checkpoint(), true);
         } catch (StorageException e) {
             if (e.isDamage()) {
                 transport.send(source, VERIFY, shard);
@@ -102,4 +122,8 @@ final class Repairs {
             throw e;
         }
     }
+
+    record Request(ShardId shard, Holdings holdings) {}
+
+    record Offered(Offer offer, Replica.Export export) {}
 }

@@ -1,5 +1,6 @@
 package dev.shunt.replica;
 
+import dev.shunt.loop.Futures;
 import dev.shunt.replica.files.Disk;
 import dev.shunt.replica.files.Downloader;
 import dev.shunt.replica.files.FileServer;
@@ -18,13 +19,14 @@ import dev.shunt.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -36,6 +38,9 @@ final class Saves {
     private static final Logger LOG = LoggerFactory.getLogger(Saves.class);
     private static final Endpoint<Stage, Staged> STAGE = new Endpoint<>("replica.stage", Stage.class, Staged.class);
 
+    private static final Executor AFTER_GRACE =
+            CompletableFuture.delayedExecutor(Followers.GRACE.toMillis(), TimeUnit.MILLISECONDS);
+
     // A follower whose disk hangs still answers pings, so the transport alone would wait for it for ever.
     private static final long PATIENCE_MILLIS = 10_000;
     private static final long SLOWEST_BYTES_EACH_MILLISECOND = 2_000;
@@ -45,6 +50,7 @@ final class Saves {
     private final FileServer server;
     private final Function<ShardId, Replica> replicas;
     private final Semaphore writers;
+    private final Map<ShardId, CompletableFuture<?>> downloads = new ConcurrentHashMap<>();
 
     Saves(
             Transport transport,
@@ -57,32 +63,48 @@ final class Saves {
         this.server = server;
         this.replicas = replicas;
         this.writers = new Semaphore(threads);
-        transport.serve(STAGE, (from, stage) -> resources.submit(() -> follow(from, stage)));
+        transport.serve(STAGE, (from, stage) -> {
+            CompletableFuture<Staged> staged = resources.submit(() -> follow(from, stage));
+            var _ = downloads.merge(stage.shard(), staged.handle((_, _) -> null), CompletableFuture::allOf);
+            return staged;
+        });
+    }
+
+    /** Completes once the files that leaders have sent so far are staged, or have failed to be. */
+    CompletableFuture<?> downloadsUnderWay(ShardId shard) {
+        return downloads.getOrDefault(shard, CompletableFuture.completedFuture(null));
     }
 
     CompletableFuture<ShardReplicas.Save> save(
-            ShardId shard, CheckpointId parent, CheckpointId checkpoint, Set<NodeId> followers) {
+            ShardId shard, CheckpointId parent, CheckpointId checkpoint, Followers followers) {
         Cut cut;
         try {
             cut = replicas.apply(shard).cut(parent, checkpoint);
         } catch (StorageException e) {
             return CompletableFuture.failedFuture(e);
         }
-        SortedSet<NodeId> others = new TreeSet<>(followers);
-        others.remove(transport.self());
         return resources.submit(() -> {
-            try (Scratch.Place own = resources.scratch().newPlace();
-                    Scratch.Place offered = resources.scratch().newPlace()) {
+            try (Scratch.Place own = resources.scratch().newPlace()) {
                 Path written = Files.createDirectory(own.path()).resolve("checkpoint");
                 Map<Integer, Long> bytesBySpace = write(cut, written);
                 StagedFile file = new StagedFile(checkpoint, parent, Disk.checksum(written));
-                // The offer is a link of its own, as the staged file may be installed while a slow follower reads.
-                Files.createLink(file.in(Files.createDirectory(offered.path())), written);
                 Files.move(written, file.in(own.path()));
-                var stage = new Stage(shard, file, server.offer(offered));
-                return new ShardReplicas.Save(stageEverywhere(stage, own.path(), others), bytesBySpace);
+                var stage = new Stage(shard, file, offer(file, own.path()));
+                return new ShardReplicas.Save(stageEverywhere(stage, own.path(), followers), bytesBySpace);
             }
         });
+    }
+
+    /** The offer is a link of its own, as the staged file may be installed while a late follower reads. */
+    private Offer offer(StagedFile file, Path folder) throws IOException {
+        Scratch.Place offered = resources.scratch().newPlace();
+        try {
+            Files.createLink(file.in(Files.createDirectory(offered.path())), file.in(folder));
+            return server.offer(offered);
+        } catch (IOException e) {
+            offered.close();
+            throw e;
+        }
     }
 
     private Map<Integer, Long> write(Cut cut, Path file) throws InterruptedException {
@@ -94,26 +116,34 @@ final class Saves {
         }
     }
 
-    private SortedSet<NodeId> stageEverywhere(Stage stage, Path ownFolder, Set<NodeId> followers)
+    private SortedSet<NodeId> stageEverywhere(Stage stage, Path ownFolder, Followers followers)
             throws InterruptedException, ExecutionException {
+        Map<NodeId, CompletableFuture<Boolean>> replies = new TreeMap<>();
+        followers.all().forEach(follower -> replies.put(follower, ask(follower, stage)));
         try {
-            Map<NodeId, CompletableFuture<Boolean>> replies = new TreeMap<>();
-            followers.forEach(follower -> replies.put(follower, ask(follower, stage)));
+            CompletableFuture<?> waited = followers.awaitEnough(replies, AFTER_GRACE::execute);
             Replica replica = replicas.apply(stage.shard());
             replica.stage(stage.file(), ownFolder).get();
             if (!replica.holds(stage.file().id())) {
                 throw new StorageException("This node's replica of " + stage.shard() + " no longer holds "
                         + stage.file().parent());
             }
-            SortedSet<NodeId> holders = new TreeSet<>(Set.of(transport.self()));
-            for (Map.Entry<NodeId, CompletableFuture<Boolean>> reply : replies.entrySet()) {
-                if (reply.getValue().get()) {
-                    holders.add(reply.getKey());
-                }
-            }
+            waited.get();
+            SortedSet<NodeId> holders = Followers.holders(replies);
+            holders.add(transport.self());
             return holders;
         } finally {
-            server.withdraw(stage.offer().id());
+            withdrawOnceAnswered(stage.offer(), replies.values());
+        }
+    }
+
+    /** A follower that was not waited for goes on downloading. */
+    private void withdrawOnceAnswered(Offer offer, Collection<CompletableFuture<Boolean>> replies) {
+        CompletableFuture<?> answered = Futures.all(replies);
+        if (answered.isDone()) {
+            server.withdraw(offer.id());
+        } else {
+            var _ = answered.thenRunAsync(() -> server.withdraw(offer.id()), resources.executor());
         }
     }
 

@@ -7,6 +7,7 @@ import dev.shunt.topology.ShardId;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -35,11 +36,21 @@ public interface ShardReplicas {
      * on the followers. A follower that lacks the parent stages it too, for the repair that is under way. There is one
      * save at a time for each state, and {@code parent} is the one before, which the log has recorded.
      */
-    CompletableFuture<Save> save(ShardId shard, CheckpointId parent, CheckpointId checkpoint, Set<NodeId> followers);
+    CompletableFuture<Save> save(ShardId shard, CheckpointId parent, CheckpointId checkpoint, Followers followers);
+
+    /** A save that waits for every follower. */
+    default CompletableFuture<Save> save(
+            ShardId shard, CheckpointId parent, CheckpointId checkpoint, Set<NodeId> followers) {
+        return save(shard, parent, checkpoint, new Followers(new TreeSet<>(followers), new TreeSet<>()));
+    }
+
+    /** From now on, only these shards keep the files that they install, for the repair of a replica that missed them. */
+    void keepInstalledFiles(Set<ShardId> shards);
 
     /**
-     * Replaces this node's replica with a copy of another's, keeping the staged files, which carry it onward. The old
-     * replica stays until the copy is whole and flushed, and also if the copy turns out to be older.
+     * Fetches the checkpoint files that this node's replica lacks. If the other node no longer has them, replaces the
+     * replica with a copy of that one's, keeping the staged files, which carry it onward. The old replica stays until the
+     * copy is whole and flushed, and also if the copy turns out to be older.
      */
     CompletableFuture<Void> repair(ShardId shard, NodeId from);
 
@@ -51,7 +62,7 @@ public interface ShardReplicas {
     Pressure pressure();
 
     /**
-     * @param holders the nodes, this one included, that now hold it; a follower that fails or falls silent is left out
+     * @param holders the nodes, this one included, that now hold it; a follower that fails or is late is left out
      * @param bytesBySpace each space's part of the file
      */
     record Save(SortedSet<NodeId> holders, Map<Integer, Long> bytesBySpace) {

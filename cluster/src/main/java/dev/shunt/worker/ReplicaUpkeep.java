@@ -46,6 +46,7 @@ final class ReplicaUpkeep {
     }
 
     void follow(ToWorker.Probe probe) {
+        replicas.keepInstalledFiles(probe.lagging());
         learn(probe.checkpoint());
         assigned = probe.assigned();
         probe.repairs().forEach((shard, source) -> {
@@ -71,7 +72,6 @@ final class ReplicaUpkeep {
     }
 
     private void repair(ShardId shard, NodeId source) {
-        LOG.info("copying {} from {}", shard, source);
         loop.await(
                 replicas.repair(shard, source),
                 _ -> {

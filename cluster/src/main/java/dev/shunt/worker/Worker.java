@@ -1,5 +1,7 @@
 package dev.shunt.worker;
 
+import dev.shunt.health.Resource;
+import dev.shunt.health.SpeedGauge;
 import dev.shunt.load.LoadFiles;
 import dev.shunt.loop.EventLoop;
 import dev.shunt.protocol.Retention;
@@ -39,6 +41,7 @@ public final class Worker {
     private final ShardReplicas replicas;
     private final LoadFiles loadFiles;
     private final Readers readers;
+    private final SpeedGauge speed;
     private final EpochStates epochs = new EpochStates();
     private final ReplicaUpkeep upkeep;
     private volatile Optional<GenerationRun> run = Optional.empty();
@@ -46,6 +49,7 @@ public final class Worker {
     private long term;
     private long newestGeneration;
     private int staleOrders;
+    private Optional<Resource> slowIn = Optional.empty();
 
     /** {@code incarnation} must differ from that of every earlier run of this node. */
     public Worker(
@@ -54,13 +58,15 @@ public final class Worker {
             Transport transport,
             ShardReplicas replicas,
             LoadFiles loadFiles,
-            Readers readers) {
+            Readers readers,
+            SpeedGauge speed) {
         this.incarnation = incarnation;
         this.threads = threads;
         this.transport = transport;
         this.replicas = replicas;
         this.loadFiles = loadFiles;
         this.readers = readers;
+        this.speed = speed;
         upkeep = new ReplicaUpkeep(threads.loop, replicas, shard -> run.ifPresent(current -> current.replaced(shard)));
     }
 
@@ -119,7 +125,10 @@ public final class Worker {
                 readers.retention(),
                 pressure,
                 staleOrders,
-                readers.openLoads());
+                readers.openLoads(),
+                speed.read(probe.slowIn()),
+                slowIn);
+        slowIn = probe.slowIn();
         staleOrders = 0;
         return report;
     }

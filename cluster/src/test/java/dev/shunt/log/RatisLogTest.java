@@ -69,6 +69,21 @@ class RatisLogTest {
     }
 
     @Test
+    void aLeaderHandsOverToTheVoterThatItNames() throws IOException {
+        try (var rig = new LogRig(folder, 3, 3)) {
+            rig.writeLittle();
+            rig.assertHealthy(0, 1, 2);
+            int successor = (rig.leader() + 1) % 3;
+
+            rig.log(rig.leader()).handOver(new NodeId(successor)).join();
+
+            eventually(() -> assertThat(rig.leader()).isEqualTo(successor));
+            rig.writeLittle();
+            rig.assertHealthy(0, 1, 2);
+        }
+    }
+
+    @Test
     void aLeaderThatHearsNothingStepsDownUnderLoadAndDropsItsTail() throws IOException {
         try (var rig = new LogRig(folder, 3, 3)) {
             rig.writeLittle();

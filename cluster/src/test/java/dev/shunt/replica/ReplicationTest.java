@@ -10,17 +10,24 @@ import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunt.codec.Codec;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.StorageException;
 import dev.shunt.testing.Switchboard;
+import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
 import dev.shunt.transport.NettyTransport;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -145,6 +152,76 @@ class ReplicationTest {
     }
 
     @Test
+    void aReplicaThatComesBackIsSentOnlyWhatItMissed() {
+        rig.write(0, 30_000);
+        rig.checkpoint(B, C);
+        rig.stop(C);
+        rig.node(B).keepInstalledFiles(Set.of(SHARD));
+        for (int row = 30_000; row < 30_020; row++) {
+            rig.write(row, row + 1);
+            rig.checkpoint(B);
+        }
+        rig.start(C);
+        assertThat(rig.checkpoint(B, C)).containsExactly(A, B);
+
+        assertThat(filesSentToRepair(C, B)).hasSize(20).allMatch(name -> name.endsWith(".staged"));
+        assertRows(rig.lead(C), SPACE, 30_020);
+        rig.node(B).keepInstalledFiles(Set.of());
+        eventually(() -> assertThat(rig.folder(B).resolve("scratch")).isEmptyDirectory());
+    }
+
+    @Test
+    void aReplicaThatMissedMostOfTheShardIsSentAllOfIt() {
+        rig.checkpoint(B, C);
+        rig.node(B).keepInstalledFiles(Set.of(SHARD));
+        for (int round = 0; round < 3; round++) {
+            rig.write(10_000 * round, 10_000 * (round + 1));
+            rig.checkpoint(B);
+        }
+
+        assertThat(filesSentToRepair(C, B)).anyMatch(name -> name.endsWith(".sst"));
+        assertRows(rig.lead(C), SPACE, 30_000);
+    }
+
+    @Test
+    void aKeptFileThatHasRottedIsNotSentTwice() throws IOException {
+        rig.write(0, 30_000);
+        rig.checkpoint(B, C);
+        rig.node(B).keepInstalledFiles(Set.of(SHARD));
+        rig.write(30_000, 30_010);
+        rig.checkpoint(B);
+        Path kept = rig.files(B, ".*staged").getFirst();
+        Files.delete(kept);
+        Files.writeString(kept, "rot");
+
+        rig.node(C).repair(SHARD, B).join();
+        assertThat(rig.node(C).holds(SHARD, rig.recorded)).isFalse();
+        eventually(() -> assertThat(kept).doesNotExist());
+        rig.node(C).repair(SHARD, B).join();
+        assertRows(rig.lead(C), SPACE, 30_010);
+    }
+
+    @Test
+    void aSaveWaitsForOneSufficientFollowerAndNotForTheLast() {
+        var repliesOfC = new CompletableFuture<Void>();
+        var calls = new AtomicInteger();
+        rig.network.tamperWithReplies(
+                "replica.stage", reply -> calls.incrementAndGet() == 2 ? repliesOfC.thenCompose(_ -> reply) : reply);
+        rig.write(0, 10);
+        rig.state.seal().close();
+        var both = new TreeSet<>(List.of(B, C));
+
+        var save = rig.node(A).save(SHARD, rig.recorded, rig.next(), new Followers(both, both));
+
+        assertThat(save.join().holders()).containsExactly(A, B);
+        assertThat(rig.files(A, ".*staged"))
+                .as("the staged file, and the offer to C")
+                .hasSize(2);
+        repliesOfC.complete(null);
+        eventually(() -> assertThat(rig.folder(A).resolve("scratch")).isEmptyDirectory());
+    }
+
+    @Test
     void aRepairBringsWhatItsSourceHasOnlyStaged() {
         rig.write(0, 10);
         rig.save(B);
@@ -173,6 +250,21 @@ class ReplicationTest {
         gate.complete(null);
         assertThatThrownBy(repair::join).hasMessageContaining("discarded during its repair");
         assertThat(rig.node(C).present()).isEmpty();
+    }
+
+    private List<String> filesSentToRepair(NodeId target, NodeId source) {
+        var names = new ArrayList<String>();
+        rig.network.tamperWithReplies(
+                "replica.export",
+                reply -> reply.thenApply(offered -> {
+                    Codec.decode(offered, Repairs.Offered.class)
+                            .offer()
+                            .files()
+                            .forEach(file -> names.add(file.name()));
+                    return offered;
+                }));
+        rig.node(target).repair(SHARD, source).join();
+        return names;
     }
 
     @Test

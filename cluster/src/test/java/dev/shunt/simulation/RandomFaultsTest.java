@@ -28,6 +28,11 @@ class RandomFaultsTest {
         storm(Math.ceilDiv(SEEDS, 3), RandomRun::withLoads);
     }
 
+    @Test
+    void everyPromiseHoldsWhileNodesAreAlsoSlow() {
+        storm(Math.ceilDiv(SEEDS, 5), RandomRun::withSlowNodes);
+    }
+
     private static void storm(long count, LongFunction<World> run) {
         var failures = new ConcurrentSkipListMap<Long, Throwable>();
         var seedsThatReached = new ConcurrentSkipListMap<String, Long>();

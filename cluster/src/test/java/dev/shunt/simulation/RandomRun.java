@@ -24,6 +24,7 @@ final class RandomRun {
     private final SimulatedCluster cluster;
     private final boolean allowRebuild;
     private final boolean holds;
+    private boolean slowNodes;
     private boolean ending;
 
     private RandomRun(World world, boolean allowRebuild, boolean holds, boolean loads) {
@@ -52,6 +53,16 @@ final class RandomRun {
         return world;
     }
 
+    /** Nodes also get slow, and the storm lasts long enough for some to get their work back. */
+    static World withSlowNodes(long seed) {
+        var world = new World(seed);
+        var run = new RandomRun(world, seed % 2 == 0, false, seed % 3 == 0);
+        run.slowNodes = true;
+        run.cluster.startCanaries();
+        run.run();
+        return world;
+    }
+
     /** Prints the fingerprints of some seeds, for comparing with another process's. */
     public static void main(String[] seeds) {
         for (String seed : seeds) {
@@ -69,6 +80,10 @@ final class RandomRun {
         }
         var storm = new Storm(cluster);
         storm.begin();
+        if (slowNodes) {
+            storm.slowNodesDown();
+            world.runFor(ofSeconds(20));
+        }
         if (cluster.nodes().size() > 3 && world.chance(0.03)) {
             storm.banish(world.pick(cluster.nodes()));
             world.runFor(LONG_ABSENCE);

@@ -26,6 +26,7 @@ import dev.shunt.topology.ShardId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -209,6 +210,8 @@ class RareRacesTest {
                 keepAll,
                 new TreeSet<>(repairs.keySet()),
                 repairs,
+                new TreeSet<>(),
+                Optional.empty(),
                 KeptFiles.ALL);
 
         cluster.crash(node);

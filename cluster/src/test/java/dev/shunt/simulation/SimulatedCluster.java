@@ -5,6 +5,9 @@ import static java.time.Duration.ofSeconds;
 
 import dev.shunt.coordinator.CoordinatorService;
 import dev.shunt.gateway.EventDrivenGateway;
+import dev.shunt.health.Canaries;
+import dev.shunt.health.Latencies;
+import dev.shunt.health.Resource;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.load.LoadFiles;
 import dev.shunt.protocol.ToWorker;
@@ -28,7 +31,10 @@ import dev.shunt.topology.MembershipState;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Transport;
 import dev.shunt.worker.Worker;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +47,7 @@ final class SimulatedCluster implements Observer {
             System.setProperty("org.slf4j.simpleLogger.log.dev.shunt.coordinator", "off");
             System.setProperty("org.slf4j.simpleLogger.log.dev.shunt.worker", "off");
             System.setProperty("org.slf4j.simpleLogger.log.dev.shunt.load", "off");
+            System.setProperty("org.slf4j.simpleLogger.log.dev.shunt.health", "off");
         }
     }
 
@@ -58,7 +65,9 @@ final class SimulatedCluster implements Observer {
 
     private final SortedMap<NodeId, SimulatedDisk> disks = new TreeMap<>();
     private final SortedMap<NodeId, Member> members = new TreeMap<>();
+    private final Map<NodeProcess, Canaries> canaries = new HashMap<>();
     private final boolean loads;
+    private boolean hasCanaries;
     private Weather weather = Weather.CALM;
     private long lastIncarnation;
 
@@ -124,6 +133,12 @@ final class SimulatedCluster implements Observer {
         return log.witness().state();
     }
 
+    /** They double the number of messages, so only runs with slow nodes have them. */
+    void startCanaries() {
+        hasCanaries = true;
+        members.values().forEach(member -> startCanaries(member.process));
+    }
+
     void setWeather(Weather next) {
         weather = next;
     }
@@ -171,7 +186,18 @@ final class SimulatedCluster implements Observer {
                 transport, new SimulatedLoadDisk(world, () -> weather, disk(node), log::witness), background);
         var gateway = new EventDrivenGateway(process.incarnation(), process.newThread(), transport, loadFiles);
         var threads = new Worker.Threads(process.newThread(), process.newPool(setup.slowestTask()), background);
-        new Worker(process.incarnation(), threads, transport, replicas, loadFiles, gateway).start();
+        new Worker(
+                        process.incarnation(),
+                        threads,
+                        transport,
+                        replicas,
+                        loadFiles,
+                        gateway,
+                        slowIn -> read(process, slowIn))
+                .start();
+        if (hasCanaries) {
+            startCanaries(process);
+        }
 
         SimulatedThread coordinatorThread = process.newThread();
         var coordinator = new CoordinatorService(coordinatorThread);
@@ -186,6 +212,22 @@ final class SimulatedCluster implements Observer {
         var client = new Client(world, audits, gateway, loads);
         members.put(node, new Member(process, coordinatorThread, replicas, client));
         traffic.join(client);
+    }
+
+    private void startCanaries(NodeProcess process) {
+        var hardware = new SimulatedHardware(process, disk(process.node()));
+        canaries.put(
+                process,
+                new Canaries(process.newThread(), hardware, network.at(process.node()), this::nodesThatHaveRun));
+        canaries.get(process).start();
+    }
+
+    private List<NodeId> nodesThatHaveRun() {
+        return nodes().stream().filter(members::containsKey).toList();
+    }
+
+    private Latencies read(NodeProcess process, Optional<Resource> slowIn) {
+        return hasCanaries ? canaries.get(process).read(slowIn) : Latencies.NONE;
     }
 
     private Operator.Door anyDoor() {

@@ -24,6 +24,7 @@ import java.util.function.Consumer;
 final class Storm {
     private static final Duration LONGEST_FAULT = ofSeconds(6);
     private static final Duration LONGEST_STALL = ofSeconds(3);
+    private static final Duration LONGEST_SLOWNESS = ofSeconds(25);
 
     private enum Fault {
         CRASH,
@@ -77,6 +78,16 @@ final class Storm {
         over = true;
         ambushes.forEach(Ambush::callOff);
         return CompletableFuture.allOf(commands.toArray(CompletableFuture[]::new));
+    }
+
+    /** From now on a node gets slow every so often, beside the other faults. Several may be slow at once. */
+    void slowNodesDown() {
+        NodeId any = world.pick(cluster.nodes());
+        NodeId node = world.chance(0.4) ? cluster.log.leader().orElse(any) : any;
+        Duration end = world.now().plus(world.upTo(LONGEST_SLOWNESS));
+        world.pick(List.of(Slowness.values()))
+                .inflict(cluster, node, () -> over || world.now().compareTo(end) > 0);
+        later(LONGEST_SLOWNESS, this::slowNodesDown);
     }
 
     /** Keeps a node down until the calm. */

@@ -4,6 +4,8 @@ import dev.shunt.change.Units;
 import dev.shunt.console.Console;
 import dev.shunt.coordinator.CoordinatorService;
 import dev.shunt.gateway.Gateway;
+import dev.shunt.health.Canaries;
+import dev.shunt.health.LocalHardware;
 import dev.shunt.load.FolderLoadDisk;
 import dev.shunt.load.LoadFiles;
 import dev.shunt.log.RatisLog;
@@ -30,6 +32,7 @@ import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -85,13 +88,18 @@ public final class Node {
         var loadFiles = new LoadFiles(transport, new FolderLoadDisk(folder.loads()), background);
         var gateway =
                 new Gateway(incarnation, transport, loadFiles, memory.maxWriteBytes(), new SpillSpace(folder.path()));
+        var nodes = new AtomicReference<>(shape.nodes());
+        var canaries =
+                new Canaries(new ThreadLoop("canaries"), new LocalHardware(folder.canary()), transport, nodes::get);
+        canaries.start();
         new Worker(
                         incarnation,
                         new Worker.Threads(new ThreadLoop("worker"), compute, background),
                         transport,
                         replicas,
                         loadFiles,
-                        gateway)
+                        gateway,
+                        canaries)
                 .start();
 
         var coordinator = new CoordinatorService(new ThreadLoop("coordinator"));
@@ -111,8 +119,10 @@ public final class Node {
                 background,
                 new Sources(gateway, coordinator.ledger()::sourceOffsets));
 
-        CompletableFuture<Void> removed = new Directory(
-                        settings, new ThreadLoop("directory"), transport, known -> connect(known, transport, log))
+        CompletableFuture<Void> removed = new Directory(settings, new ThreadLoop("directory"), transport, known -> {
+                    connect(known, transport, log);
+                    nodes.set(known.nodes());
+                })
                 .start();
         if (removed.isDone()) {
             return removed;

@@ -60,6 +60,10 @@ public record NodeFolder(Path path) {
         return path.resolve("log");
     }
 
+    Path canary() {
+        return path.resolve("canary");
+    }
+
     Path loads() {
         return path.resolve("loads");
     }

@@ -71,6 +71,10 @@ public final class Reports {
                         status.views(),
                         status.committedPoint(),
                         status.publishedPoint()));
+        status.nodes()
+                .forEach(node -> node.slow()
+                        .ifPresent(resource -> text.add("The %s of node %d is slow, so other nodes do its work."
+                                .formatted(resource, node.node()))));
         status.migration().map(Reports::migration).ifPresent(text::add);
         status.catchingUp().map(Reports::catchingUp).ifPresent(text::add);
         status.setAside()
@@ -85,7 +89,7 @@ public final class Reports {
                 .forEach(node -> text.add("%4d  %-5s  %-10s  %-5s  %5d  %8d  %6d  %-21s  %s"
                         .formatted(
                                 node.node(),
-                                node.membershipState() == MembershipState.REMOVED ? "" : node.up() ? "up" : "down",
+                                stateOf(node),
                                 Words.lower(node.membershipState()),
                                 node.voter() ? "yes" : "",
                                 node.shardsLed(),
@@ -98,6 +102,13 @@ public final class Reports {
             status.sources().forEach(source -> text.add(source(source)));
         }
         return text.toString();
+    }
+
+    private static String stateOf(StatusApi.NodeStatus node) {
+        if (node.membershipState() == MembershipState.REMOVED) {
+            return "";
+        }
+        return node.up() ? node.slow().map(_ -> "slow").orElse("up") : "down";
     }
 
     private static String source(SourceStatus source) {

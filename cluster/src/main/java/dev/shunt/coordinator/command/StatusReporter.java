@@ -9,6 +9,7 @@ import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Catalog;
+import dev.shunt.health.Resource;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.planner.Downstream;
 import dev.shunt.topology.MembershipState;
@@ -40,6 +41,7 @@ final class StatusReporter {
         boolean healthy = roster.usable().containsAll(term.shape().nodes())
                 && term.shape().nodes().equals(term.shape().nodes(MembershipState.MEMBER))
                 && nodes.stream().allMatch(node -> node.replicasBehind() == 0)
+                && term.shape().nodes().stream().noneMatch(roster::isSlow)
                 && term.log().votersCaughtUp().size() == term.shape().voterCount()
                 && state.placement().replicas().stream()
                         .allMatch(placed -> placed.size() == term.shape().replicaCount())
@@ -99,6 +101,9 @@ final class StatusReporter {
                 assigned.size(),
                 (int) assigned.stream()
                         .filter(shard -> !roster.holds(node, shard))
-                        .count());
+                        .count(),
+                roster.slowIn(node)
+                        .filter(_ -> roster.reports().containsKey(node))
+                        .map(Resource::toString));
     }
 }

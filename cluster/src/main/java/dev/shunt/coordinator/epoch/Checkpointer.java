@@ -8,10 +8,12 @@ import dev.shunt.ledger.FillProgress;
 import dev.shunt.ledger.Step;
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.ToWorker;
+import dev.shunt.replica.Followers;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
@@ -167,15 +169,27 @@ final class Checkpointer {
                 .allMatch(shard -> term.shape().isDurable(roster.holders(shard, copies(shard, usable))));
     }
 
-    private Map<ShardId, SortedSet<NodeId>> followers(NodeId leader, SortedSet<NodeId> usable) {
-        var followers = new TreeMap<ShardId, SortedSet<NodeId>>();
+    private Map<ShardId, Followers> followers(NodeId leader, SortedSet<NodeId> usable) {
+        var followers = new TreeMap<ShardId, Followers>();
         for (ShardId shard : term.shape().shards()) {
             if (workers.generation().leaders().get(shard.number()).equals(leader)) {
-                followers.put(shard, copies(shard, usable));
-                followers.get(shard).remove(leader);
+                followers.put(shard, followersOf(shard, leader, usable));
             }
         }
         return followers;
+    }
+
+    /** A slow node is sent nothing unless its copy is needed. It fetches what it lacks at its own pace. */
+    private Followers followersOf(ShardId shard, NodeId leader, SortedSet<NodeId> usable) {
+        SortedSet<NodeId> all = copies(shard, usable);
+        all.remove(leader);
+        var sufficient = new TreeSet<>(all);
+        sufficient.removeIf(follower -> !term.shape().isDurable(List.of(leader, follower)));
+        if (roster.holders(shard, sufficient).stream().anyMatch(follower -> !roster.isSlow(follower))) {
+            all.removeIf(roster::isSlow);
+            sufficient.removeIf(roster::isSlow);
+        }
+        return new Followers(all, sufficient);
     }
 
     /** A replica that is being moved stays up to date in its old place until the new ones have caught up. */

@@ -17,11 +17,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
-/** Keeps one generation running: when it breaks, or leaders could be spread better, starts the next. */
+/** Keeps one generation running: when it breaks, a leader is slow, or leaders could be spread better, starts the next. */
 public final class Generations {
     private static final Logger LOG = LoggerFactory.getLogger(Generations.class);
 
@@ -51,7 +52,7 @@ public final class Generations {
 
     public boolean isBalanced() {
         return running.isPresent()
-                && bestLeaders()
+                && bestLeaders(roster::isSlow)
                         .equals(Optional.of(running.get().workers().generation().leaders()));
     }
 
@@ -71,14 +72,30 @@ public final class Generations {
     public void review(boolean urgent) {
         failures.watchForStall();
         running.flatMap(driver -> driver.workers().trouble()).ifPresent(this::abandon);
-        if (running.isPresent() && running.get().isAtCheckpoint() && allReplicasCaughtUp() && !isBalanced()) {
+        running.flatMap(_ -> slowLeader()).ifPresent(node -> abandon(node + " is slow"));
+        if (running.isPresent() && running.get().isAtCheckpoint() && allReplicasAreReady() && !isBalanced()) {
             abandon("its leaders are no longer the best placed");
         }
         if (running.isPresent()) {
             running.get().review(urgent);
         } else if (!starting && roster.isSettled() && roster.isCurrent()) {
-            bestLeaders().ifPresent(this::start);
+            bestLeaders(node -> roster.isSlow(node) || roster.isSuspect(node)).ifPresent(this::start);
         }
+    }
+
+    /** One that leads a shard which a node that is well could take. Waiting for a checkpoint would mean waiting for it. */
+    private Optional<NodeId> slowLeader() {
+        List<NodeId> leaders = running.orElseThrow().workers().generation().leaders();
+        if (leaders.stream().noneMatch(roster::isSlow)) {
+            return Optional.empty();
+        }
+        SortedSet<NodeId> usable = roster.usable();
+        return term.shape().shards().stream()
+                .filter(shard -> candidates(shard, usable).stream()
+                        .anyMatch(node -> !roster.isSlow(node) && !roster.isSuspect(node)))
+                .map(shard -> leaders.get(shard.number()))
+                .filter(roster::isSlow)
+                .findFirst();
     }
 
     private void abandon(String reason) {
@@ -116,24 +133,33 @@ public final class Generations {
     }
 
     /** Empty while some shard has no usable replica: then the cluster waits, as it must not go on without the data. */
-    private Optional<List<NodeId>> bestLeaders() {
+    private Optional<List<NodeId>> bestLeaders(Predicate<NodeId> lastResort) {
         SortedSet<NodeId> usable = roster.usable();
         var candidates = new ArrayList<List<NodeId>>();
         for (ShardId shard : term.shape().shards()) {
-            List<NodeId> placed = term.state().placement().of(shard);
-            List<NodeId> holders = roster.holders(
-                    shard, placed.stream().filter(usable::contains).toList());
-            candidates.add(holders.isEmpty() && !placed.isEmpty() ? roster.holders(shard, usable) : holders);
+            List<NodeId> all = candidates(shard, usable);
+            List<NodeId> preferred = all.stream().filter(lastResort.negate()).toList();
+            candidates.add(preferred.isEmpty() ? all : preferred);
         }
         return candidates.stream().anyMatch(List::isEmpty)
                 ? Optional.empty()
                 : Optional.of(PlacementPolicy.leaders(candidates));
     }
 
-    private boolean allReplicasCaughtUp() {
+    private List<NodeId> candidates(ShardId shard, SortedSet<NodeId> usable) {
+        List<NodeId> placed = term.state().placement().of(shard);
+        List<NodeId> holders =
+                roster.holders(shard, placed.stream().filter(usable::contains).toList());
+        return holders.isEmpty() && !placed.isEmpty() ? roster.holders(shard, usable) : holders;
+    }
+
+    /** Whether every replica could take a leader now, but for those on slow nodes, which get none. */
+    private boolean allReplicasAreReady() {
         SortedSet<NodeId> usable = roster.usable();
         return term.shape().shards().stream()
                 .allMatch(shard -> term.state().placement().of(shard).stream()
-                        .allMatch(node -> usable.contains(node) && roster.holds(node, shard)));
+                        .filter(node -> !roster.isSlow(node))
+                        .allMatch(
+                                node -> usable.contains(node) && roster.holds(node, shard) && !roster.isSuspect(node)));
     }
 }

@@ -57,11 +57,12 @@ public final class Prober {
             roster.forget(node);
             return;
         }
+        Duration askedAt = term.loop().now();
         term.await(
                 term.transport().call(node, ToWorker.PROBE, probeFor(node)),
                 report -> {
                     brokenWhenHeard.put(node, term.transport().brokenConnections(node));
-                    roster.heard(node, report);
+                    roster.heard(node, report, askedAt);
                     tellShape(node, report.incarnation());
                     countRefusals(report);
                     term.loop().schedule(INTERVAL, () -> probe(node));
@@ -89,9 +90,13 @@ public final class Prober {
         ClusterState state = term.state();
         var assigned = new TreeSet<ShardId>();
         var repairs = new TreeMap<ShardId, NodeId>();
+        var lagging = new TreeSet<ShardId>();
         for (ShardId shard : term.shape().shards()) {
             if (state.placement().of(shard).contains(node)) {
                 assigned.add(shard);
+                if (!state.placement().of(shard).stream().allMatch(placed -> roster.holds(placed, shard))) {
+                    lagging.add(shard);
+                }
                 if (!roster.holds(node, shard)) {
                     sourceOf(shard, node).ifPresent(source -> repairs.put(shard, source));
                 }
@@ -108,6 +113,8 @@ public final class Prober {
                 retention,
                 assigned,
                 repairs,
+                lagging,
+                roster.slowIn(node),
                 term.ledger().keptFiles());
     }
 
@@ -119,7 +126,8 @@ public final class Prober {
         List<NodeId> placed = term.state().placement().of(shard);
         return roster.holders(shard, roster.reports().keySet()).stream()
                 .filter(holder -> !unreachable.contains(holder))
-                .max(Comparator.comparingInt(placed::indexOf));
+                .max(Comparator.comparing((NodeId holder) -> !roster.isSlow(holder))
+                        .thenComparingInt(placed::indexOf));
     }
 
     private void countRefusals(Report report) {

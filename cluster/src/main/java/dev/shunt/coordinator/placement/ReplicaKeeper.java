@@ -17,11 +17,14 @@ import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Moves replicas when nodes come, leave or are gone, and frees the copies that are no longer wanted. */
+/** Moves replicas when nodes come, leave, are gone or stay slow, and frees the copies that are no longer wanted. */
 public final class ReplicaKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaKeeper.class);
 
     private static final Duration INTERVAL = Duration.ofSeconds(1);
+
+    /** A slow node's copies are behind but not lost, so moving them is less urgent than for a node that is gone. */
+    private static final Duration PATIENCE_WITH_SLOW = Duration.ofMinutes(10);
 
     private final LeaderTerm term;
     private final Roster roster;
@@ -85,6 +88,11 @@ public final class ReplicaKeeper {
                 .filter(node -> placement.replicas().isEmpty() || placement.uses(node))
                 .toList();
         placed.stream().filter(node -> !roster.isGone(node)).forEach(eligible::add);
+        if (placed.size() >= term.shape().replicaCount()) {
+            eligible.removeIf(node -> placed.contains(node)
+                    ? roster.slowFor(node).compareTo(PATIENCE_WITH_SLOW) > 0
+                    : roster.isSlow(node));
+        }
         // Any more absent nodes than make up the number would take replicas away from those that are here.
         for (NodeId absent : placed) {
             if (eligible.size() < term.shape().replicaCount()) {

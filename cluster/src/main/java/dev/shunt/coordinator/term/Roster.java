@@ -1,5 +1,8 @@
 package dev.shunt.coordinator.term;
 
+import dev.shunt.health.Latencies;
+import dev.shunt.health.Resource;
+import dev.shunt.health.SlowNodes;
 import dev.shunt.ledger.Journal;
 import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToWorker;
@@ -16,6 +19,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -25,7 +29,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What the coordinator knows of the nodes: which answer, and which hold the recorded checkpoint of each shard. */
+/** What the coordinator knows of the nodes: which answer, which are slow, and which hold the recorded checkpoint of each shard. */
 public final class Roster {
     private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
 
@@ -36,6 +40,8 @@ public final class Roster {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
     private static final Duration GRACE_IN_FAILOVER = Duration.ofMillis(200);
+
+    private static final Duration COMPARISON_INTERVAL = Duration.ofMillis(100);
 
     /** Room for the log, a checkpoint and a compaction, all of which must go on for space ever to be freed. */
     private static final long LEAST_FREE_DISK_BYTES = 256 << 20;
@@ -50,6 +56,9 @@ public final class Roster {
     private final Set<NodeId> missed = new HashSet<>();
 
     private final Map<NodeId, Told> told = new HashMap<>();
+    private final SlowNodes slow = new SlowNodes();
+
+    private Duration nextComparison;
 
     private record Told(long incarnation, long shapeVersion) {}
 
@@ -58,17 +67,30 @@ public final class Roster {
     public Roster(LeaderTerm term) {
         this.term = term;
         startedAt = term.loop().now();
+        nextComparison = startedAt;
     }
 
-    public void heard(NodeId node, Report report) {
+    public void heard(NodeId node, Report report, Duration askedAt) {
         Report before = up.put(node, report);
         if (missed.remove(node)) {
             LOG.info("{} is back", node);
         }
         lastHeard.put(node, term.loop().now());
+        slow.heard(node, report.slowIn(), askedAt);
         boolean sameProcess = before != null && before.incarnation() == report.incarnation();
         if (!sameProcess || report.checkpoint().equals(term.state().checkpoint().id())) {
             holdings.put(node, new Holdings(report.checkpoint(), report.held()));
+        }
+    }
+
+    /** Compares the nodes' speeds. */
+    public void review() {
+        Duration now = term.loop().now();
+        if (now.compareTo(nextComparison) >= 0) {
+            nextComparison = now.plus(COMPARISON_INTERVAL);
+            var latencies = new TreeMap<NodeId, Latencies>();
+            up.forEach((node, report) -> latencies.put(node, report.latencies()));
+            slow.review(latencies, now);
         }
     }
 
@@ -135,6 +157,30 @@ public final class Roster {
                 && term.loop().since(lastHeard.getOrDefault(node, startedAt)).compareTo(PATIENCE) > 0;
     }
 
+    /** A slow node is usable, but gets work only where no other can do it. */
+    public boolean isSlow(NodeId node) {
+        return slow.all().containsKey(node);
+    }
+
+    public Optional<Resource> slowIn(NodeId node) {
+        return Optional.ofNullable(slow.all().get(node));
+    }
+
+    public Duration slowFor(NodeId node) {
+        return slow.slowFor(node, term.loop().now());
+    }
+
+    /** Whether the node is about to count as slow, so that it should be given nothing new. */
+    public boolean isSuspect(NodeId node) {
+        return slow.isSuspect(node);
+    }
+
+    /** Those of the nodes that are not slow, or all of them if those could not keep a copy durable. */
+    public List<NodeId> withoutSlow(Collection<NodeId> nodes) {
+        List<NodeId> fast = nodes.stream().filter(node -> !isSlow(node)).toList();
+        return term.shape().isDurable(fast) ? fast : List.copyOf(nodes);
+    }
+
     public ToWorker.Fence fence(NodeId node) {
         return new ToWorker.Fence(term.number(), up.get(node).incarnation());
     }
@@ -161,6 +207,7 @@ public final class Roster {
             usable.remove(Collections.max(
                     usable,
                     Comparator.<NodeId>comparingLong(node -> cutLinks(node, usable))
+                            .thenComparing(this::isSlow)
                             .thenComparing(node -> !node.equals(term.transport().self()))
                             // Others go on calling a newcomer silent for a moment, which must not cost a generation.
                             .thenComparing(

@@ -34,9 +34,9 @@ public final class LoadKeeper {
     }
 
     public CompletableFuture<Routes> route(FindRoutes request) {
-        List<NodeId> usable = term.shape().staying().stream()
+        List<NodeId> usable = roster.withoutSlow(term.shape().staying().stream()
                 .filter(roster.usable()::contains)
-                .toList();
+                .toList());
         if (!roster.isSettled() || usable.isEmpty() || term.state().generation().number() == 0) {
             throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "the coordinator has not yet heard from the nodes");
         }

@@ -11,6 +11,9 @@ public final class LogMessages {
     public static final Endpoint<byte[], byte[]> VOTE = new Endpoint<>("log.vote", byte[].class, byte[].class);
     public static final Endpoint<byte[], Appended> APPEND = new Endpoint<>("log.append", byte[].class, Appended.class);
 
+    /** A leader asks its successor to stand for election now. */
+    public static final Endpoint<byte[], byte[]> STAND = new Endpoint<>("log.stand", byte[].class, byte[].class);
+
     /** An append without entries, which does not wait behind one that is still being sent or flushed. */
     public static final Endpoint<byte[], Void> KEEP_ALIVE = new Endpoint<>("log.keep-alive", byte[].class, Void.class);
 

@@ -22,6 +22,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.SetConfigurationRequest;
@@ -43,6 +44,7 @@ public final class RaftVoter implements AutoCloseable {
     private static final int CHECKS_WITHOUT_MAJORITY = 10;
     private static final int CHECKS_OF_AN_IDLE_CANDIDATE = 50;
     private static final long STEP_DOWN_MILLIS = 5_000;
+    private static final long HANDOVER_MILLIS = 3_000;
 
     private final Host host;
     private final NodeId self;
@@ -164,6 +166,26 @@ public final class RaftVoter implements AutoCloseable {
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }
+    }
+
+    public CompletableFuture<Void> handOver(NodeId successor) {
+        var request = new TransferLeadershipRequest(
+                ClientId.randomId(),
+                server.getId(),
+                RatisNames.GROUP,
+                CallId.getAndIncrement(),
+                RatisNames.id(successor),
+                HANDOVER_MILLIS);
+        try {
+            return server.transferLeadershipAsync(request).thenAccept(Appends::requireSuccess);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    public byte[] stand(byte[] request) throws IOException {
+        return server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(request))
+                .toByteArray();
     }
 
     public SortedSet<NodeId> votersCaughtUp() {

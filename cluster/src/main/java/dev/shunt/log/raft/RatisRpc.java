@@ -28,7 +28,7 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.util.IOUtils;
 
-/** Plugs the transport into Ratis. Only votes are asked for through here; a {@link Replicator} sends the rest. */
+/** Plugs the transport into Ratis. Only elections go through here; a {@link Replicator} sends the rest. */
 final class RatisRpc implements ServerFactory, RaftServerRpc {
     private static final String KEY = RatisRpc.class.getName();
 
@@ -105,8 +105,11 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
     }
 
     @Override
-    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request) {
-        throw new UnsupportedOperationException("Leadership is never handed over");
+    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+            throws IOException {
+        NodeId successor = RatisNames.node(request.getServerRequest().getReplyId());
+        return StartLeaderElectionReplyProto.parseFrom(IOUtils.getFromFuture(
+                host.transport().call(successor, LogMessages.STAND, request.toByteArray()), () -> successor));
     }
 
     @Override

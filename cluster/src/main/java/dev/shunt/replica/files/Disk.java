@@ -1,5 +1,6 @@
 package dev.shunt.replica.files;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -43,6 +44,14 @@ public final class Disk {
         try (Stream<Path> paths = Files.list(folder)) {
             return paths.sorted().toList();
         }
+    }
+
+    /** Of a file or a whole folder, in which files may come and go meanwhile. */
+    public static long size(Path path) {
+        File[] children = path.toFile().listFiles();
+        return children == null
+                ? path.toFile().length()
+                : Stream.of(children).mapToLong(child -> size(child.toPath())).sum();
     }
 
     public static int checksum(Path file) throws IOException {

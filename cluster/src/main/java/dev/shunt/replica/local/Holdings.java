@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /** The checkpoint that a replica is at, and the files that it has staged. */
-record Holdings(CheckpointId installed, Map<CheckpointId, StagedFile> staged) {
+public record Holdings(CheckpointId installed, Map<CheckpointId, StagedFile> staged) {
     static final Holdings NOTHING = new Holdings(CheckpointId.ORIGIN, Map.of());
 
     /** The files to ingest, in order, to reach a checkpoint; empty if they are not all here. */

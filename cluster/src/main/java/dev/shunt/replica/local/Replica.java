@@ -34,11 +34,13 @@ public final class Replica {
     private final Resources resources;
     private final DatabaseSlot slot;
     private final StagedFiles staged;
+    private final InstalledFiles installed;
     private final AtomicInteger repairs = new AtomicInteger();
     private final AtomicInteger discards = new AtomicInteger();
 
     private volatile Holdings holdings = Holdings.NOTHING;
     private volatile boolean present;
+    private volatile boolean keepsInstalledFiles;
     /** The last state that was led, which may be closed by now, or null. */
     private volatile LeaderState state;
 
@@ -50,6 +52,7 @@ public final class Replica {
         this.resources = resources;
         this.slot = new DatabaseSlot(folder, resources, this::onDamage);
         this.staged = new StagedFiles(folder);
+        this.installed = new InstalledFiles(resources.scratch());
     }
 
     /** Takes stock of a folder that an earlier process left. */
@@ -62,6 +65,18 @@ public final class Replica {
 
     public boolean holds(CheckpointId checkpoint) {
         return !slot.isDamaged() && holdings.pathTo(checkpoint).isPresent();
+    }
+
+    /** Once the tasks before it have ended, and any damage has been dealt with. */
+    public CompletableFuture<Holdings> holdings() {
+        return call(this::currentHoldings);
+    }
+
+    public void keepInstalledFiles(boolean keep) {
+        if (keepsInstalledFiles != keep) {
+            keepsInstalledFiles = keep;
+            var _ = run(() -> {});
+        }
     }
 
     public boolean isPresent() {
@@ -110,6 +125,7 @@ public final class Replica {
             if (!staged.verify(file)) {
                 return false;
             }
+            keepForOthers(file);
             ingest(file);
             staged.remove(file);
             if (isLed()) {
@@ -117,6 +133,21 @@ public final class Replica {
             }
         }
         return path.isPresent();
+    }
+
+    /** Beyond half the replica's size, a whole copy costs little more than the files would. */
+    private void keepForOthers(StagedFile file) {
+        if (keepsInstalledFiles) {
+            try {
+                installed.add(
+                        file,
+                        folder,
+                        Math.min(Disk.size(folder) / 2, folder.toFile().getUsableSpace() / 4));
+            } catch (IOException e) {
+                LOG.debug("Cannot keep {}", file.in(folder), e);
+                installed.clear();
+            }
+        }
     }
 
     private void ingest(StagedFile file) throws IOException {
@@ -146,20 +177,26 @@ public final class Replica {
         return led.cut(parent, checkpoint);
     }
 
-    /** Links the database's files and the staged ones into a new folder. */
-    public CompletableFuture<Void> export(Path target) {
-        return run(() -> {
+    /** Links what another replica lacks into a new folder: checkpoint files if they do, and otherwise the database too. */
+    public CompletableFuture<Export> export(Path target, Holdings other) {
+        return call(() -> {
             if (!present) {
                 throw new StorageException("There is no replica in " + folder);
             }
-            slot.get().export(target);
-            staged.linkInto(target);
+            slot.open();
+            boolean whole = !installed.linkInto(target, other, slot.checkpoint());
+            if (whole) {
+                slot.get().export(target);
+            }
+            staged.linkInto(target, other);
+            return new Export(slot.checkpoint(), whole);
         });
     }
 
-    /** Reads the whole database, and discards it if it is damaged. */
+    /** For when another node was sent something damaged. Reads the whole database, and discards it if it is damaged. */
     public CompletableFuture<Void> verify() {
         return run(() -> {
+            installed.clear();
             if (present) {
                 slot.get().verify();
             }
@@ -176,6 +213,7 @@ public final class Replica {
             closeState();
             slot.close();
             staged.forget();
+            installed.clear();
             if (Files.exists(folder)) {
                 resources.scratch().discard(folder);
             }
@@ -203,6 +241,9 @@ public final class Replica {
         if (damaged) {
             closeState();
             slot.discard();
+        }
+        if (damaged || closed || !keepsInstalledFiles) {
+            installed.clear();
         }
         if (!isLed()) {
             // Its user may have closed it, and this reference would keep its caches alive.
@@ -254,6 +295,9 @@ public final class Replica {
         return result.copy();
     }
 
+    /** {@code whole} says that the database is in it, which is at {@code installed}. */
+    public record Export(CheckpointId installed, boolean whole) {}
+
     private interface Task {
         void run() throws IOException;
     }
@@ -266,8 +310,8 @@ public final class Replica {
             repairs.incrementAndGet();
         }
 
-        /** Takes over a verified and flushed export of another replica, whose database is at {@code copied}. */
-        public CompletableFuture<Void> finish(Scratch.Place copy, CheckpointId copied) {
+        /** Takes over a verified and flushed export of another replica. */
+        public CompletableFuture<Void> finish(Scratch.Place copy, Export export) {
             return run(() -> {
                 if (discards.get() != discardsAtStart) {
                     throw new StorageException(folder + " was discarded during its repair");
@@ -279,9 +323,14 @@ public final class Replica {
                     }
                 }
                 slot.open();
-                if (copied.number() >= slot.checkpoint().number()) {
+                if (export.whole()
+                        && export.installed().number() >= slot.checkpoint().number()) {
                     closeState();
                     slot.replaceWith(copy.path());
+                } else if (!isLed()) {
+                    // The log may have recorded a later one by now, and a slow node would never have all files for
+                    // that.
+                    advanceTo(export.installed());
                 }
             });
         }

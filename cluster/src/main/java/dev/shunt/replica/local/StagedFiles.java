@@ -62,9 +62,14 @@ final class StagedFiles {
         Files.deleteIfExists(file.in(folder));
     }
 
-    void linkInto(Path target) throws IOException {
+    /** Links those that another replica lacks. */
+    void linkInto(Path target, Holdings other) throws IOException {
         for (StagedFile file : files.values()) {
-            Files.createLink(file.in(target), file.in(folder));
+            boolean lacked = file.id().number() > other.installed().number()
+                    && !other.staged().containsKey(file.id());
+            if (lacked && !Files.exists(file.in(target))) {
+                Files.createLink(file.in(target), file.in(folder));
+            }
         }
     }
 

@@ -3,6 +3,7 @@ package dev.shunt.simulation.disk;
 import dev.shunt.protocol.LoadFile;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.ShardId;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.SortedMap;
@@ -14,6 +15,7 @@ public final class SimulatedDisk {
     private final SortedMap<LoadFile.Name, byte[]> loadFiles =
             new TreeMap<>(Comparator.comparingLong(LoadFile.Name::load).thenComparingInt(LoadFile.Name::number));
     private boolean full;
+    private Duration delay = Duration.ZERO;
 
     public SortedMap<ShardId, Copy> copies() {
         return Collections.unmodifiableSortedMap(copies);
@@ -35,6 +37,15 @@ public final class SimulatedDisk {
         copies.putAll(backup.copies);
         loadFiles.clear();
         loadFiles.putAll(backup.loadFiles);
+    }
+
+    /** From now on each operation takes this much longer. */
+    public void delayOperations(Duration next) {
+        delay = next;
+    }
+
+    public Duration delay() {
+        return delay;
     }
 
     public void setFull(boolean full) {

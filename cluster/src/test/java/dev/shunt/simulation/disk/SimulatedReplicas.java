@@ -1,7 +1,7 @@
 package dev.shunt.simulation.disk;
 
 import dev.shunt.loop.EventLoop;
-import dev.shunt.loop.Futures;
+import dev.shunt.replica.Followers;
 import dev.shunt.replica.ShardReplicas;
 import dev.shunt.simulation.world.Weather;
 import dev.shunt.simulation.world.World;
@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -90,25 +91,31 @@ public final class SimulatedReplicas implements ShardReplicas {
 
     @Override
     public CompletableFuture<Save> save(
-            ShardId shard, CheckpointId parent, CheckpointId checkpoint, Set<NodeId> followers) {
+            ShardId shard, CheckpointId parent, CheckpointId checkpoint, Followers followers) {
         if (!statesOf(shard).getLast().isOpen()) {
             return CompletableFuture.failedFuture(new StorageException("the shard is not led"));
         }
         var stage = new Stage(shard, statesOf(shard).getLast().cut(parent, checkpoint));
-        var holders = new TreeSet<>(List.of(transport.self()));
-        var copies = new ArrayList<CompletableFuture<Boolean>>();
-        for (NodeId follower : followers) {
-            copies.add(transport
-                    .call(follower, STAGE, stage)
-                    .handle((holds, failure) -> failure == null && holds && holders.add(follower)));
+        var replies = new TreeMap<NodeId, CompletableFuture<Boolean>>();
+        for (NodeId follower : followers.all()) {
+            replies.put(
+                    follower,
+                    transport.call(follower, STAGE, stage).handle((holds, failure) -> failure == null && holds));
         }
-        return stage(stage).thenCombine(Futures.all(copies), (holds, _) -> {
+        CompletableFuture<Void> waited = followers.awaitEnough(replies, task -> thread.schedule(Followers.GRACE, task));
+        return stage(stage).thenCombine(waited, (holds, _) -> {
             if (!holds) {
                 throw new StorageException("the leader no longer holds the parent");
             }
+            SortedSet<NodeId> holders = Followers.holders(replies);
+            holders.add(transport.self());
             return new Save(holders, Map.of());
         });
     }
+
+    /** Here every repair is a whole copy. */
+    @Override
+    public void keepInstalledFiles(Set<ShardId> shards) {}
 
     @Override
     public CompletableFuture<Void> repair(ShardId shard, NodeId from) {
@@ -190,7 +197,8 @@ public final class SimulatedReplicas implements ShardReplicas {
     }
 
     private <T> CompletableFuture<T> unreliably(Supplier<T> operation) {
-        busyUntil = Collections.max(List.of(busyUntil, world.now())).plus(world.upTo(hardware.slowestOperation));
+        busyUntil = Collections.max(List.of(busyUntil, world.now().plus(disk.delay())))
+                .plus(world.upTo(hardware.slowestOperation));
         Duration delay = busyUntil.minus(world.now());
         return CompletableFuture.supplyAsync(
                 () -> {

@@ -96,6 +96,16 @@ final class SimulatedLog implements ReplicatedLog {
                 : CompletableFuture.failedFuture(unknown());
     }
 
+    @Override
+    public CompletableFuture<Void> handOver(NodeId successor) {
+        if (!group.leads(this) || !votersCaughtUp().contains(successor)) {
+            return CompletableFuture.failedFuture(unknown());
+        }
+        world.count("log: handed over", node(), successor);
+        world.after(Duration.ZERO, () -> group.elect(successor, Duration.ZERO));
+        return CompletableFuture.completedFuture(null);
+    }
+
     NodeId node() {
         return process.node();
     }

@@ -9,8 +9,10 @@ import dev.shunt.simulation.world.World;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -28,6 +30,7 @@ public final class Network {
     private final Supplier<Weather> weather;
     private final SortedMap<NodeId, SimulatedTransport> transports = new TreeMap<>();
     private final Set<Route> cuts = new HashSet<>();
+    private final Map<NodeId, Duration> delays = new HashMap<>();
     private final List<Runnable> heldUp = new ArrayList<>();
 
     public Network(World world, Supplier<Weather> weather) {
@@ -62,6 +65,11 @@ public final class Network {
         }
     }
 
+    /** From now on each message to or from the node takes this much longer. */
+    public void delay(NodeId node, Duration delay) {
+        delays.put(node, delay);
+    }
+
     public void heal() {
         cuts.clear();
         heldUp.forEach(message -> world.after(world.upTo(ofMillis(300)), message));
@@ -91,7 +99,10 @@ public final class Network {
 
     void carry(NodeId from, NodeId to, Runnable arrive) {
         boolean late = !from.equals(to) && world.chance(weather().lateness());
-        world.after(world.upTo(late ? LONG_DELAY : USUAL_DELAY), () -> pass(new Route(from, to), arrive));
+        Duration more = from.equals(to)
+                ? Duration.ZERO
+                : delays.getOrDefault(from, Duration.ZERO).plus(delays.getOrDefault(to, Duration.ZERO));
+        world.after(world.upTo(late ? LONG_DELAY : USUAL_DELAY).plus(more), () -> pass(new Route(from, to), arrive));
     }
 
     private void pass(Route route, Runnable arrive) {

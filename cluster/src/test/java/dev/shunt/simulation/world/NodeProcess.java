@@ -16,6 +16,7 @@ public final class NodeProcess {
     private final List<SimulatedThread> threads = new ArrayList<>();
     private final CompletableFuture<Void> death = new CompletableFuture<>();
     private boolean paused;
+    private Duration taskDelay = Duration.ZERO;
 
     public NodeProcess(World world, NodeId node, long incarnation) {
         this.world = world;
@@ -39,7 +40,12 @@ public final class NodeProcess {
     /** Runs each task after a delay of its own, so that they overtake each other. */
     public Executor newPool(Duration slowest) {
         SimulatedThread thread = newThread();
-        return task -> thread.schedule(world.upTo(slowest), task);
+        return task -> thread.schedule(world.upTo(slowest).plus(taskDelay), task);
+    }
+
+    /** From now on each task of a pool takes this much longer. */
+    public void delayTasks(Duration delay) {
+        taskDelay = delay;
     }
 
     public List<SimulatedThread> threads() {

@@ -117,6 +117,10 @@ public final class Metrics {
                 .toList();
         Sheet.Series<NodeStatus> nodes = sheet.each(present, node -> Labels.of("node", String.valueOf(node.node())));
         nodes.gauge("node_up", "Whether the node answers the coordinator.", node -> one(node.up()));
+        nodes.gauge(
+                "node_slow",
+                "Whether its work has been moved away for being slow.",
+                node -> one(node.slow().isPresent()));
         nodes.gauge("node_shards_led", "Shards that it computes.", NodeStatus::shardsLed);
         nodes.gauge("node_replicas", "Shards of which it should have a copy.", NodeStatus::replicas);
         nodes.gauge("node_replicas_behind", "Those that lack the last checkpoint.", NodeStatus::replicasBehind);

@@ -41,7 +41,15 @@ public final class Readiness {
                 .noneMatch(node -> node.node() == self.number()
                         && (node.membershipState() == MembershipState.MEMBER
                                 || node.membershipState() == MembershipState.JOINING));
-        return leaving ? notReady("this node is being drained") : Response.text(Status.OK, "ready");
+        if (leaving) {
+            return notReady("this node is being drained");
+        }
+        return vitals.status()
+                .nodes()
+                .get(self.number())
+                .slow()
+                .map(resource -> notReady("this node's " + resource + " is slow"))
+                .orElse(Response.text(Status.OK, "ready"));
     }
 
     private static Response notReady(String reason) {

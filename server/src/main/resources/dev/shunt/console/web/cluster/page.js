@@ -69,8 +69,9 @@ function nodes({ status, vitals, self }) {
     }));
 }
 
-function stateOf({ up, membership_state, replicas_behind }) {
+function stateOf({ up, slow, membership_state, replicas_behind }) {
   if (!up) return h('span.pill.bad', {}, 'down');
+  if (slow) return h('span.pill.warn', {}, `slow ${slow}`);
   if (membership_state !== 'member') return h('span.pill.busy', {}, membership_state);
   return replicas_behind > 0 ? h('span.pill.warn', {}, 'copying') : h('span.pill.good', {}, 'up');
 }

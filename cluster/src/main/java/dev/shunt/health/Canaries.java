@@ -1,0 +1,109 @@
+package dev.shunt.health;
+
+import dev.shunt.loop.EventLoop;
+import dev.shunt.topology.NodeId;
+import dev.shunt.transport.Endpoint;
+import dev.shunt.transport.Transport;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Times a little arithmetic, a flush and a round trip, four times a second. They are the same on every node, whereas the
+ * time that a node takes for an epoch also depends on how many rows fall to it.
+ *
+ * <p>A node that counts as slow has little else to do, and a disk or a link that is short of bandwidth would then seem
+ * well. So the canary that it failed then carries more bytes.
+ */
+public final class Canaries implements SpeedGauge {
+    private static final Endpoint<byte[], byte[]> ECHO = new Endpoint<>("echo", byte[].class, byte[].class);
+
+    private static final Duration TICK = Duration.ofMillis(250);
+    private static final int TICKS_IN_WINDOW = 16;
+    /** Under half the window, so that one pause, however long, is not taken for slowness. Two in a row are. */
+    private static final int MOST_TICKS_FOR_A_PAUSE = 6;
+
+    private static final int PEERS_ASKED = 2;
+    private static final int SMALL_BYTES = 4 << 10;
+    private static final int LARGE_FLUSH_BYTES = 2 << 20;
+    private static final int LARGE_ECHO_BYTES = 64 << 10;
+
+    private final EventLoop loop;
+    private final Transport transport;
+    private final Supplier<List<NodeId>> nodes;
+    private final Canary processor;
+    private final Canary disk;
+    private final Canary network;
+    private final MovingMedian processorTimes = new MovingMedian(TICKS_IN_WINDOW);
+    private final MovingMedian diskTimes = new MovingMedian(TICKS_IN_WINDOW);
+    private final MovingMedian networkTimes = new MovingMedian(TICKS_IN_WINDOW);
+    private Duration due;
+    private volatile Optional<Resource> slowIn = Optional.empty();
+    private volatile Latencies latest = Latencies.NONE;
+
+    /** {@code loop} should have nothing else to do. {@code nodes} gives the cluster's, and may include this one. */
+    public Canaries(EventLoop loop, Hardware hardware, Transport transport, Supplier<List<NodeId>> nodes) {
+        this.loop = loop;
+        this.transport = transport;
+        this.nodes = nodes;
+        processor = new Canary(loop, hardware::compute);
+        disk = new Canary(loop, () -> hardware.flush(isSlowIn(Resource.DISK) ? LARGE_FLUSH_BYTES : SMALL_BYTES));
+        network = new Canary(loop, this::echo);
+    }
+
+    public void start() {
+        transport.serve(ECHO, (_, bytes) -> CompletableFuture.completedFuture(bytes));
+        scheduleTick();
+    }
+
+    @Override
+    public Latencies read(Optional<Resource> slowIn) {
+        this.slowIn = slowIn;
+        return latest;
+    }
+
+    private boolean isSlowIn(Resource resource) {
+        return slowIn.equals(Optional.of(resource));
+    }
+
+    private void scheduleTick() {
+        due = loop.now().plus(TICK);
+        loop.schedule(TICK, this::tick);
+    }
+
+    /** A tick that comes late shows that the process was not running, and stands for the ticks that were missed. */
+    private void tick() {
+        Duration late = loop.since(due);
+        for (long ticks = Math.clamp(1 + late.dividedBy(TICK), 1, MOST_TICKS_FOR_A_PAUSE); ticks > 0; ticks--) {
+            processorTimes.add(processor.latency().plus(late));
+        }
+        diskTimes.add(disk.latency());
+        networkTimes.add(network.latency());
+        latest = new Latencies(processorTimes.micros(), diskTimes.micros(), networkTimes.micros());
+        scheduleTick();
+        List.of(processor, disk, network).forEach(Canary::runUnlessRunning);
+    }
+
+    /** The first answer ends the round trip, so a slow peer does not make this node seem slow. */
+    private CompletableFuture<?> echo() {
+        byte[] bytes = new byte[isSlowIn(Resource.NETWORK) ? LARGE_ECHO_BYTES : SMALL_BYTES];
+        CompletableFuture<?>[] calls = nextPeers().stream()
+                .map(peer -> transport.call(peer, ECHO, bytes))
+                .toArray(CompletableFuture[]::new);
+        return calls.length == 0 ? CompletableFuture.completedFuture(null) : CompletableFuture.anyOf(calls);
+    }
+
+    private List<NodeId> nextPeers() {
+        NodeId self = transport.self();
+        Set<NodeId> silent = transport.silentPeers();
+        return nodes.get().stream()
+                .filter(node -> !node.equals(self) && !silent.contains(node))
+                .sorted(Comparator.comparing(node -> node.compareTo(self) < 0))
+                .limit(PEERS_ASKED)
+                .toList();
+    }
+}

@@ -1,0 +1,60 @@
+package dev.shunt.health;
+
+import dev.shunt.loop.Urgency;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** This machine's processor, and the disk of one file. */
+public final class LocalHardware implements Hardware {
+    /** About 4 ms, which is longer than the turn that a thread gets on waking however busy the cores are. */
+    private static final int ROUNDS = 2_000_000;
+
+    private final Path file;
+    private final Executor threads = Executors.newFixedThreadPool(2, Urgency.BULK.daemons("canary-"));
+
+    public LocalHardware(Path file) {
+        this.file = file;
+    }
+
+    @Override
+    public CompletableFuture<?> compute() {
+        return CompletableFuture.supplyAsync(LocalHardware::shuffleBits, threads);
+    }
+
+    @Override
+    public CompletableFuture<?> flush(int bytes) {
+        return CompletableFuture.runAsync(() -> write(bytes), threads);
+    }
+
+    private static long shuffleBits() {
+        long bits = System.nanoTime();
+        for (int round = 0; round < ROUNDS; round++) {
+            bits ^= bits << 13;
+            bits ^= bits >>> 7;
+            bits ^= bits << 17;
+        }
+        return bits;
+    }
+
+    /** The bytes are random, as some disks do not store zeros. */
+    private void write(int count) {
+        byte[] noise = new byte[count];
+        ThreadLocalRandom.current().nextBytes(noise);
+        try (var channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            for (var buffer = ByteBuffer.wrap(noise); buffer.hasRemaining(); ) {
+                channel.write(buffer);
+            }
+            channel.force(true);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package dev.shunt.health;
+
+import java.time.Duration;
+import java.util.Arrays;
+
+/** The median of the last samples. It starts as if all had been zero. */
+final class MovingMedian {
+    private final long[] micros;
+    private int next;
+
+    MovingMedian(int samples) {
+        micros = new long[samples];
+    }
+
+    void add(Duration sample) {
+        micros[next] = sample.toNanos() / 1_000;
+        next = (next + 1) % micros.length;
+    }
+
+    long micros() {
+        long[] sorted = micros.clone();
+        Arrays.sort(sorted);
+        return sorted[sorted.length / 2];
+    }
+}

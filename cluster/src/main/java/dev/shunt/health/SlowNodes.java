@@ -1,0 +1,182 @@
+package dev.shunt.health;
+
+import dev.shunt.topology.NodeId;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which nodes are slow. One is if a canary takes it several times as long as it takes most others, so nodes that are
+ * all busy are never slow. It counts as slow until it has been well under that mark for a whole probation, which doubles
+ * each time that it falls back.
+ */
+public final class SlowNodes {
+    private static final Logger LOG = LoggerFactory.getLogger(SlowNodes.class);
+
+    private static final int TIMES_THE_OTHERS = 5;
+
+    /** When all nodes get busy at once, their canaries show it up to this far apart. */
+    private static final Duration CONFIRMATION = Duration.ofMillis(500);
+
+    private static final Duration FIRST_PROBATION = Duration.ofSeconds(10);
+    private static final Duration LONGEST_PROBATION = Duration.ofMinutes(5);
+    private static final Duration FORGOTTEN_AFTER = Duration.ofMinutes(15);
+
+    /** Busy nodes finish one after another, and the last of them is not slow. */
+    private static final Duration PEAKS_COUNT_FOR = Duration.ofSeconds(10);
+
+    private record Reading(Duration at, Latencies latencies) {}
+
+    private static final class History {
+        final Deque<Reading> recent = new ArrayDeque<>();
+        Optional<Duration> suspectSince = Optional.empty();
+        Optional<Duration> wellSince = Optional.empty();
+        Optional<Duration> releasedAt = Optional.empty();
+        Duration askedAt = Duration.ZERO;
+        Duration slowSince = Duration.ZERO;
+        Duration probation = FIRST_PROBATION;
+
+        /** Gives the highest of the recent readings. */
+        Latencies peakWith(Reading latest) {
+            recent.add(latest);
+            recent.removeIf(reading -> latest.at.minus(reading.at).compareTo(PEAKS_COUNT_FOR) > 0);
+            return recent.stream().map(Reading::latencies).reduce(latest.latencies, Latencies::max);
+        }
+    }
+
+    private final Map<NodeId, History> histories = new HashMap<>();
+    private final SortedMap<NodeId, Resource> slow = new TreeMap<>();
+
+    /** The slow nodes, with what makes each so. One that goes down stays in here. */
+    public SortedMap<NodeId, Resource> all() {
+        return Collections.unmodifiableSortedMap(slow);
+    }
+
+    /** Whether the node will count as slow in a moment, unless the next reports clear it. */
+    public boolean isSuspect(NodeId node) {
+        return histories.containsKey(node) && histories.get(node).suspectSince.isPresent();
+    }
+
+    public Duration slowFor(NodeId node, Duration now) {
+        return slow.containsKey(node) ? now.minus(histories.get(node).slowSince) : Duration.ZERO;
+    }
+
+    /**
+     * Notes a report that was asked for at {@code askedAt}.
+     *
+     * @param slowIn what the node was last told, which counts if that was by an earlier coordinator
+     */
+    public void heard(NodeId node, Optional<Resource> slowIn, Duration askedAt) {
+        if (!histories.containsKey(node)) {
+            histories.put(node, new History());
+            slowIn.ifPresent(resource -> mark(node, resource, askedAt));
+        }
+        histories.get(node).askedAt = askedAt;
+    }
+
+    /** {@code up} has the latest report of each node that answers, and so has been {@link #heard}. */
+    public void review(Map<NodeId, Latencies> up, Duration now) {
+        histories.forEach((node, history) -> {
+            if (!up.containsKey(node)) {
+                history.suspectSince = Optional.empty();
+                history.wellSince = Optional.empty();
+            }
+        });
+        var peaks = new HashMap<NodeId, Latencies>();
+        up.forEach((node, latencies) -> {
+            peaks.put(node, histories.get(node).peakWith(new Reading(now, latencies)));
+        });
+        for (NodeId node : up.keySet()) {
+            if (slow.containsKey(node)) {
+                reviewSlow(node, firstOver(0.5, up.get(node), others(node, up)).isEmpty(), up.keySet(), now);
+            } else {
+                reviewWell(node, up.get(node), peaks, now);
+            }
+        }
+    }
+
+    private void reviewWell(NodeId node, Latencies own, Map<NodeId, Latencies> peaks, Duration now) {
+        List<Latencies> others = others(node, peaks);
+        History history = histories.get(node);
+        Optional<Resource> worst = firstOver(1, own, others);
+        history.suspectSince = worst.map(_ -> history.suspectSince.orElse(now));
+        // Older reports may be from before the others got busy too.
+        long confirmations = peaks.keySet().stream()
+                .filter(other -> !other.equals(node)
+                        && hasLasted(history.suspectSince, CONFIRMATION, histories.get(other).askedAt))
+                .count();
+        if (2 * confirmations > others.size()) {
+            Resource resource = worst.orElseThrow();
+            LOG.warn(
+                    "{} is slow: a test of its {} takes {} ms, and on the other nodes {} ms",
+                    node,
+                    resource,
+                    own.micros(resource) / 1000,
+                    usualMicros(resource, others) / 1000);
+            mark(node, resource, now);
+        }
+    }
+
+    private void reviewSlow(NodeId node, boolean well, Set<NodeId> up, Duration now) {
+        History history = histories.get(node);
+        history.wellSince = well ? Optional.of(history.wellSince.orElse(now)) : Optional.empty();
+        // When half the nodes are out, one that seems well is the better bet.
+        boolean needed = 2 * up.stream().filter(slow::containsKey).count() >= up.size();
+        if (hasLasted(history.wellSince, needed ? CONFIRMATION : history.probation, now)) {
+            LOG.info("{} is no longer slow", node);
+            slow.remove(node);
+            history.releasedAt = Optional.of(now);
+        }
+    }
+
+    private void mark(NodeId node, Resource resource, Duration now) {
+        History history = histories.get(node);
+        boolean relapse = history.releasedAt.isPresent() && !hasLasted(history.releasedAt, FORGOTTEN_AFTER, now);
+        history.probation = relapse
+                ? Collections.min(List.of(history.probation.multipliedBy(2), LONGEST_PROBATION))
+                : FIRST_PROBATION;
+        history.suspectSince = Optional.empty();
+        history.wellSince = Optional.empty();
+        history.slowSince = now;
+        slow.put(node, resource);
+    }
+
+    /** The first resource whose canary takes this node longer than {@code share} of what counts as slow. */
+    private static Optional<Resource> firstOver(double share, Latencies own, List<Latencies> others) {
+        return Arrays.stream(Resource.values())
+                .filter(resource -> !others.isEmpty()
+                        && own.micros(resource)
+                                > share
+                                        * Math.max(
+                                                resource.harmlessMicros(),
+                                                TIMES_THE_OTHERS * usualMicros(resource, others)))
+                .findFirst();
+    }
+
+    /** The median, which of two is the slower. */
+    private static long usualMicros(Resource resource, List<Latencies> nodes) {
+        return nodes.stream().mapToLong(node -> node.micros(resource)).sorted().toArray()[nodes.size() / 2];
+    }
+
+    private static List<Latencies> others(NodeId node, Map<NodeId, Latencies> all) {
+        return all.keySet().stream()
+                .filter(other -> !other.equals(node))
+                .map(all::get)
+                .toList();
+    }
+
+    private static boolean hasLasted(Optional<Duration> since, Duration time, Duration now) {
+        return since.filter(start -> now.minus(start).compareTo(time) >= 0).isPresent();
+    }
+}

@@ -1,0 +1,5 @@
+/**
+ * Finds nodes that answer, but slowly. Each node times the same three small tasks ({@link dev.shunt.health.Canaries}), and
+ * the coordinator compares the nodes with each other ({@link dev.shunt.health.SlowNodes}).
+ */
+package dev.shunt.health;

@@ -1,0 +1,109 @@
+package dev.shunt.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.topology.NodeId;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class SlowNodesTest {
+    private static final NodeId FIRST = new NodeId(0);
+
+    private final SlowNodes nodes = new SlowNodes();
+    private Duration now = Duration.ZERO;
+
+    @Test
+    void oneThatTakesFarLongerThanTheOthersIsSlow() {
+        flushesTake(1, 900, 2, 3);
+        assertThat(nodes.all()).isEqualTo(Map.of(FIRST, Resource.DISK));
+    }
+
+    @Test
+    void twoOfFiveCanBeSlow() {
+        flushesTake(1, 900, 900, 2, 3, 2);
+        assertThat(nodes.all()).containsOnlyKeys(FIRST, new NodeId(1));
+    }
+
+    @Test
+    void noneIsSlowIfAllAreBusyOrTheDifferenceIsHarmless() {
+        flushesTake(60, 3_000, 800, 700);
+        flushesTake(60, 3_000, 3_000, 1);
+        flushesTake(60, 150, 1, 1);
+        flushesTake(60, 3_000);
+        assertThat(nodes.all()).isEmpty();
+    }
+
+    @Test
+    void theFirstToReportThatAllAreBusyIsNotSlow() {
+        flushesTake(0.4, 900, 2, 3);
+        assertThat(nodes.isSuspect(FIRST)).isTrue();
+        flushesTake(5, 900, 900, 900);
+        assertThat(nodes.all()).isEmpty();
+        assertThat(nodes.isSuspect(FIRST)).isFalse();
+    }
+
+    @Test
+    void theLastToFinishIsNotSlowUnlessItStaysSo() {
+        flushesTake(5, 900, 900, 900);
+        flushesTake(9, 900, 2, 3);
+        assertThat(nodes.all()).isEmpty();
+        flushesTake(2, 900, 2, 3);
+        assertThat(nodes.all()).containsOnlyKeys(FIRST);
+    }
+
+    @Test
+    void oneThatHoversAtTheMarkStaysSlow() {
+        flushesTake(1, 210, 1, 1);
+        flushesTake(600, 190, 1, 1);
+        assertThat(nodes.all()).containsOnlyKeys(FIRST);
+    }
+
+    @Test
+    void probationDoublesWithEachRelapseAndIsForgottenInTime() {
+        for (int probation : new int[] {10, 20, 40, 80, 160, 300, 300}) {
+            assertProbation(probation);
+        }
+        flushesTake(1_000, 1, 1, 1);
+        assertProbation(10);
+    }
+
+    @Test
+    void probationEndsEarlyWhenTheNodeIsOneOfTwoThatAreLeft() {
+        flushesTake(1, 900, 1, 1);
+        flushesTake(1, 1, 1);
+        assertThat(nodes.all()).isEmpty();
+    }
+
+    @Test
+    void aNewCoordinatorGoesOnWithTheProbation() {
+        nodes.heard(FIRST, Optional.of(Resource.NETWORK), now);
+        flushesTake(9, 1, 1, 1);
+        assertThat(nodes.all()).isEqualTo(Map.of(FIRST, Resource.NETWORK));
+        flushesTake(2, 1, 1, 1);
+        nodes.heard(FIRST, Optional.of(Resource.NETWORK), now);
+        assertThat(nodes.all()).isEmpty();
+    }
+
+    private void assertProbation(int seconds) {
+        flushesTake(1, 900, 1, 1);
+        flushesTake(seconds - 1, 1, 1, 1);
+        assertThat(nodes.all()).containsOnlyKeys(FIRST);
+        flushesTake(2, 1, 1, 1);
+        assertThat(nodes.all()).isEmpty();
+    }
+
+    private void flushesTake(double forSeconds, long... millisByNode) {
+        var up = new TreeMap<NodeId, Latencies>();
+        for (int node = 0; node < millisByNode.length; node++) {
+            up.put(new NodeId(node), new Latencies(4_000, 1_000 * millisByNode[node], 300));
+        }
+        for (int step = 0; step < 10 * forSeconds; step++) {
+            now = now.plusMillis(100);
+            up.keySet().forEach(node -> nodes.heard(node, Optional.empty(), now));
+            nodes.review(up, now);
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package dev.shunt.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.admin.StatusApi.Status;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
+import dev.shunt.simulation.model.Definition;
+import dev.shunt.topology.NodeId;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A slow node loses its work and gets it back, and meanwhile writes still appear within ten seconds. */
+class OneNodeSlowTest {
+    private static final Duration LONG_ENOUGH = ofSeconds(40);
+
+    static Stream<Arguments> cases() {
+        return Stream.of(Slowness.values())
+                .flatMap(slowness -> Stream.of(3, 5)
+                        .flatMap(nodes -> Stream.of(true, false).map(leads -> Arguments.of(slowness, nodes, leads))));
+    }
+
+    @ParameterizedTest(name = "{0}, of {1} nodes, the coordinator: {2}")
+    @MethodSource("cases")
+    void itsWorkMovesAwayOnceAndComesBack(Slowness slowness, int nodes, boolean coordinator) {
+        Rehearsal rehearsal = rehearse(nodes);
+        SimulatedCluster cluster = rehearsal.cluster;
+        MigrationReport begun =
+                rehearsal.await(cluster.operator.begin(Change.FORK.target())).orElseThrow();
+        NodeId leader = cluster.log.leader().orElseThrow();
+        NodeId victim = coordinator ? leader : rehearsal.shardLeaderOtherThan(leader);
+
+        slowFor(LONG_ENOUGH, slowness, cluster, victim);
+        rehearsal.world.runFor(Rehearsal.FRESHNESS);
+        long generation = cluster.state().generation().number();
+        assertThat(cluster.state().generation().leaders()).doesNotContain(victim);
+        assertThat(cluster.log.leader().orElseThrow()).isNotEqualTo(victim);
+
+        rehearsal.world.runFor(ofSeconds(20));
+        Status status = rehearsal.await(cluster.operator.status());
+        assertThat(status.generation()).isEqualTo(generation);
+        assertThat(status.healthy()).isFalse();
+        assertThat(status.nodes())
+                .filteredOn(node -> node.slow().isPresent())
+                .singleElement()
+                .matches(node -> node.node() == victim.number());
+        assertThat(cluster.state().journal().history().getLast().report())
+                .returns(begun.id(), MigrationReport::id)
+                .returns(Phase.DONE, MigrationReport::phase);
+
+        rehearsal.finish();
+        assertThat(rehearsal.await(cluster.operator.status()).nodes())
+                .allMatch(node -> node.slow().isEmpty());
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PROCESSOR", "DISK", "NETWORK"})
+    void nothingMovesWhenAllAreSlow(Slowness slowness) {
+        Rehearsal rehearsal = rehearse(5);
+        SimulatedCluster cluster = rehearsal.cluster;
+        long generation = cluster.state().generation().number();
+        long term = cluster.log.term();
+
+        cluster.nodes().forEach(node -> slowFor(LONG_ENOUGH, slowness, cluster, node));
+        rehearsal.world.runFor(LONG_ENOUGH.multipliedBy(2));
+
+        assertThat(cluster.state().generation().number()).isEqualTo(generation);
+        assertThat(cluster.log.term()).isEqualTo(term);
+    }
+
+    @Test
+    void aSlowNodeWorksAgainWhenAnotherDies() {
+        Rehearsal rehearsal = rehearse(3);
+        SimulatedCluster cluster = rehearsal.cluster;
+        NodeId leader = cluster.log.leader().orElseThrow();
+        slowFor(ofSeconds(90), Slowness.DISK, cluster, rehearsal.shardLeaderOtherThan(leader));
+        rehearsal.world.runFor(ofSeconds(15));
+
+        cluster.crash(rehearsal.shardLeaderOtherThan(leader));
+        long checkpoint = cluster.state().checkpoint().id().number();
+
+        rehearsal.world.runUntil(
+                "checkpoints on the two that are left",
+                ofSeconds(70),
+                () -> cluster.state().checkpoint().id().number() > checkpoint + 1);
+    }
+
+    private static Rehearsal rehearse(int nodes) {
+        var rehearsal = new Rehearsal(1, Setup.steady().withNodes(nodes), Definition.PLAIN);
+        rehearsal.cluster.startCanaries();
+        rehearsal.world.runFor(ofSeconds(4));
+        return rehearsal;
+    }
+
+    private static void slowFor(Duration time, Slowness slowness, SimulatedCluster cluster, NodeId node) {
+        Duration end = cluster.world.now().plus(time);
+        slowness.inflict(cluster, node, () -> cluster.world.now().compareTo(end) > 0);
+    }
+}

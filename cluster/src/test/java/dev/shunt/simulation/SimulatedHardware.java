@@ -1,0 +1,31 @@
+package dev.shunt.simulation;
+
+import static java.time.Duration.ofMillis;
+
+import dev.shunt.health.Hardware;
+import dev.shunt.simulation.disk.SimulatedDisk;
+import dev.shunt.simulation.world.NodeProcess;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Canaries that take as much longer as the node's other tasks and disk operations do. */
+final class SimulatedHardware implements Hardware {
+    private final Executor processor;
+    private final Executor disk;
+
+    SimulatedHardware(NodeProcess process, SimulatedDisk disk) {
+        processor = process.newPool(ofMillis(10));
+        var thread = process.newThread();
+        this.disk = task -> thread.schedule(disk.delay().plusMillis(2), task);
+    }
+
+    @Override
+    public CompletableFuture<?> compute() {
+        return CompletableFuture.runAsync(() -> {}, processor);
+    }
+
+    @Override
+    public CompletableFuture<?> flush(int bytes) {
+        return CompletableFuture.runAsync(() -> {}, disk);
+    }
+}
