@@ -90,6 +90,7 @@ with PostgreSQL's. `shunt bench` plays the same kind of workload. Older entries 
 - [Changes that a source's stream does not tell of](gaps-in-sources.md)
 - [Backups are text, and a restore fills the views afterwards](backup.md)
 - [Four format numbers, and a test that notices a changed shape](formats.md)
+- [Upgrades without a stop: records that grow, and a feature level](feature-levels.md)
 - [How ingest statements are bound](ingest-statements.md)
 - [Transactions without locks](transactions-without-locks.md)
 - [Large writes travel as files](loads-as-files.md)

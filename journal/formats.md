@@ -1,5 +1,7 @@
 # Four format numbers, and a test that notices a changed shape
 
+*The strictness described here has since given way to [feature levels](feature-levels.md).*
+
 Records are written by reflection, so renaming a field changes a format and nothing says so. There were three separate
 numbers, and the folder's had stayed at 1 while the ledger's records and the tables' layout changed under it.
 

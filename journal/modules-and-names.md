@@ -7,7 +7,7 @@ three classes. Raft's voters were "seats", a store's inputs "feeds", and a parti
 **Options.**
 1. Nest the packages, as `dev.shunt.cluster.log`. That shows the design, but only a test enforces it, and every import changes.
 2. Maven modules, with the packages as they are. The compiler enforces the order and each module's libraries.
-3. Java modules as well, for exported packages. Jackson reads private fields of some 240 types, and tests of one package lie in
+3. Java modules as well, for exported packages. Jackson reads private fields of some 170 types, and tests of one package lie in
    several modules, so most packages would have to be opened again.
 
 **Choice.** The second; the others were not built. Its price is that a module's public face is still all its public classes.

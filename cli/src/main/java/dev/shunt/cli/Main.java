@@ -24,6 +24,7 @@ import dev.shunt.cli.operate.NodeCommand;
 import dev.shunt.cli.operate.ResetSourceCommand;
 import dev.shunt.cli.operate.RestoreCommand;
 import dev.shunt.cli.operate.UpCommand;
+import dev.shunt.cli.operate.UpgradeCommand;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
 import dev.shunt.client.Unreachable;
@@ -74,6 +75,7 @@ public final class Main {
                     CredentialsCommand.class,
                     AddNodeCommand.class,
                     DrainCommand.class,
+                    UpgradeCommand.class,
                     BackupCommand.class,
                     RestoreCommand.class,
                     ResetSourceCommand.class),

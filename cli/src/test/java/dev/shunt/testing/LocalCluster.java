@@ -38,13 +38,22 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Two shards and 2 GB a node, which suits a small machine. */
     public static LocalCluster start(Path folder, int nodes) {
-        return start(folder, nodes, "--shards", Integer.toString(2 * nodes), "--memory", "2g");
+        return start(LAUNCHER, folder, nodes);
+    }
+
+    /** The nodes run the release that this launcher belongs to. */
+    public static LocalCluster start(Path launcher, Path folder, int nodes) {
+        return start(launcher, folder, nodes, "--shards", Integer.toString(2 * nodes), "--memory", "2g");
     }
 
     public static LocalCluster start(Path folder, int nodes, String... upOptions) {
+        return start(LAUNCHER, folder, nodes, upOptions);
+    }
+
+    private static LocalCluster start(Path launcher, Path folder, int nodes, String... upOptions) {
         var cluster = new LocalCluster(folder, nodes, List.of(upOptions));
         try {
-            cluster.up();
+            cluster.up(launcher);
         } catch (AssertionError failure) {
             cluster.close();
             throw failure;
@@ -54,7 +63,12 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts the nodes that are down. */
     public void up() {
+        up(LAUNCHER);
+    }
+
+    public void up(Path launcher) {
         var command = new ArrayList<>(List.of(
+                launcher.toString(),
                 "up",
                 "--dir",
                 data().toString(),
@@ -63,7 +77,7 @@ public final class LocalCluster implements AutoCloseable {
                 "--port",
                 Integer.toString(port)));
         command.addAll(options);
-        require(launch(command));
+        require(run(command));
     }
 
     /** Adds nodes until there have been this many, and starts all that are down. */

@@ -11,8 +11,11 @@ import dev.shunt.value.Date;
 import dev.shunt.value.Interval;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCodec;
+import dev.shunt.value.Since;
 import dev.shunt.value.Timestamp;
 import java.io.IOException;
+import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -21,9 +24,12 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.platform.commons.support.ReflectionSupport;
@@ -42,18 +48,51 @@ class FormatsTest {
     @ParameterizedTest
     @EnumSource
     void aShapeChangesOnlyWithItsFormatsNumber(Format format) throws IOException {
-        Path file = FOLDER.resolve(format.name().toLowerCase(Locale.ROOT) + ".txt");
-        String heading = "version " + format.version();
+        compare(
+                format.name().toLowerCase(Locale.ROOT),
+                "version " + format.version(),
+                shapes(format, Format.FIRST_FEATURE_LEVEL));
+    }
+
+    @Test
+    void aFeatureLevelKeepsWhatItAdded() throws IOException {
+        for (int level = Format.FIRST_FEATURE_LEVEL + 1; level <= Format.featureLevel(); level++) {
+            var changed = new TreeSet<String>();
+            for (Format format : Format.values()) {
+                SortedSet<String> lines = shapes(format, level);
+                lines.removeAll(shapes(format, level - 1));
+                changed.addAll(lines);
+            }
+            compare("level-" + level, "feature level " + level, changed);
+        }
+    }
+
+    @Test
+    void additionsAreOptionalAndOfALevelThatThisReleaseSupports() {
+        List<Field> fields = CLASSES.stream()
+                .flatMap(type -> Stream.of(type.getDeclaredFields()))
+                .toList();
+        assertThat(Stream.<AnnotatedElement>concat(CLASSES.stream(), fields.stream()))
+                .filteredOn(element -> !RecordShapes.existsAt(Format.featureLevel(), element))
+                .isEmpty();
+        assertThat(fields)
+                .filteredOn(field -> field.isAnnotationPresent(Since.class) && !Modifier.isStatic(field.getModifiers()))
+                .allMatch(field -> field.getType() == Optional.class);
+    }
+
+    private static void compare(String name, String heading, SortedSet<String> shapes) throws IOException {
+        Path file = FOLDER.resolve(name + ".txt");
         var now = new ArrayList<>(List.of(heading));
-        now.addAll(shapes(format));
+        now.addAll(shapes);
         if (Boolean.getBoolean("formats.update")
                 && !(Files.exists(file) && Files.readAllLines(file).contains(heading))) {
             Files.write(file, now);
         }
         assertThat(difference(Files.readAllLines(file), now))
                 .as(
-                        "Raise Format.%s by one, unless you have, and run: mvn test -Dtest=FormatsTest -Dformats.update",
-                        format)
+                        "If no release has %s yet, delete it and run: mvn test -Dtest=FormatsTest -Dformats.update."
+                                + " Otherwise see \"Changing a format\" in CONTRIBUTING.md",
+                        file)
                 .isEmpty();
     }
 
@@ -64,24 +103,30 @@ class FormatsTest {
                 .collect(Collectors.joining());
     }
 
-    private static SortedSet<String> shapes(Format format) {
+    private static SortedSet<String> shapes(Format format, int level) {
         return switch (format) {
-            case DISK -> onDisk();
-            case WIRE -> onTheWire();
+            case DISK -> onDisk(level);
+            case WIRE -> onTheWire(level);
             case COMMANDS ->
-                RecordShapes.of(Procedures.all().stream()
-                        .flatMap(procedure -> Stream.<Class<?>>of(procedure.request(), procedure.reply())));
+                RecordShapes.of(
+                        level,
+                        Procedures.all().stream()
+                                .flatMap(procedure -> Stream.<Class<?>>of(procedure.request(), procedure.reply())));
             case BACKUP ->
-                RecordShapes.of(Stream.concat(Stream.of("backup.Manifest"), POSITIONS.stream())
-                        .map(FormatsTest::named));
+                RecordShapes.of(
+                        level,
+                        Stream.concat(Stream.of("backup.Manifest"), POSITIONS.stream())
+                                .map(FormatsTest::named));
         };
     }
 
-    private static SortedSet<String> onDisk() {
-        SortedSet<String> lines = RecordShapes.of(Stream.concat(
-                        Stream.of("ledger.Entry", "ledger.Ledger$Saved", "storage.disk.CheckpointManifest"),
-                        POSITIONS.stream())
-                .map(FormatsTest::named));
+    private static SortedSet<String> onDisk(int level) {
+        SortedSet<String> lines = RecordShapes.of(
+                level,
+                Stream.concat(
+                                Stream.of("ledger.Entry", "ledger.Ledger$Saved", "storage.disk.CheckpointManifest"),
+                                POSITIONS.stream())
+                        .map(FormatsTest::named));
         Object[] row = {
             null,
             true,
@@ -103,17 +148,22 @@ class FormatsTest {
     }
 
     /** Peers compare their disk formats too, so what is in that need not count twice. */
-    private static SortedSet<String> onTheWire() {
+    private static SortedSet<String> onTheWire(int level) {
         List<Endpoint<?, ?>> endpoints = CLASSES.stream()
                 .flatMap(type -> Stream.of(type.getDeclaredFields()))
                 .filter(field -> field.getType() == Endpoint.class && Modifier.isStatic(field.getModifiers()))
+                .filter(field -> RecordShapes.existsAt(level, field))
                 .<Endpoint<?, ?>>map(field -> (Endpoint<?, ?>)
                         ReflectionSupport.tryToReadFieldValue(field, null).getOrThrow(IllegalStateException::new))
                 .toList();
-        SortedSet<String> lines = RecordShapes.of(Stream.concat(
-                endpoints.stream().flatMap(endpoint -> Stream.<Class<?>>of(endpoint.request(), endpoint.reply())),
-                Stream.of("protocol.VersionLayout$Edits", "transport.Failure").map(FormatsTest::named)));
-        lines.removeAll(onDisk());
+        SortedSet<String> lines = RecordShapes.of(
+                level,
+                Stream.concat(
+                        endpoints.stream()
+                                .flatMap(endpoint -> Stream.<Class<?>>of(endpoint.request(), endpoint.reply())),
+                        Stream.of("protocol.VersionLayout$Edits", "transport.Failure")
+                                .map(FormatsTest::named)));
+        lines.removeAll(onDisk(level));
         endpoints.forEach(endpoint -> lines.add("%s takes %s, gives %s"
                 .formatted(
                         endpoint.name(),

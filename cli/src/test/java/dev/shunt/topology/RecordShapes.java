@@ -1,5 +1,8 @@
 package dev.shunt.topology;
 
+import dev.shunt.value.Since;
+import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
@@ -14,12 +17,22 @@ import java.util.stream.Stream;
 final class RecordShapes {
     private final Map<Class<?>, String> lines = new HashMap<>();
 
-    private RecordShapes() {}
+    private final int level;
 
-    static SortedSet<String> of(Stream<Class<?>> roots) {
-        var shapes = new RecordShapes();
-        roots.forEach(shapes::visit);
+    private RecordShapes(int level) {
+        this.level = level;
+    }
+
+    /** As a release of this feature level has them. */
+    static SortedSet<String> of(int level, Stream<Class<?>> roots) {
+        var shapes = new RecordShapes(level);
+        roots.filter(root -> existsAt(level, root)).forEach(shapes::visit);
         return new TreeSet<>(shapes.lines.values());
+    }
+
+    static boolean existsAt(int level, AnnotatedElement element) {
+        return !element.isAnnotationPresent(Since.class)
+                || element.getAnnotation(Since.class).value() <= level;
     }
 
     /** Gives the type's name. Packages are left out, as they are in what is stored. */
@@ -44,12 +57,16 @@ final class RecordShapes {
 
     private Stream<String> members(Class<?> type) {
         if (type.isEnum()) {
-            return Stream.of(type.getEnumConstants()).map(constant -> ((Enum<?>) constant).name());
+            return Stream.of(type.getFields())
+                    .filter(field -> field.isEnumConstant() && existsAt(level, field))
+                    .map(Field::getName);
         } else if (type.isSealed()) {
-            return Stream.of(type.getPermittedSubclasses()).map(this::visit);
+            return Stream.of(type.getPermittedSubclasses())
+                    .filter(subclass -> existsAt(level, subclass))
+                    .map(this::visit);
         }
         return Stream.of(type.getDeclaredFields())
-                .filter(field -> !Modifier.isStatic(field.getModifiers()))
+                .filter(field -> !Modifier.isStatic(field.getModifiers()) && existsAt(level, field))
                 .map(field -> field.getName() + " " + visit(field.getGenericType()));
     }
 }

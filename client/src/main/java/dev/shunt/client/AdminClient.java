@@ -217,6 +217,10 @@ public final class AdminClient implements AutoCloseable {
         return call(MembershipApi.DRAIN, new MembershipApi.Drain(number), QUICK);
     }
 
+    public MembershipApi.UpgradeReply upgrade(boolean finish) {
+        return call(MembershipApi.UPGRADE, new MembershipApi.Upgrade(finish), PLANNING);
+    }
+
     @Override
     public void close() {
         try {

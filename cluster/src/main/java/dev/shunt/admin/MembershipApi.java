@@ -4,12 +4,23 @@ import dev.shunt.security.Role;
 import java.util.List;
 import java.util.Optional;
 
-/** Adds and removes nodes. */
+/** Adds, removes and upgrades nodes. */
 public interface MembershipApi {
     Procedure<NewNode, AddReply> ADD_NODE = new Procedure<>("add_node", Role.ADMIN, NewNode.class, AddReply.class);
 
     /** Starts the drain unless it has begun, and answers at once. */
     Procedure<Drain, DrainReply> DRAIN = new Procedure<>("drain", Role.ADMIN, Drain.class, DrainReply.class);
+
+    Procedure<Upgrade, UpgradeReply> UPGRADE =
+            new Procedure<>("upgrade", Role.ADMIN, Upgrade.class, UpgradeReply.class);
+
+    /** Unless it is to finish the upgrade, it changes nothing. */
+    record Upgrade(boolean finish) {}
+
+    record UpgradeReply(Optional<Problem> problem, int featureLevel, List<NodeLevel> nodes) {}
+
+    /** {@code supports} is the feature level of the node's release, and empty if it does not answer. */
+    record NodeLevel(int node, Optional<Integer> supports) {}
 
     /** {@code endpoint} is the {@code ADDRESS:PORT} at which it will speak SQL. */
     record NewNode(String endpoint, Optional<String> host) {}

@@ -3,6 +3,7 @@ package dev.shunt.coordinator;
 import dev.shunt.coordinator.command.Administration;
 import dev.shunt.coordinator.command.Membership;
 import dev.shunt.coordinator.command.Monitor;
+import dev.shunt.coordinator.command.Upgrades;
 import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.epoch.Pace;
 import dev.shunt.coordinator.migration.Admissions;
@@ -49,6 +50,7 @@ final class Coordinator {
     private final Migrations migrations;
     private final RetentionTimer retention;
     private final Monitor monitor;
+    private final Upgrades upgrades;
     private final Administration administration;
 
     Coordinator(long number, Surroundings surroundings) {
@@ -70,11 +72,13 @@ final class Coordinator {
         voters = new VoterKeeper(term, roster);
         lead = new LeadKeeper(term, roster);
         membership = new Membership(term, roster, replicas, generations);
+        upgrades = new Upgrades(term);
         administration = new Administration(
                 term,
                 migrations,
                 new Explanations(term, admissions, surveyor, surroundings.background()),
                 membership,
+                upgrades,
                 monitor);
     }
 
@@ -144,6 +148,7 @@ final class Coordinator {
         replicas.review();
         voters.review();
         membership.review();
+        upgrades.review();
         migrations.review();
         retention.review();
         monitor.review();

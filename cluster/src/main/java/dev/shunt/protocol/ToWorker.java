@@ -31,6 +31,9 @@ public interface ToWorker {
     /** Offers a shape that the log has decided, and gives the newest that the node has on its disk. */
     Endpoint<ClusterShape, ClusterShape> SHAPE = new Endpoint<>("shape", ClusterShape.class, ClusterShape.class);
 
+    /** The newest that the node's release supports. */
+    Endpoint<Void, Integer> FEATURE_LEVEL = new Endpoint<>("feature-level", Void.class, Integer.class);
+
     Endpoint<StartGeneration, Void> START = new Endpoint<>("start", StartGeneration.class, Void.class);
     Endpoint<RunEpoch, EpochReport> RUN = new Endpoint<>("run", RunEpoch.class, EpochReport.class);
     /** Answers as soon as the next epoch may start. */

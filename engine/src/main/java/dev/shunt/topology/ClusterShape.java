@@ -15,9 +15,11 @@ import java.util.stream.IntStream;
  *
  * @param founders how many nodes it began with
  * @param version 0 for the founders alone, and one more with each change
+ * @param featureLevel all nodes support it, and none may store or send anything newer
  * @param places every node that there has ever been, by number
  */
-public record ClusterShape(String name, int shardCount, int founders, long version, List<Place> places) {
+public record ClusterShape(
+        String name, int shardCount, int founders, long version, int featureLevel, List<Place> places) {
     public static final String DEFAULT_NAME = "shunt";
     public static final int REPLICAS = 3;
     private static final int MOST_VOTERS = 5;
@@ -34,6 +36,7 @@ public record ClusterShape(String name, int shardCount, int founders, long versi
                 shardCount,
                 founders.size(),
                 0,
+                Format.FIRST_FEATURE_LEVEL,
                 founders.stream()
                         .map(peer -> new Place(peer, MembershipState.MEMBER))
                         .toList());
@@ -79,13 +82,17 @@ public record ClusterShape(String name, int shardCount, int founders, long versi
     public ClusterShape withJoiner(Peer peer) {
         var next = new ArrayList<>(places);
         next.add(new Place(peer, MembershipState.JOINING));
-        return new ClusterShape(name, shardCount, founders, version + 1, next);
+        return new ClusterShape(name, shardCount, founders, version + 1, featureLevel, next);
     }
 
     public ClusterShape with(NodeId node, MembershipState membershipState) {
         var next = new ArrayList<>(places);
         next.set(node.number(), new Place(places.get(node.number()).peer(), membershipState));
-        return new ClusterShape(name, shardCount, founders, version + 1, next);
+        return new ClusterShape(name, shardCount, founders, version + 1, featureLevel, next);
+    }
+
+    public ClusterShape atFeatureLevel(int level) {
+        return new ClusterShape(name, shardCount, founders, version + 1, level, places);
     }
 
     public int replicaCount() {

@@ -5,7 +5,8 @@ import java.util.Optional;
 
 /**
  * The version of each form in which bytes outlive a process or pass to another. A build reads only its own, and says so
- * of any other. {@code FormatsTest} fails if a shape changes and its number does not.
+ * of any other, so raising one stops the cluster. A release should only add to them, under a new {@link #featureLevel}.
+ * {@code FormatsTest} fails if a shape changes in any other way.
  */
 public enum Format {
     /** A node's folder: the log, its snapshots, the replicas and their checkpoint files. Nodes also send these. */
@@ -20,10 +21,18 @@ public enum Format {
     /** The connection's setting in which a client states its version of {@link #COMMANDS}. */
     public static final String COMMANDS_SETTING = "command_format";
 
+    public static final int FIRST_FEATURE_LEVEL = 1;
+    private static final int FEATURE_LEVEL = 1;
+
     private final int version;
 
     Format(int version) {
         this.version = version;
+    }
+
+    /** The newest that this release supports. It also supports all before. */
+    public static int featureLevel() {
+        return FEATURE_LEVEL;
     }
 
     public int version() {

@@ -107,7 +107,8 @@ public final class Codec {
                         .build())
                 .build();
         return SmileMapper.builder(format)
-                .annotationIntrospector(AnnotationIntrospectorPair.create(new SealedTypes(), new SqlValues()))
+                .annotationIntrospector(AnnotationIntrospectorPair.create(
+                        new SealedTypes(), AnnotationIntrospectorPair.create(new SqlValues(), new Additions())))
                 // Going by fields keeps a record's helper methods from being taken for properties.
                 .visibility(PropertyAccessor.ALL, Visibility.NONE)
                 .visibility(PropertyAccessor.FIELD, Visibility.ANY)

@@ -3,6 +3,7 @@ package dev.shunt.node;
 import dev.shunt.loop.EventLoop;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.ClusterShape;
+import dev.shunt.topology.Format;
 import dev.shunt.topology.MembershipState;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Transport;
@@ -49,12 +50,14 @@ final class Directory {
         turn = settings.self().number();
     }
 
-    /** The future completes soon after this node learns that it has been removed. */
+    /** The future completes soon after this node learns that it has been removed, and fails if its release is too old. */
     CompletableFuture<Void> start() {
         if (isRemoved()) {
             return CompletableFuture.completedFuture(null);
         }
+        checkFeatureLevel();
         onChange.accept(known);
+        transport.serve(ToWorker.FEATURE_LEVEL, (_, _) -> CompletableFuture.completedFuture(Format.featureLevel()));
         transport.serve(
                 ToWorker.SHAPE, (_, offered) -> loop.submit(() -> CompletableFuture.completedFuture(learn(offered))));
         loop.schedule(INTERVAL, this::compare);
@@ -77,7 +80,16 @@ final class Directory {
                 LOG.warn("could not save the list of nodes: {}", e.toString());
             }
         }
+        checkFeatureLevel();
         return saved;
+    }
+
+    private void checkFeatureLevel() {
+        if (known.featureLevel() > Format.featureLevel()) {
+            removed.completeExceptionally(new IllegalStateException(
+                    "The cluster is at feature level %d, and this release supports %d. Start this node with a newer release."
+                            .formatted(known.featureLevel(), Format.featureLevel())));
+        }
     }
 
     private void compare() {

@@ -28,7 +28,12 @@ public final class Administration {
     private final Map<String, Function<String, CompletableFuture<?>>> handlers = new HashMap<>();
 
     public Administration(
-            LeaderTerm term, Migrations migrations, Explanations explanations, Membership membership, Monitor monitor) {
+            LeaderTerm term,
+            Migrations migrations,
+            Explanations explanations,
+            Membership membership,
+            Upgrades upgrades,
+            Monitor monitor) {
         this.term = term;
         serveMigrations(migrations, explanations);
         serveSources();
@@ -37,6 +42,7 @@ public final class Administration {
         serve(StatusApi.SIZES, _ -> explanations.sizes());
         serve(MembershipApi.ADD_NODE, membership::add);
         serve(MembershipApi.DRAIN, request -> membership.drain(request.node()));
+        serve(MembershipApi.UPGRADE, upgrades::run);
         var accounts = new Accounts(term);
         serveAtOnce(UserApi.USERS, _ -> accounts.list());
         serve(UserApi.CHANGE_USER, accounts::change);

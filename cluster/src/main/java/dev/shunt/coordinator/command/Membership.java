@@ -187,13 +187,16 @@ public final class Membership {
         term.afterwards(reshape(term.shape().with(node, membershipState), node), () -> reshaping = false);
     }
 
-    /** Of two changes to one shape the second is void, and its gateway asks again. */
     private CompletableFuture<Void> reshape(ClusterShape next, NodeId changed) {
+        return record(term, next).thenRun(() -> LOG.info("{} is now {}", changed, next.membershipStateOf(changed)));
+    }
+
+    /** Of two changes to one shape the second is void, and its gateway asks again. */
+    static CompletableFuture<Void> record(LeaderTerm term, ClusterShape next) {
         return term.append(new Step.Reshape(next)).handle((verdict, failure) -> {
             if (failure != null || !verdict.applied()) {
                 throw tryAgain("the nodes or the coordinator changed meanwhile");
             }
-            LOG.info("{} is now {}", changed, next.membershipStateOf(changed));
             return null;
         });
     }

@@ -136,6 +136,10 @@ public final class Admissions {
         } catch (Refusal refusal) {
             return CompletableFuture.completedFuture(refused(Problem.Kind.REFUSED, refusal.getMessage()));
         }
+        Optional<String> tooNew = term.tooNew(plan);
+        if (tooNew.isPresent()) {
+            return CompletableFuture.completedFuture(refused(Problem.Kind.REFUSED, tooNew.get()));
+        }
         if (!Migration.needsFilling(plan)) {
             Estimate estimate = plan.tables().isEmpty() ? Estimate.OF_NOTHING : Estimate.OF_METADATA;
             return CompletableFuture.completedFuture(new Admission.Admitted(plan, Forecast.of(estimate)));

@@ -2,6 +2,7 @@ package dev.shunt.coordinator.term;
 
 import dev.shunt.admin.SourceHost;
 import dev.shunt.codec.Codec;
+import dev.shunt.codec.Feature;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Ledger;
@@ -10,10 +11,12 @@ import dev.shunt.ledger.Verdict;
 import dev.shunt.log.ReplicatedLog;
 import dev.shunt.loop.EventLoop;
 import dev.shunt.topology.ClusterShape;
+import dev.shunt.topology.Format;
 import dev.shunt.transport.Transport;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -77,11 +80,26 @@ public final class LeaderTerm {
 
     /** Fails if the outcome is unknown. */
     public CompletableFuture<Verdict> append(Step step) {
+        Optional<String> tooNew = tooNew(step);
+        if (tooNew.isPresent()) {
+            return CompletableFuture.failedFuture(new SqlException(SqlState.FEATURE_NOT_SUPPORTED, tooNew.get()));
+        }
         return append(new Entry(number, step).encode());
     }
 
     public CompletableFuture<Verdict> append(byte[] entry) {
         return log().append(entry).thenApply(reply -> Codec.decode(reply, Verdict.class));
+    }
+
+    /** Why this may not go into the log yet: a node of an older release could not read it. Safe from any thread. */
+    public Optional<String> tooNew(Object value) {
+        int level = shape().featureLevel();
+        return level >= Format.featureLevel()
+                ? Optional.empty()
+                : Feature.newerThan(level, value)
+                        .map(feature -> ("%s needs feature level %d, and the cluster is at %d. Nothing was changed."
+                                        + " Once all nodes run the new release, run shunt upgrade --finish.")
+                                .formatted(feature.name(), feature.level(), level));
     }
 
     /** Completes once a majority has confirmed, after this call, that no later coordinator exists. */
