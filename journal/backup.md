@@ -1,6 +1,6 @@
 # Backups are text, read through SQL, and a restore fills the views afterwards
 
-A backup must be of one point, must restore into any number of shards, and is the way from one disk format to the next.
+A backup must be of one point, must restore into any number of shards, and was the only way from one disk format to the next, until [feature levels](feature-levels.md).
 
 ## What to copy
 Copying the replicas' checkpoint files would be fastest. But they are laid out by shard and by this release's format, so

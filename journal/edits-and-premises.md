@@ -36,7 +36,7 @@ Nor is a self-join that is alike from both sides always recognised, nor a reader
   against 727 from a fresh start, as after the 14th. After Bramble's 216th there were 73 against 71, as after the 54th.
 
 ## Premises
-`mvn -Ppremises test-compile pitest:mutationCoverage` has PIT force each condition in the rules, one at a time, and runs the
+`mvn -Ppremises -pl engine -am test-compile pitest:mutationCoverage` has PIT force each condition in the rules, one at a time, and runs the
 tests that need no database. It took ten minutes on a busy machine. We had guessed that the golden plans covered most premises.
 They covered few that concern NULLs, scales and empty inputs. `premises.laws` now lists those by rule. A case must show that its
 premise is needed: the two queries have to give different rows.

@@ -4,7 +4,7 @@
 This was green, and [we had reasoned](edits-and-premises.md) that a patch could retract a row that the roll-up had not yet
 given. That was no obstacle: stores keep signed counts for forks already. Rolled up, the old groups are the sum of their old
 edges under the coarser key, which is all that a patch asks of a fork. So the new groups get the roll-up, the patch, and
-the old edges negated. The input is still scanned, but only the rows that differ are tallied. **We did not time it**, and
+the old edges negated. The input is still scanned, but only the rows that differ are aggregated. **We did not time it**, and
 where the old groups are nearly as many as the rows it can hardly beat a second copy.
 
 ## Ties in join order

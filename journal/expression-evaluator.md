@@ -19,7 +19,7 @@ the time, so `FusedCall` stays. Rounding a quotient once is not always PostgreSQ
 `Numerics.divideAndRound` argues when it is, and otherwise takes the long way.
 
 **A wrong guess.** We wrote `Gregorian` expecting `java.time` to be much slower. A hand-written `LocalDate` version of
-the month's first day took 29 ns against 25, which is no real gain. It stays because it also holds the range checks.
+the month's first day took 29 ns against 25, which is no real gain. It [now calls `java.time`](modules-and-names.md), and holds only the range checks.
 
 **Text input.** A plain timestamp parses in 47 ns, but one with the `+00` that JDBC appends took 1,137 ns through the
 regular expressions, so the fast path now skips a zone of whole hours.

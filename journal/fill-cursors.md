@@ -3,7 +3,7 @@
 **Problem.** A new store must get the rows that its source already has while that source keeps changing, go on after a
 crash, and not make any epoch so long that writes are late.
 
-**The cursor** is the least position not yet scanned. An epoch applies the source's changes, inputs those behind the
+**The cursor** is the least position not yet scanned. An epoch applies the source's changes, passes on those behind the
 cursor, and then scans on. The cursor is an entry of the same state as the output, so no checkpoint has one without the
 other. A snapshot with a catch-up [was tried later](snapshot-or-cursor.md).
 

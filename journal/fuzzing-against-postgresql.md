@@ -60,7 +60,7 @@ So the 20 seeds in `./check` catch gross faults only. Run a thousand after any c
 
 At commit 4935988, in 145 s on six cores:
 
-    mvn test -Dtest=RandomEditsTest -Dfuzz.first=100000 -Dfuzz.seeds=1000 -Dfuzz.threads=6
+    mvn -pl engine -am test -Dtest=RandomEditsTest -Dfuzz.first=100000 -Dfuzz.seeds=1000 -Dfuzz.threads=6
 
 **No mismatch** in 10,688 edits of 57 kinds, swapped in by 7,732 migrations; 268 more were cancelled, and there were 1,700
 failovers. With the same flags and 2,000 seeds, `RandomViewsTest` and `RandomQueriesTest` passed too. The chains left

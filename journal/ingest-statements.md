@@ -22,4 +22,4 @@ core at the target rate. We also expected `COPY` to need numbers parsed straight
 keeps its own binding until the catalog changes. The hand-made path stays, narrowly, for its cold start, which is when a
 restarted node meets full traffic. It gives an ordinary bound statement and reports no errors of its own, so there is one
 way to run a write, and a test holds it to the general binder for 47 literals in columns of 11 types. If it ever gets in
-the way, deleting `LiteralWriteBinder` and `Operands` changes no answer.
+the way, deleting `LiteralWriteBinder` and `LiteralOperands` changes no answer.

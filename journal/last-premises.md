@@ -30,7 +30,7 @@ These are argued, and not measured.
 
 | Condition | Why it is never the only obstacle to a wrong answer |
 |---|---|
-| `Grouping`: the written keys can be restated over the new group | `Dependencies.minimal` drops only keys that the rest determine |
+| `NormalGrouping`: the written keys can be restated over the new group | `Dependencies.minimal` drops only keys that the rest determine |
 | `Difference`: an aggregate's value may not change | Cost: a patch is right for any two parts of one shape |
 | `RowPlacer`: unread columns need a single old edge | Cost, for the same reason |
 | `RowPlacer`: the old store has as many columns | Each new column has found a place of its own in it already |

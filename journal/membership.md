@@ -3,7 +3,7 @@
 **Problem.** The peers were a command-line argument, and the numbers of replicas, of voters and of copies that a
 checkpoint needs all followed from its length. Nodes had to come and go under load, also in the middle of a migration.
 
-**Choice.** The ledger holds each node's standing: joining, member, draining or removed. `add-node` and `drain` change
+**Choice.** The ledger holds each node's membership state: joining, member, draining or removed. `add-node` and `drain` change
 only that. Placement, leaders and voters were already recomputed from what the coordinator sees, so they follow, and the
 node moves on when they have. There is no journal of steps, and a new coordinator has nothing to resume. That is also
 why draining the coordinator, or a dead node, needed no code of its own.

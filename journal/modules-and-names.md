@@ -22,7 +22,7 @@ a class that lay in `transport`; it is now the package `codec`.
 request of `watch`, which worked because their JSON happened to overlap.
 
 **Libraries in place of our code.**
-- **The calendar** was our own arithmetic, "since java.time allocates". [Measured](spikes/calendar) on a busy machine, by CPU time,
+- **The calendar** was our own arithmetic, "since java.time allocates". [Measured again](spikes/calendar) on a busy machine, by CPU time,
   `date_trunc('month')` took 14-23 ns by ours and 12-16 ns by `LocalDate`, and neither allocated. Ours is gone.
 - **Log rotation** stays ours, at 46 lines. It bounds the file that the JVM itself writes to, crash messages included. A logging
   library rotates only what is logged through it, so we would have had two files and one of them unbounded. Under systemd or in a

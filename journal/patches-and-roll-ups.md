@@ -2,7 +2,7 @@
 
 **Problem.** Where a store's identity changes, it is often nearly right. Change 11 removes 0.5% of shipments under 57 views.
 
-**Patches.** We could have proven, in the normal form, how new rows relate to old. We compare inputs instead, because then
+**Patches.** We could have proven, in the normal form, how new rows relate to old. We compare the stores' inputs instead, because then
 nothing has to be proven: a fork of any store of the right shape, plus new inputs minus old, is right whatever the two
 mean. Matching only decides the cost. An empty difference means that the store is kept as it is, which catches equivalent
 predicates that the normal form spells differently. At 30,000 rows, change 11 wrote 291 rows, and 29,368 with

@@ -31,7 +31,7 @@ Then with pieces sized to 0.4 s of CPU a shard. The first two rows ran side by s
 |---|--:|--:|
 | Before | 18.1 / 27.5 | 5.8 / 8.5 |
 | Spool and pack | 9.5 / 16.7 | 4.7 / 5.9 |
-| And: no key for a row that adds nothing, values presorted as primitives, a partial aggregate visits only the range it was fed | 6.6 / 13.8 | 3.8 / 4.9 |
+| And: no key for a row that adds nothing, values presorted as primitives, a partial aggregate visits only the range it was given | 6.6 / 13.8 | 3.8 / 4.9 |
 | That, adding up 256 groups before the exchange and not 4,096. Dropped: within the noise | 6.1 / 11.5 | 3.5 / 4.1 |
 | That, with 4,096 again, and no compaction for a dropped spool | 6.9 / 9.6 | 3.4 / 4.4 |
 

@@ -17,5 +17,4 @@
 **Wrong guess.** JNI is not what makes read-modify-write slow; the memtable's skip list is.
 
 **Choice.** RocksDB with key prefixes, never written through its memtable: changes gather in the heap and arrive as
-sorted files. Base tables are still one row a key. Column blocks scan ten times faster, but updating them and merging
-recent changes into a scan have not been measured.
+sorted files. Base tables began as one row a key, and [became column blocks](column-blocks.md) once updating those had been measured.

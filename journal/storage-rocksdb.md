@@ -13,7 +13,7 @@ installs everything. Figures are single runs of `StorageBenchmark` on a loaded m
 | Universal, up to 4 runs | 2,899 MiB | 605 MiB | 3.1 µs |
 | Levelled, 32 MiB base | 2,428 MiB | 340 MiB | 2.8 µs |
 
-We expected fewer runs to make reads clearly faster, and they did not. The price of universal is disk: a shard can take
+It has [since been allowed 14](background-work.md). We expected fewer runs to make reads clearly faster, and they did not. The price of universal is disk: a shard can take
 twice its size, and more during a full compaction. The 605 MiB was probably caught in one.
 
 ## Reads

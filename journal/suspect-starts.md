@@ -26,7 +26,7 @@ logs' folders and restart them (not tested). If two disks are put back to old co
 voters, so is one whose third holder is out of reach. That is a majority of faults, which no protocol survives.
 
 **Wrong guesses.**
-- I first guarded only the votes. But a log from when there was one voter elects itself without sending any. Looking for
+- We first guarded only the votes. But a log from when there was one voter elects itself without sending any. Looking for
   that ten times a second left a gap, and a test that passed with the guard removed. Now the log is condemned on disk
   before Ratis writes its first entry, and the test forces the case.
 - Any damage at first counted as a loss, which would have stopped a sole voter for a bad snapshot that the older one and
@@ -57,7 +57,7 @@ needs no witness. Only something outside that disk can say otherwise.
 |---|---|
 | Forbid a cluster of one to grow | Safe, but users expect to start small. Not built |
 | Listen for other nodes before leading | Built: 2 s at each restart of a sole voter. Alone it depends on the others being reachable |
-| Take the command line as a witness | Built: a sole voter waits for every node that `--peers` names, and gives voters only to those. Growing from one node costs one restart |
+| Take the command line as a witness | Built: a sole voter waits for every node that `--peers` names, and makes only those voters. Growing from one node costs one restart |
 
 What remains is a whole machine put back, command line and all, while every other node is out of reach. No program
 could tell that from a cluster of one.
@@ -69,10 +69,10 @@ vain. Now Ratis stays closed until a leader calls, and meanwhile `Member` votes 
 
 **Not covered.** These tests drop no unflushed writes; [fault-runs.md](fault-runs.md) has the power cuts.
 
-## A persisted vote that cannot be written
+## A vote that cannot be written to disk
 The audit filled every disk, and the cluster never had a leader again, though room came back. Two followers had stood for
 election while full. Ratis's election thread ended at the failed write and left them candidates for ever. A candidate that
-asks for no vote for 5 s now has its vote closed and opened again; if the disk is still full, the node exits.
+asks for no vote for 5 s now has its Ratis server closed and opened again; if the disk is still full, the node exits.
 
 That was half of it, and our own test hid the rest: it made the file fail to open, where a full disk fails the write. Ratis
 then renames the empty file over the persisted vote. Both voters took themselves for damaged, and two damaged voters of three never

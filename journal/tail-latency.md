@@ -37,7 +37,7 @@ them (reasoned). Short turns change nobody's share. They need Linux 6.12; older 
 
 ## Two costs of a change
 - Reads wait for the new catalog after a swap, and all 340 KB of it were encoded and decoded. Gateways now get edits to the
-  layout that they have (`Layout`). Edits name their base by a stamp, as a version's content can change under one number.
+  layout that they have (`VersionLayout`). Edits name their base by a stamp, as a version's content can change under one number.
 - Planning took a median of 230-330 ms on a busy node, and a profile put 40% of it in normalizing. `GraphNormalizer` now
   reuses a view's normal form while its definition, its inputs and the groups that it asked about are the same.
 

@@ -19,8 +19,8 @@ User `shunt` on a node without credentials asks nothing, so a local cluster's co
 - *A check in each handler* is the one that gets forgotten, and some commands run on the gateway, not the coordinator.
 - *An enum of commands with a role each* would not compile without one, but says nothing of new statements that reach the
   database by other ways.
-- *A wrapper around `Database`*, chosen. Sessions hold nothing else. A command's role is an annotation on its name;
-  without one it is for admins, and a test fails. The system tables were written at the same time, and are checked
+- *A wrapper around `Database`*, chosen. Sessions hold nothing else. A command's role was an annotation on its name,
+  and [is now part of its `Procedure`](modules-and-names.md); an unknown one is for admins. The system tables were written at the same time, and are checked
   without knowing of it.
 
 The wrapper also overwrites `author` in every request. Before, `history` showed whatever the client claimed.

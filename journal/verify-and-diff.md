@@ -37,8 +37,8 @@ So one view takes 0.6 to 1.3 million input rows a second, which would be 15 to 3
 The work is linear, so 3 billion rows on 40 nodes would be about 11 times as much for
 each node, and more for whichever has the largest view.
 
-**Planted damage.** `VerifierTest` changes tables behind the stores' backs. By hand we also broke the engine, so that it forgot to take
-back some numeric values, and wrote to Larkspur for 15 s. `verify` exited with 6 and named rows in 55 views.
+**Planted damage.** `VerifierTest` changes tables behind the stores' backs. By hand we also broke the engine, so that it forgot to retract
+some numeric values, and wrote to Larkspur for 15 s. `verify` exited with 6 and named rows in 55 views.
 
 **False alarms.** Views sum doubles exactly, while ad hoc queries rounded as they went; now both are exact. `ROW_NUMBER` breaks
 ties by stored bytes, which a second implementation cannot repeat, so a difference there is "undecided" if the order has ties.

@@ -305,6 +305,6 @@ final class Member {
     }
 
     private RaftVoter requireVoter() throws IOException {
-        return voter.filter(RaftVoter::isAlive).orElseThrow(() -> new IOException(self + " has not taken a voter"));
+        return voter.filter(RaftVoter::isAlive).orElseThrow(() -> new IOException(self + " is not a voter yet"));
     }
 }

@@ -30,7 +30,7 @@ public interface ReplicatedLog {
      */
     boolean mayVote(NodeId node);
 
-    /** On the leader, moves the voters to these nodes, which catch up before they count. */
+    /** On the leader, makes these nodes the voters. They catch up before they count. */
     CompletableFuture<Void> changeVoters(SortedSet<NodeId> voters);
 
     /** On the leader, has another voter stand for election as soon as it has every entry. Appends fail meanwhile. */

@@ -21,7 +21,7 @@ public interface ToCoordinator {
     Endpoint<FetchLayout, Sources> SOURCES = new Endpoint<>("sources", FetchLayout.class, Sources.class);
 
     Endpoint<CommitPoint, SourceOffsets> SOURCE_OFFSETS =
-            new Endpoint<>("bookmarks", CommitPoint.class, SourceOffsets.class);
+            new Endpoint<>("source-offsets", CommitPoint.class, SourceOffsets.class);
 
     Endpoint<FindRoutes, Routes> ROUTES = new Endpoint<>("routes", FindRoutes.class, Routes.class);
     Endpoint<Void, Users> USERS = new Endpoint<>("users", Void.class, Users.class);

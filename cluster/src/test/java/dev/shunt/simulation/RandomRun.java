@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /** One seed's run: writes, reads and migrations through a storm, and then a calm. */
 final class RandomRun {
-    /** Longer than the coordinator waits before it makes a node's replicas and voter again elsewhere. */
+    /** Longer than the coordinator waits before it moves a node's replicas and vote elsewhere. */
     private static final Duration LONG_ABSENCE = ofSeconds(70);
 
     private final World world;

@@ -131,7 +131,7 @@ public final class Membership {
     }
 
     /**
-     * A member counts toward the copies that a checkpoint needs, so those must be there first. It may also get a voter,
+     * A member counts toward the copies that a checkpoint needs, so those must be there first. It may also become a voter,
      * so the others must be able to find it after a restart.
      */
     private boolean hasJoined(NodeId node) {

@@ -14,17 +14,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 class VoterKeeperTest {
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
-            # case                                     | hosts     | seats | leader | usable    | gone | draining | expected
+            # case                                     | hosts     | voters | leader | usable    | gone | draining | expected
             one founder is joined by two               | aaa       | 0     | 0      | 012       | ''   | ''       | 012
-            five members get five seats                | aaaaa     | 012   | 0      | 01234     | ''   | ''       | 01234
-            an absent seat is waited for               | abcd      | 012   | 0      | 013       | ''   | ''       | 012
-            a seat that is gone is made again          | abca      | 012   | 0      | 013       | 2    | ''       | 013
-            unless there is nowhere to make it         | abcde     | 01234 | 0      | 0123      | 4    | ''       | 01234
+            five members get five votes                | aaaaa     | 012   | 0      | 01234     | ''   | ''       | 01234
+            an absent voter is waited for              | abcd      | 012   | 0      | 013       | ''   | ''       | 012
+            a voter that is gone is replaced           | abca      | 012   | 0      | 013       | 2    | ''       | 013
+            unless there is none to replace it         | abcde     | 01234 | 0      | 0123      | 4    | ''       | 01234
             four members keep the leader among three   | aaaaa     | 01234 | 4      | 01234     | ''   | 0        | 124
             and prefer those that answer               | aaaaa     | 01234 | 4      | 0234      | ''   | 0        | 234
-            the leader gives up its own seat           | abcd      | 012   | 0      | 0123      | ''   | 0        | 123
-            new hosts take seats from a crowded one    | aaabbbccc | 01234 | 0      | 012345678 | ''   | ''       | 01346
-            no move to seats that mostly do not answer | aabca     | 01234 | 0      | 014       | ''   | 4        | 01234
+            the leader gives up its own vote           | abcd      | 012   | 0      | 0123      | ''   | 0        | 123
+            new hosts take votes from a crowded one    | aaabbbccc | 01234 | 0      | 012345678 | ''   | ''       | 01346
+            no move to voters that mostly do not answer | aabca     | 01234 | 0      | 014       | ''   | 4        | 01234
             """)
     void choosesVoters(
             String name,
