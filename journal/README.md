@@ -96,3 +96,4 @@ with PostgreSQL's. `shunt bench` plays the same kind of workload. Older entries 
 - [Large writes travel as files](loads-as-files.md)
 - [A new user's trial: what was awkward, and what was mended](a-new-users-trial.md)
 - [Setting aside views that cannot be kept fresh](setting-views-aside.md)
+- [Counting and cancelling the work of queries](supervising-queries.md)

@@ -24,6 +24,7 @@ import dev.shunt.value.RowCursor;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -107,14 +108,15 @@ final class ClusterSnapshot implements Snapshot {
     public RowCursor scan(Flow flow, List<Object> keyPrefix) {
         byte[] prefix = RowCodec.encode(keyPrefix.toArray());
         Dataflow stores = Dataflow.readBy(flow.source(), this::store);
+        long ticket = ThreadLocalRandom.current().nextLong();
         var requests = new TreeMap<NodeId, ToWorker.OpenScan>();
         shardsOf(flow.source(), keyPrefix)
                 .filter(isRead)
                 .mapToObj(ShardId::new)
                 .collect(Collectors.groupingBy(shard -> leaders.get(shard.number())))
-                .forEach((node, shards) ->
-                        requests.put(node, new ToWorker.OpenScan(publication.epoch(), shards, flow, stores, prefix)));
-        return new RemoteScan(transport, requests);
+                .forEach((node, shards) -> requests.put(
+                        node, new ToWorker.OpenScan(publication.epoch(), shards, flow, stores, prefix, ticket)));
+        return new RemoteScan(transport, requests, ticket);
     }
 
     @Override

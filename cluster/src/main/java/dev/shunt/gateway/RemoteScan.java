@@ -3,6 +3,7 @@ package dev.shunt.gateway;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.Page;
+import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Transport;
 import dev.shunt.value.ByteReader;
@@ -18,29 +19,35 @@ import java.util.concurrent.ExecutionException;
 
 /** Takes pages from the shards' leaders in turn, with one request out to each, so that they all work at once. */
 final class RemoteScan implements RowCursor {
-    private record Pending(NodeId node, CompletableFuture<Page> page) {}
+    private static final MemoryAllowance MEMORY = MemoryAllowance.OF_PROCESS;
+
+    /** {@code counted} fails if there was no room for the page when it came. */
+    private record Pending(NodeId node, CompletableFuture<Page> page, CompletableFuture<Page> counted) {}
 
     private final Transport transport;
+    private final long ticket;
     private final Deque<Pending> pending = new ArrayDeque<>();
     private ByteReader rows;
     private int rowsLeft;
+    private long heldBytes;
 
-    RemoteScan(Transport transport, Map<NodeId, ToWorker.OpenScan> requests) {
+    RemoteScan(Transport transport, Map<NodeId, ToWorker.OpenScan> requests, long ticket) {
         this.transport = transport;
-        requests.forEach(
-                (node, request) -> pending.add(new Pending(node, transport.call(node, ToWorker.OPEN_SCAN, request))));
+        this.ticket = ticket;
+        requests.forEach((node, request) -> expect(node, transport.call(node, ToWorker.OPEN_SCAN, request)));
     }
 
     @Override
     public Object[] next() {
         while (rowsLeft == 0) {
+            releasePage();
             if (pending.isEmpty()) {
                 return null;
             }
             Page page = await(pending.getFirst());
             NodeId node = pending.removeFirst().node;
-            page.more()
-                    .ifPresent(scan -> pending.add(new Pending(node, transport.call(node, ToWorker.NEXT_PAGE, scan))));
+            heldBytes = bytesOf(page);
+            page.more().ifPresent(scan -> expect(node, transport.call(node, ToWorker.NEXT_PAGE, scan)));
             rows = new ByteReader(page.rows());
             rowsLeft = page.count();
         }
@@ -50,7 +57,12 @@ final class RemoteScan implements RowCursor {
 
     @Override
     public void close() {
+        releasePage();
         for (Pending unread : pending) {
+            if (!unread.page.isDone()) {
+                var _ = transport.send(unread.node, ToWorker.CANCEL_SCAN, ticket);
+            }
+            var _ = unread.counted.thenAccept(page -> MEMORY.giveBack(bytesOf(page)));
             var _ = unread.page.thenAccept(page -> page.more().ifPresent(scan -> {
                 var _ = transport.send(unread.node, ToWorker.CLOSE_SCAN, scan);
             }));
@@ -58,16 +70,44 @@ final class RemoteScan implements RowCursor {
         pending.clear();
     }
 
+    private void expect(NodeId node, CompletableFuture<Page> page) {
+        pending.add(new Pending(node, page, page.thenApply(arrived -> {
+            MEMORY.take(bytesOf(arrived), "rows on their way from the shards");
+            return arrived;
+        })));
+    }
+
+    private void releasePage() {
+        MEMORY.giveBack(heldBytes);
+        heldBytes = 0;
+        rows = null;
+        rowsLeft = 0;
+    }
+
+    private static long bytesOf(Page page) {
+        return page.rows().length;
+    }
+
     private static Page await(Pending next) {
         try {
-            return next.page.get();
+            return next.counted.get();
         } catch (InterruptedException _) {
             throw CoordinatorLink.cancelled();
         } catch (ExecutionException failure) {
+            if (Futures.cause(failure) instanceof SqlException refusal && !isLoss(refusal.state())) {
+                throw refusal;
+            }
             throw new SqlException(
                     SqlState.SERIALIZATION_FAILURE,
                     "the read lost its point on " + next.node + ": "
                             + Futures.cause(failure).getMessage() + "; run it again");
         }
+    }
+
+    /** A shard cancels a scan by itself only when its epoch is released. */
+    private static boolean isLoss(SqlState state) {
+        return state == SqlState.SERIALIZATION_FAILURE
+                || state == SqlState.CLUSTER_UNAVAILABLE
+                || state == SqlState.QUERY_CANCELED;
     }
 }

@@ -48,6 +48,9 @@ public interface ToWorker {
     Endpoint<ScanId, Page> NEXT_PAGE = new Endpoint<>("next-page", ScanId.class, Page.class);
     Endpoint<ScanId, Void> CLOSE_SCAN = new Endpoint<>("close-scan", ScanId.class, Void.class);
 
+    /** Stops the work on a page of the scan that was opened with this ticket. */
+    Endpoint<Long, Void> CANCEL_SCAN = new Endpoint<>("cancel-scan", Long.class, Void.class);
+
     /**
      * An order counts only from the newest term that the worker has seen, and only for the process that it was meant
      * for: a restarted worker has forgotten the terms, but it has a new incarnation.
@@ -170,7 +173,7 @@ public interface ToWorker {
 
     /** {@code keyPrefix} is a row from {@code RowCodec}. */
     /** {@code stores} are as the reader's version has them, which may be newer than the dataflow that the epoch ran. */
-    record OpenScan(EpochId epoch, List<ShardId> shards, Flow flow, Dataflow stores, byte[] keyPrefix) {}
+    record OpenScan(EpochId epoch, List<ShardId> shards, Flow flow, Dataflow stores, byte[] keyPrefix, long ticket) {}
 
     record ScanId(EpochId epoch, long number) {}
 

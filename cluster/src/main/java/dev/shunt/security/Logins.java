@@ -2,6 +2,7 @@ package dev.shunt.security;
 
 import dev.shunt.security.scram.ScramVerifier;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -11,6 +12,7 @@ import org.slf4j.LoggerFactory;
 public final class Logins {
     private static final Logger LOG = LoggerFactory.getLogger(Logins.class);
 
+    private final LoginThrottle throttle = new LoginThrottle(InstantSource.system());
     private final UserSource source;
     private final Optional<ScramVerifier> firstPassword;
 
@@ -32,12 +34,15 @@ public final class Logins {
         return firstPassword.isEmpty() && account(name).isEmpty();
     }
 
-    /** A stranger is put to the same {@code test} against a decoy, so that nobody can find out which users there are. */
+    /** A stranger is put to the same {@code test} against a decoy, so that nobody can find out which users there are. Throws if too many logins from {@code origin}, an address without a port, have failed. */
     public Optional<Login> check(String name, Predicate<ScramVerifier> test, String origin) {
+        throttle.admit(origin, name);
         Optional<Users.Account> account = account(name);
         ScramVerifier verifier = account.flatMap(known -> known.verifier().or(() -> firstPassword))
                 .orElseGet(() -> ScramVerifier.decoy(name, firstPassword));
-        if (test.test(verifier) && account.isPresent()) {
+        boolean proved = test.test(verifier) && account.isPresent();
+        throttle.record(origin, name, proved);
+        if (proved) {
             return Optional.of(new Login.Proved(name, account.get().since(), source));
         }
         // An unknown name is left out, as it is often a password typed in the wrong place.

@@ -6,7 +6,6 @@ import dev.shunt.estimate.sample.Depth;
 import dev.shunt.estimate.sample.EntryRun;
 import dev.shunt.storage.StateSnapshot;
 import dev.shunt.topology.ShardId;
-import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.HashMap;
@@ -18,7 +17,7 @@ import java.util.Set;
 final class EpochState {
     private final Map<ShardId, StateSnapshot> snapshots;
     private final Map<StoreId, Store> stores;
-    private final Map<Long, RowCursor> pausedScans = new HashMap<>();
+    private final Map<Long, ShardScan> pausedScans = new HashMap<>();
     private long lastScan;
     private boolean closed;
 
@@ -40,7 +39,7 @@ final class EpochState {
     }
 
     /** Keeps a scan between pages, under a new number, so that a doubled request cannot skip rows. */
-    synchronized long pause(RowCursor scan) {
+    synchronized long pause(ShardScan scan) {
         if (closed) {
             throw lost();
         }
@@ -48,8 +47,8 @@ final class EpochState {
         return lastScan;
     }
 
-    synchronized RowCursor resume(long number) {
-        RowCursor scan = pausedScans.remove(number);
+    synchronized ShardScan resume(long number) {
+        ShardScan scan = pausedScans.remove(number);
         if (scan == null) {
             throw lost();
         }
@@ -58,7 +57,7 @@ final class EpochState {
 
     synchronized void close() {
         closed = true;
-        pausedScans.values().forEach(RowCursor::close);
+        pausedScans.values().forEach(ShardScan::close);
         pausedScans.clear();
         snapshots.values().forEach(StateSnapshot::close);
     }

@@ -27,6 +27,10 @@ final class EpochStates {
         return state;
     }
 
+    boolean has(EpochId epoch) {
+        return states.containsKey(epoch);
+    }
+
     EpochState newest() {
         return Optional.ofNullable(states.lastEntry())
                 .orElseThrow(EpochState::lost)

@@ -8,24 +8,35 @@ import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.OpenScan;
 import dev.shunt.protocol.ToWorker.Page;
 import dev.shunt.protocol.ToWorker.ScanId;
+import dev.shunt.storage.StorageException;
 import dev.shunt.transport.Transport;
-import dev.shunt.value.ByteWriter;
 import dev.shunt.value.ChainedCursor;
 import dev.shunt.value.RowCodec;
-import dev.shunt.value.RowCursor;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Streams flows to gateways a page at a time, so that a slow client holds back the scan and nothing piles up. */
 final class ScanService {
-    private static final int PAGE_BYTES = 128 << 10;
+    private static final Logger LOG = LoggerFactory.getLogger(ScanService.class);
+
+    /** A cancel can overtake the request that it is meant for, but not by many others. */
+    private static final int CANCELS_KEPT = 4096;
 
     private final EpochStates epochs;
     private final Executor threads;
+    private final Map<ShardScan, EpochId> working = new HashMap<>();
+    private final SequencedSet<Long> cancelledTickets = new LinkedHashSet<>();
 
     ScanService(EpochStates epochs, Executor threads) {
         this.epochs = epochs;
@@ -42,39 +53,78 @@ final class ScanService {
         transport.serve(
                 ToWorker.CLOSE_SCAN,
                 (_, scan) -> CompletableFuture.runAsync(() -> resume(scan).close(), threads));
+        transport.serve(ToWorker.CANCEL_SCAN, (_, ticket) -> {
+            cancel(ticket);
+            return CompletableFuture.completedFuture(null);
+        });
     }
 
-    private RowCursor open(OpenScan request) {
+    /** Stops the scans whose epochs have been released, as those of a gateway that has died will be. */
+    synchronized void cancelOrphans() {
+        working.forEach((scan, epoch) -> {
+            if (!epochs.has(epoch)) {
+                scan.cancel();
+            }
+        });
+    }
+
+    private synchronized void cancel(long ticket) {
+        cancelledTickets.add(ticket);
+        if (cancelledTickets.size() > CANCELS_KEPT) {
+            cancelledTickets.removeFirst();
+        }
+        working.keySet().stream().filter(scan -> scan.ticket() == ticket).forEach(ShardScan::cancel);
+    }
+
+    private synchronized void beginWork(ShardScan scan, EpochId epoch) {
+        working.put(scan, epoch);
+        if (cancelledTickets.contains(scan.ticket())) {
+            scan.cancel();
+        }
+    }
+
+    private synchronized void endWork(ShardScan scan) {
+        working.remove(scan);
+    }
+
+    private ShardScan open(OpenScan request) {
         EpochState state = epochs.get(request.epoch());
         List<Object> keyPrefix = Arrays.asList(RowCodec.decode(request.keyPrefix()));
         Map<StoreId, Store> stores = request.stores().storesById();
-        return new ChainedCursor<>(
-                request.shards(),
-                shard -> FlowReader.open(state.of(shard), shard, stores::get, request.flow(), keyPrefix));
+        return new ShardScan(
+                request.ticket(),
+                new ChainedCursor<>(
+                        request.shards(),
+                        shard -> FlowReader.open(state.of(shard), shard, stores::get, request.flow(), keyPrefix)));
     }
 
-    private RowCursor resume(ScanId scan) {
+    private ShardScan resume(ScanId scan) {
         return epochs.get(scan.epoch()).resume(scan.number());
     }
 
-    private Page page(EpochId epoch, RowCursor scan) {
+    private Page page(EpochId epoch, ShardScan scan) {
+        beginWork(scan, epoch);
+        boolean paused = false;
         try {
-            var rows = new ByteWriter();
-            int count = 0;
-            for (Object[] row = scan.next(); row != null; row = scan.next()) {
-                RowCodec.writeRow(rows, row);
-                count++;
-                if (rows.size() >= PAGE_BYTES) {
-                    return new Page(
-                            rows.toByteArray(),
-                            count,
-                            Optional.of(new ScanId(epoch, epochs.get(epoch).pause(scan))));
-                }
+            ShardScan.Rows rows = scan.nextPage();
+            Optional<ScanId> more = rows.last()
+                    ? Optional.empty()
+                    : Optional.of(new ScanId(epoch, epochs.get(epoch).pause(scan)));
+            paused = more.isPresent();
+            return new Page(rows.bytes(), rows.count(), more);
+        } catch (SqlException | StorageException expected) {
+            throw expected;
+        } catch (RuntimeException bug) {
+            if (!epochs.has(epoch)) {
+                throw EpochState.lost();
             }
-            return new Page(rows.toByteArray(), count, Optional.empty());
-        } catch (RuntimeException failure) {
-            scan.close();
-            throw failure;
+            LOG.error("A scan failed unexpectedly", bug);
+            throw new SqlException(SqlState.INTERNAL_ERROR, "internal error: " + bug);
+        } finally {
+            endWork(scan);
+            if (!paused) {
+                scan.close();
+            }
         }
     }
 }

@@ -44,6 +44,7 @@ public final class Worker {
     private final SpeedGauge speed;
     private final EpochStates epochs = new EpochStates();
     private final ReplicaUpkeep upkeep;
+    private final ScanService scans;
     private volatile Optional<GenerationRun> run = Optional.empty();
     private CompletableFuture<Void> earlierRunsEnded = CompletableFuture.completedFuture(null);
     private long term;
@@ -67,6 +68,7 @@ public final class Worker {
         this.loadFiles = loadFiles;
         this.readers = readers;
         this.speed = speed;
+        scans = new ScanService(epochs, threads.scans);
         upkeep = new ReplicaUpkeep(threads.loop, replicas, shard -> run.ifPresent(current -> current.replaced(shard)));
     }
 
@@ -94,7 +96,7 @@ public final class Worker {
                     .ifPresent(current -> current.receive(from, exchange.message()));
             return CompletableFuture.completedFuture(null);
         });
-        new ScanService(epochs, threads.scans).serve(transport);
+        scans.serve(transport);
         new SampleService(epochs, threads.scans).serve(transport);
     }
 
@@ -107,6 +109,7 @@ public final class Worker {
         upkeep.follow(probe);
         loadFiles.sweep(probe.files());
         epochs.retain(probe.retention());
+        scans.cancelOrphans();
         ShardReplicas.Pressure pressure = replicas.pressure();
         if (pressure.pinned() > 1) {
             epochs.releaseOldestBefore(probe.published());

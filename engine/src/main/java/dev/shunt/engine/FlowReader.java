@@ -12,6 +12,7 @@ import dev.shunt.storage.StateReader;
 import dev.shunt.topology.ShardId;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCursor;
+import dev.shunt.value.Supervision;
 import java.util.List;
 import java.util.function.Function;
 
@@ -54,7 +55,9 @@ public final class FlowReader implements RowCursor {
 
     @Override
     public Object[] next() {
+        Supervision.check();
         while (copiesLeft <= 0) {
+            Supervision.nextRow();
             ended = ended || !scan.next();
             if (ended) {
                 return null;

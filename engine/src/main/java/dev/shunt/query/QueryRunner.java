@@ -14,9 +14,6 @@ import java.util.Optional;
 
 /** Runs queries. Safe from any thread. */
 public final class QueryRunner {
-    /** The heap is the whole process's, so there is one allowance however many runners there are. */
-    private static final MemoryAllowance SHARE_OF_HEAP =
-            new MemoryAllowance(Runtime.getRuntime().maxMemory() / 5);
 
     /** A row with its share of a hash table, times the operators of a few large queries. */
     private static final int ALLOWANCE_PER_HELD_ROW = 400 * 16;
@@ -25,7 +22,7 @@ public final class QueryRunner {
     private final Optional<Spill> spill;
 
     public QueryRunner() {
-        this(SHARE_OF_HEAP);
+        this(MemoryAllowance.OF_PROCESS);
     }
 
     public QueryRunner(MemoryAllowance memory) {
@@ -39,8 +36,8 @@ public final class QueryRunner {
 
     /** For queries over whole tables, which may take long. It gives up the shortcuts of a join with few rows on its left. */
     public static QueryRunner spillingTo(SpillSpace space) {
-        int heldRows = Math.toIntExact(SHARE_OF_HEAP.limitBytes() / ALLOWANCE_PER_HELD_ROW);
-        return new QueryRunner(SHARE_OF_HEAP, Optional.of(new Spill(space, heldRows)));
+        int heldRows = Math.toIntExact(MemoryAllowance.OF_PROCESS.limitBytes() / ALLOWANCE_PER_HELD_ROW);
+        return new QueryRunner(MemoryAllowance.OF_PROCESS, Optional.of(new Spill(space, heldRows)));
     }
 
     /**

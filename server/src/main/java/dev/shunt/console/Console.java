@@ -25,6 +25,7 @@ import java.util.Optional;
 /** Sends each request to what answers it, once it has passed the checks that its path calls for. */
 public final class Console {
     private static final String API = "/api/";
+    private static final String HEALTH = "/health";
 
     /** The pages show names and SQL that other users wrote, and have buttons that must not be framed. */
     private static final Map<String, String> PRECAUTIONS = Map.of(
@@ -57,7 +58,11 @@ public final class Console {
     }
 
     public HttpServer serve(InetSocketAddress address) throws IOException {
-        var server = new HttpServer(credentials.map(Credentials::serverContext), HttpServer.Limits.USUAL, this::answer);
+        var server = new HttpServer(
+                credentials.map(Credentials::serverContext),
+                HttpServer.Limits.USUAL,
+                this::answer,
+                request -> request.path().equals(HEALTH));
         server.listen(address);
         return server;
     }
@@ -91,7 +96,7 @@ public final class Console {
             return onlyBy("GET, HEAD");
         }
         return switch (request.path()) {
-            case "/health" -> Response.text(Status.OK, "alive");
+            case HEALTH -> Response.text(Status.OK, "alive");
             case "/ready" -> readiness.check();
             case "/metrics" -> {
                 origins.requireOwnPage(request);

@@ -26,14 +26,13 @@ import org.slf4j.LoggerFactory;
 final class ClientConnection implements Client {
     private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
 
-    private final Line line;
     private final Frontend frontend;
     private final Backend backend;
     private final Replies replies;
     private final PreparedStatements statements = new PreparedStatements();
 
     ClientConnection(Line line) {
-        this.line = line;
+
         this.frontend = line.frontend();
         this.backend = line.backend();
         this.replies = new Replies(backend);
@@ -89,10 +88,10 @@ final class ClientConnection implements Client {
     private FrontendMessage next(Session session, boolean betweenBatches) {
         if (betweenBatches && session.status() == Session.Status.IDLE) {
             frontend.release();
-            line.allowSilence(Duration.ZERO);
+            frontend.allowSilence(Duration.ZERO);
             var _ = frontend.peekType();
         }
-        line.allowSilence(session.settings().idleTransactionLimit());
+        frontend.allowSilence(session.settings().idleTransactionLimit());
         return frontend.read();
     }
 
@@ -132,7 +131,7 @@ final class ClientConnection implements Client {
     private boolean attempt(Session session, Runnable work) {
         SqlException error;
         try {
-            work.run();
+            session.supervise(work);
             return true;
         } catch (SqlException e) {
             error = e;

@@ -115,22 +115,33 @@ final class Handshake {
             throw new FatalException(
                     SqlState.INVALID_AUTHORIZATION, "role \"" + user + "\" does not exist; connect as shunt");
         }
-        return logins.check(user, verifier -> isProved(new Scram(verifier, line.certificateHash())), line.origin())
+        // The last message shows that the password was right, so it must wait until the login has been allowed.
+        var serverFinal = new StringBuilder();
+        Login login = logins.check(
+                        user,
+                        verifier -> prove(new Scram(verifier, line.certificateHash()))
+                                .map(serverFinal::append)
+                                .isPresent(),
+                        line.origin())
                 .orElseThrow(() -> new FatalException(
                         SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + user + '"'));
+        line.backend()
+                .begin('R')
+                .int32(SASL_FINAL)
+                .bytes(serverFinal.toString().getBytes(UTF_8))
+                .end();
+        return login;
     }
 
-    private boolean isProved(Scram scram) {
+    /** Gives the server's last message, if the client knew the password. */
+    private Optional<String> prove(Scram scram) {
         Backend backend = line.backend().begin('R').int32(SASL_OFFER);
         scram.mechanisms().forEach(backend::string);
         backend.string("").end();
         FrontendMessage choice = answer();
         String mechanism = choice.readString();
-        Optional<String> serverFinal = Optional.ofNullable(choice.readValue())
+        return Optional.ofNullable(choice.readValue())
                 .flatMap(first -> scram.verify(mechanism, new String(first, UTF_8), this::challenge));
-        serverFinal.ifPresent(text ->
-                backend.begin('R').int32(SASL_FINAL).bytes(text.getBytes(UTF_8)).end());
-        return serverFinal.isPresent();
     }
 
     private String challenge(String serverFirst) {

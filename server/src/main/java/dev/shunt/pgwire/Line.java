@@ -5,9 +5,7 @@ import dev.shunt.pgwire.message.Frontend;
 import dev.shunt.pgwire.message.MessageMemory;
 import dev.shunt.security.tls.Credentials;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.Socket;
-import java.time.Duration;
 import java.util.Optional;
 import javax.net.ssl.SSLSocket;
 
@@ -37,7 +35,7 @@ final class Line implements AutoCloseable {
     }
 
     String origin() {
-        return String.valueOf(socket.getRemoteSocketAddress());
+        return socket.getInetAddress().getHostAddress();
     }
 
     /** Present once the line is encrypted. */
@@ -55,15 +53,6 @@ final class Line implements AutoCloseable {
         certificateHash = Optional.of(credentials.certificateHash());
     }
 
-    /** How long each read may wait from now on. Zero is for ever. */
-    void allowSilence(Duration limit) {
-        try {
-            socket.setSoTimeout((int) limit.toMillis());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
     @Override
     public void close() throws IOException {
         frontend.release();
@@ -72,7 +61,7 @@ final class Line implements AutoCloseable {
 
     private void use(Socket next) throws IOException {
         socket = next;
-        frontend = new Frontend(next.getInputStream(), memory);
+        frontend = new Frontend(next, memory);
         backend = new Backend(next.getOutputStream());
     }
 }

@@ -41,7 +41,8 @@ final class Reception {
             try {
                 Optional<Handshake.Guest> guest = greet(socket, line);
                 if (guest.isPresent()) {
-                    new ClientConnection(line).serve(sessions, guest.get(), session -> roster.admit(socket, session));
+                    new ClientConnection(line)
+                            .serve(sessions, guest.get(), session -> roster.admit(socket, line.frontend(), session));
                 }
             } catch (FatalException e) {
                 new Replies(line.backend()).fatal(e.state(), e.getMessage());

@@ -7,6 +7,7 @@ import dev.shunt.pgwire.format.Formats;
 import dev.shunt.pgwire.format.WireType;
 import dev.shunt.pgwire.format.WireValues;
 import dev.shunt.pgwire.message.Backend;
+import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.session.Result;
 import dev.shunt.session.ResultChangedException;
 import dev.shunt.session.Session;
@@ -35,6 +36,7 @@ final class Replies {
     }
 
     void ready(Session session) {
+        session.ready();
         changedSettings(session);
         char status = switch (session.status()) {
             case IDLE -> 'I';
@@ -137,6 +139,7 @@ final class Replies {
     }
 
     private void dataRow(Object[] row, List<WireType> types, Formats formats) {
+        MemoryAllowance.reserveToSend(row);
         backend.begin('D').int16(types.size());
         for (int i = 0; i < types.size(); i++) {
             if (row[i] == null) {
@@ -156,6 +159,7 @@ final class Replies {
             copyResponse('H', copy.formatter().columnCount());
             copy.formatter().header().ifPresent(this::copyLine);
             for (Object[] row = rows.next(); row != null; row = rows.next()) {
+                MemoryAllowance.reserveToSend(row);
                 copyLine(copy.formatter().line(row));
                 count++;
             }

@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 public final class SqlServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SqlServer.class);
     private static final int MAX_CONNECTIONS = 500;
+    private static final Duration WATCH_INTERVAL = Duration.ofMillis(500);
     private static final Duration ACCEPT_BACKOFF = Duration.ofMillis(100);
 
     private final InetSocketAddress address;
@@ -50,7 +51,8 @@ public final class SqlServer implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot listen on " + address, e);
         }
-        Thread.ofVirtual().name("sql-listener").start(this::acceptAll);
+        Thread.ofPlatform().daemon().name("sql-listener").start(this::acceptAll);
+        Thread.ofPlatform().daemon().name("sql-watcher").start(this::watchClients);
     }
 
     public int port() {
@@ -68,6 +70,14 @@ public final class SqlServer implements AutoCloseable {
             throw new UncheckedIOException(e);
         } finally {
             roster.close();
+        }
+    }
+
+    /** On a thread of its own, as queries that compute can keep all the virtual ones waiting. */
+    private void watchClients() {
+        while (!listener.isClosed()) {
+            LockSupport.parkNanos(WATCH_INTERVAL.toNanos());
+            roster.cancelAbandoned();
         }
     }
 

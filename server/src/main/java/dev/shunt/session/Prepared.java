@@ -20,7 +20,7 @@ import java.util.function.BiFunction;
 /** One statement, which may be run many times and outlive many versions of the graph. */
 public final class Prepared {
     private final Command command;
-    private final int length;
+    private final String script;
     /** Present for a query that needs the system tables: what is bound in its place. */
     private final Optional<String> systemQuery;
 
@@ -31,8 +31,8 @@ public final class Prepared {
     /** The columns that the client has been told of, and may rely on from then on. */
     private List<Field> promisedFields;
 
-    private Prepared(Command command, int length, List<Type> parameterTypes) {
-        this.length = length;
+    private Prepared(Command command, String script, List<Type> parameterTypes) {
+        this.script = script;
         this.command = command;
         this.systemQuery = command instanceof Command.Query || command instanceof Command.CopyTo
                 ? CatalogDialect.rewrite(sql().text())
@@ -44,10 +44,10 @@ public final class Prepared {
     public static List<Prepared> parse(String script, List<Type> parameterTypes) {
         List<Span> statements = Span.of(script).statements();
         if (statements.isEmpty()) {
-            return List.of(new Prepared(new Command.Empty(), 0, parameterTypes));
+            return List.of(new Prepared(new Command.Empty(), "", parameterTypes));
         }
         return statements.stream()
-                .map(sql -> new Prepared(CommandParser.parse(sql), script.length(), parameterTypes))
+                .map(sql -> new Prepared(CommandParser.parse(sql), script, parameterTypes))
                 .toList();
     }
 
@@ -65,7 +65,12 @@ public final class Prepared {
 
     /** How many characters of text it keeps in memory. */
     public int length() {
-        return length;
+        return script.length();
+    }
+
+    /** All that the client sent together with it. */
+    String script() {
+        return script;
     }
 
     Command command() {

@@ -2,6 +2,7 @@ package dev.shunt.session;
 
 import dev.shunt.admin.InspectionApi;
 import dev.shunt.algebra.Field;
+import dev.shunt.security.Login;
 import dev.shunt.security.Role;
 import dev.shunt.security.UserChange;
 import dev.shunt.session.syntax.Command;
@@ -17,7 +18,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * One connection's state, and the running of its statements. Only {@link #cancel} may come from another thread.
+ * One connection's state, and the running of its statements. Only {@link #cancel}, {@link #login} and {@link #activity} may come from another thread.
  *
  * <p>Statements come in batches. Those outside BEGIN and COMMIT form one transaction, which {@link #endBatch} commits.
  * After any error the caller must call {@link #fail}.
@@ -40,6 +41,7 @@ public final class Session implements AutoCloseable {
     private final DataStatements data;
     private final Settings settings;
     private final Cancellation cancellation;
+    private final Activity activity = new Activity();
 
     Session(
             GuardedDatabase database,
@@ -59,6 +61,19 @@ public final class Session implements AutoCloseable {
 
     public Status status() {
         return block.status();
+    }
+
+    public Login login() {
+        return database.login();
+    }
+
+    public Activity activity() {
+        return activity;
+    }
+
+    /** The client has been told that it may send its next statement. */
+    public void ready() {
+        activity.waiting(status(), settings.applicationName());
     }
 
     public Settings settings() {
@@ -126,6 +141,11 @@ public final class Session implements AutoCloseable {
         block.endBatch();
     }
 
+    /** The caller does all its work on a message in here. */
+    public void supervise(Runnable work) {
+        cancellation.supervise(work);
+    }
+
     public void fail() {
         block.fail();
     }
@@ -140,6 +160,7 @@ public final class Session implements AutoCloseable {
     }
 
     private void admit(Prepared statement) {
+        activity.running(statement.script());
         block.admit(statement.command());
         // The database would refuse the commit, but the client should hear before it has sent all its rows.
         if (statement.command() instanceof Command.Modify || statement.command() instanceof Command.CopyFrom) {

@@ -17,6 +17,8 @@ public final class Settings {
     private final Map<Setting, String> local = new EnumMap<>(Setting.class);
     private final Map<Setting, String> reported = new EnumMap<>(Setting.class);
 
+    private final boolean commandLine;
+
     /** Takes what the client asked for when it connected. */
     public Settings(String user, Map<String, String> requested) {
         for (Setting setting : Setting.values()) {
@@ -28,6 +30,7 @@ public final class Settings {
             atStart.put(setting, setting.normalize(value));
         });
         committed.putAll(atStart);
+        commandLine = requested.keySet().stream().map(Setting::named).anyMatch(Setting.COMMAND_FORMAT::equals);
     }
 
     /** Gives the name and value of each setting that the client must be told of, and has not been yet. */
@@ -38,6 +41,15 @@ public final class Settings {
                 report.accept(setting.sqlName(), value);
             }
         }
+    }
+
+    String applicationName() {
+        return get(Setting.APPLICATION_NAME);
+    }
+
+    /** Whether the client has said that it is the {@code shunt} command. */
+    public boolean isCommandLine() {
+        return commandLine;
     }
 
     public String timeZone() {

@@ -17,6 +17,9 @@ import dev.shunt.security.tls.Credentials;
 import dev.shunt.security.tls.CredentialsFolder;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -151,7 +154,17 @@ class GuardedServerTest {
 
     private static Frontend sending(int bytes, MessageMemory memory) {
         ByteBuffer message = ByteBuffer.allocate(5 + bytes).put((byte) 'Q').putInt(4 + bytes);
-        return new Frontend(new ByteArrayInputStream(message.array()), memory);
+        var socket = new Socket() {
+            @Override
+            public InputStream getInputStream() {
+                return new ByteArrayInputStream(message.array());
+            }
+        };
+        try {
+            return new Frontend(socket, memory);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static RawClient impatient(ServerRig rig) throws IOException {

@@ -11,6 +11,7 @@ import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Supervision;
 import dev.shunt.value.Type;
 import dev.shunt.value.Values;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -77,7 +78,11 @@ record ClosureCompiler(boolean lenient, SharedCalls shared) {
     private static Evaluator fold(Evaluator constant) {
         try {
             Object value = constant.evaluate(NO_ROW);
-            return Expressions.isHuge(value) ? constant : new Fixed(value);
+            if (!Expressions.isHuge(value)) {
+                return new Fixed(value);
+            }
+            Supervision.nextRow();
+            return constant;
         } catch (SqlException failure) {
             return constant;
         }

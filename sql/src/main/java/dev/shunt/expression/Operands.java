@@ -2,6 +2,7 @@ package dev.shunt.expression;
 
 import dev.shunt.expression.Expression.Call;
 import dev.shunt.value.SqlException;
+import dev.shunt.value.Supervision;
 import dev.shunt.value.Type.Kind;
 import java.util.List;
 import java.util.Optional;
@@ -34,7 +35,7 @@ record Operands(Call call, List<Evaluator> evaluators) {
         public Object evaluate(Object[] row) {
             try {
                 Object a = Evaluator.valueOf(first, row);
-                return a == null ? null : function.apply(a);
+                return a == null ? null : function.apply(counted(a));
             } catch (SqlException failure) {
                 return nullIf(lenient, failure);
             }
@@ -48,11 +49,19 @@ record Operands(Call call, List<Evaluator> evaluators) {
             try {
                 Object a = Evaluator.valueOf(first, row);
                 Object b = Evaluator.valueOf(second, row);
-                return a == null || b == null ? null : function.apply(a, b);
+                return a == null || b == null ? null : function.apply(counted(a), counted(b));
             } catch (SqlException failure) {
                 return nullIf(lenient, failure);
             }
         }
+    }
+
+    /** Most functions of text copy their argument. Those that give more than that reserve the rest themselves. */
+    private static Object counted(Object argument) {
+        if (argument instanceof String text) {
+            Supervision.reserveText(text.length());
+        }
+        return argument;
     }
 
     private static Object nullIf(boolean lenient, SqlException failure) {
@@ -121,7 +130,9 @@ record Operands(Call call, List<Evaluator> evaluators) {
             Object a = first.evaluate(row);
             Object b = second.evaluate(row);
             Object c = third.evaluate(row);
-            return a == null || b == null || c == null ? null : function.apply((A) a, (B) b, (C) c);
+            return a == null || b == null || c == null
+                    ? null
+                    : function.apply((A) counted(a), (B) counted(b), (C) counted(c));
         };
     }
 

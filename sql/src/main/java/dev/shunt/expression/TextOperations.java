@@ -3,6 +3,7 @@ package dev.shunt.expression;
 import dev.shunt.expression.builtin.LikePattern;
 import dev.shunt.expression.builtin.RegularExpression;
 import dev.shunt.expression.builtin.Texts;
+import dev.shunt.value.Supervision;
 import dev.shunt.value.ValueText;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -66,9 +67,10 @@ final class TextOperations {
                 if (value != null) {
                     texts.add(ValueText.format(value));
                     length += between == null ? 0 : texts.getLast().length() + between.length();
-                    Texts.requireLength(length);
+                    Supervision.reserveText(texts.getLast().length());
                 }
             }
+            Texts.requireLength(length);
             return between == null ? null : String.join(between, texts);
         };
     }

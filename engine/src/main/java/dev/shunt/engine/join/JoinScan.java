@@ -3,6 +3,7 @@ package dev.shunt.engine.join;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.RowScan;
 import dev.shunt.storage.StateReader;
+import dev.shunt.value.Supervision;
 import java.util.Arrays;
 
 /** A merge join. For each join key it makes each pass, as a loop over inner rows within a loop over outer rows. */
@@ -51,6 +52,7 @@ final class JoinScan implements RowScan {
     @Override
     public boolean next() {
         while (stoppedAt == null) {
+            Supervision.nextRow();
             if (innerRows != null) {
                 if (nextForOuterRow()) {
                     rowsGiven++;
@@ -111,6 +113,7 @@ final class JoinScan implements RowScan {
 
     private boolean nextForOuterRow() {
         for (Bucket.Copies inner = innerRows.next(); inner != null; inner = innerRows.next()) {
+            Supervision.nextRow();
             if (pass.givesPairs()) {
                 row = pass.pair(outer.row(), inner.row());
                 if (row != null) {

@@ -3,6 +3,7 @@ package dev.shunt.engine.join;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.RowScan;
 import dev.shunt.storage.StateReader;
+import dev.shunt.value.Supervision;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -78,6 +79,7 @@ final class SideScan implements AutoCloseable {
     }
 
     private void step() {
+        Supervision.nextRow();
         if (!scan.next()) {
             key = null;
         } else if (side.unique) {

@@ -29,7 +29,12 @@ public final class Cursors {
 
     public static RowCursor values(List<List<Expression>> rows) {
         Iterator<List<Expression>> rest = rows.iterator();
-        return new Derived(() -> rest.hasNext() ? new RowFunction(rest.next()).apply(new Object[0]) : null, List.of());
+        return new Derived(
+                () -> {
+                    Interrupts.check();
+                    return rest.hasNext() ? new RowFunction(rest.next()).apply(new Object[0]) : null;
+                },
+                List.of());
     }
 
     public static RowCursor filter(RowCursor input, Expression predicate) {

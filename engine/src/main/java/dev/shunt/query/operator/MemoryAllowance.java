@@ -2,16 +2,23 @@ package dev.shunt.query.operator;
 
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Supervision;
 import java.math.BigDecimal;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The heap that all running queries may fill between them. Sizes are estimates, on the high side. */
 public final class MemoryAllowance {
+    /** The heap is the whole process's, so gateways and shards draw on one allowance. */
+    public static final MemoryAllowance OF_PROCESS =
+            new MemoryAllowance(Runtime.getRuntime().maxMemory() / 5);
+
     /** Operators draw this much at a time, so that they seldom touch the shared counter. */
     private static final long STEP_BYTES = 32 * 1024;
 
     /** An array's header, and the entry or list slot that holds it. */
     private static final long ROW_OVERHEAD_BYTES = 104;
+
+    private static final int COPIES_TO_SEND = 3;
 
     private final long limitBytes;
     private final AtomicLong usedBytes = new AtomicLong();
@@ -31,6 +38,29 @@ public final class MemoryAllowance {
     /** {@code purpose} completes the words "out of memory for". */
     Account open(String purpose) {
         return new Account(purpose);
+    }
+
+    /** Safe from any thread. Throws if there is not that much left. */
+    public void take(long bytes, String purpose) {
+        if (usedBytes.addAndGet(bytes) > limitBytes) {
+            usedBytes.addAndGet(-bytes);
+            throw new SqlException(SqlState.OUT_OF_MEMORY, """
+                out of memory for %s: the queries on this node may hold %d MB between them. \
+                Filter more, add a LIMIT, or make the query a materialized view, which the whole cluster keeps.\
+                """.formatted(purpose, limitBytes >> 20));
+        }
+    }
+
+    public void giveBack(long bytes) {
+        usedBytes.addAndGet(-bytes);
+    }
+
+    /** Call it before a row is encoded, which takes several times the room of its values. */
+    public static void reserveToSend(Object[] row) {
+        long bytes = sizeOf(row);
+        if (bytes >= 2 * STEP_BYTES) {
+            Supervision.reserve(COPIES_TO_SEND * bytes);
+        }
     }
 
     /** What one operator holds. */
@@ -53,13 +83,7 @@ public final class MemoryAllowance {
                 return;
             }
             long more = Math.max(STEP_BYTES, heldBytes - drawnBytes);
-            if (usedBytes.addAndGet(more) > limitBytes) {
-                usedBytes.addAndGet(-more);
-                throw new SqlException(SqlState.OUT_OF_MEMORY, """
-                        out of memory for %s: the queries on this node may hold %d MB between them. \
-                        Filter more, add a LIMIT, or make the query a materialized view, which the whole cluster keeps.\
-                        """.formatted(purpose, limitBytes >> 20));
-            }
+            take(more, purpose);
             drawnBytes += more;
         }
 

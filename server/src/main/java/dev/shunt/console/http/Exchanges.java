@@ -21,6 +21,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,14 +33,29 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
     private final Duration patience;
     private final Executor handlers;
     private final Function<Request, Response> handler;
+    private final Predicate<Request> immediate;
     private Optional<Future<?>> deadline = Optional.empty();
     private boolean answering;
 
-    Exchanges(String client, Duration patience, Executor handlers, Function<Request, Response> handler) {
+    Exchanges(
+            String client,
+            Duration patience,
+            Executor handlers,
+            Function<Request, Response> handler,
+            Predicate<Request> immediate) {
+        this.immediate = immediate;
         this.client = client;
         this.patience = patience;
         this.handlers = handlers;
         this.handler = handler;
+    }
+
+    String client() {
+        return client;
+    }
+
+    boolean isAnswering() {
+        return answering;
     }
 
     @Override
@@ -72,7 +88,8 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
         }
         Request request = read(message);
         try {
-            return CompletableFuture.supplyAsync(() -> handler.apply(request), handlers)
+            return CompletableFuture.supplyAsync(
+                            () -> handler.apply(request), immediate.test(request) ? Runnable::run : handlers)
                     .exceptionally(bug -> {
                         LOG.error("failed to answer {}", request, bug);
                         return Response.text(Status.INTERNAL_ERROR, "This failed. The node's log says why.");

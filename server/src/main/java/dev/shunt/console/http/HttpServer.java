@@ -14,18 +14,20 @@ import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.List;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 
@@ -42,12 +44,18 @@ public final class HttpServer implements AutoCloseable {
     private final Optional<SSLContext> tls;
     private final Limits limits;
     private final Function<Request, Response> handler;
+    private final Predicate<Request> immediate;
 
-    /** The client of each open connection. Only the sockets' thread uses it. */
-    private final List<InetAddress> clients = new ArrayList<>();
+    /** The open connections, oldest first. Only the sockets' thread uses it. */
+    private final Map<SocketChannel, Exchanges> open = new LinkedHashMap<>();
 
-    /** The handler may block. */
-    public HttpServer(Optional<SSLContext> tls, Limits limits, Function<Request, Response> handler) {
+    /** The handler may block, but not for {@code immediate} requests, which are answered however busy the others keep it. */
+    public HttpServer(
+            Optional<SSLContext> tls,
+            Limits limits,
+            Function<Request, Response> handler,
+            Predicate<Request> immediate) {
+        this.immediate = immediate;
         this.tls = tls;
         this.limits = limits;
         this.handler = handler;
@@ -81,14 +89,11 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private void accept(SocketChannel channel) {
-        InetAddress client = channel.remoteAddress().getAddress();
-        if (clients.size() >= limits.connections
-                || Collections.frequency(clients, client) >= limits.connectionsPerClient) {
-            var _ = channel.close();
-            return;
-        }
-        clients.add(client);
-        var _ = channel.closeFuture().addListener(_ -> clients.remove(client));
+        String client = channel.remoteAddress().getAddress().getHostAddress();
+        makeRoomFor(client);
+        var exchanges = new Exchanges(client, limits.patience, handlers, handler, immediate);
+        open.put(channel, exchanges);
+        var _ = channel.closeFuture().addListener(_ -> open.remove(channel));
         tls.ifPresent(context -> {
             SSLEngine engine = context.createSSLEngine();
             engine.setUseClientMode(false);
@@ -99,7 +104,24 @@ public final class HttpServer implements AutoCloseable {
                         new HttpServerCodec(),
                         new HttpServerKeepAliveHandler(),
                         new HttpObjectAggregator(limits.bodyBytes, true),
-                        new Exchanges(client.getHostAddress(), limits.patience, handlers, handler));
+                        exchanges);
+    }
+
+    /** Nobody is turned away, or silent sockets could fail a health check. The client with most loses its oldest idle one. */
+    private void makeRoomFor(String client) {
+        Map<String, Long> counts =
+                open.values().stream().collect(Collectors.groupingBy(Exchanges::client, Collectors.counting()));
+        boolean hasTooMany = counts.getOrDefault(client, 0L) >= limits.connectionsPerClient;
+        if (!hasTooMany && open.size() < limits.connections) {
+            return;
+        }
+        String greediest = hasTooMany ? client : Collections.max(counts.keySet(), Comparator.comparing(counts::get));
+        SocketChannel oldest = open.keySet().stream()
+                .filter(channel -> open.get(channel).client().equals(greediest))
+                .min(Comparator.comparing(channel -> open.get(channel).isAnswering()))
+                .orElseThrow();
+        open.remove(oldest);
+        var _ = oldest.close();
     }
 
     @Override

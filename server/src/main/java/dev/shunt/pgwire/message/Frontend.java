@@ -5,23 +5,31 @@ import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.concurrent.locks.ReentrantLock;
 
 /** Reads a client's messages. A closed or broken connection is an {@link UncheckedIOException}. */
 public final class Frontend {
     private static final int MAX_GREETING_BYTES = 10_000;
     private static final int MAX_MESSAGE_BYTES = 64 << 20;
+    private static final int MAX_LOOK_AHEAD_BYTES = 4096;
     private static final char UNTYPED = '\0';
 
+    private final Socket socket;
     private final DataInputStream input;
     private final MessageMemory memory;
     private int held;
 
-    public Frontend(InputStream input, MessageMemory memory) {
+    /** Held while the socket is read, which {@link #isHungUp} does from another thread. */
+    private final ReentrantLock reading = new ReentrantLock();
+
+    public Frontend(Socket socket, MessageMemory memory) throws IOException {
+        this.socket = socket;
         this.memory = memory;
-        this.input = new DataInputStream(new BufferedInputStream(input));
+        this.input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
     }
 
     /** A connection's first message, which has no type. */
@@ -40,6 +48,7 @@ public final class Frontend {
 
     /** Waits for the next message to begin, and leaves it unread. */
     public char peekType() {
+        reading.lock();
         try {
             input.mark(1);
             char type = (char) input.readUnsignedByte();
@@ -47,6 +56,44 @@ public final class Frontend {
             return type;
         } catch (IOException e) {
             throw failure(e);
+        } finally {
+            reading.unlock();
+        }
+    }
+
+    /** From any thread. Looks past what the client has sent ahead, and consumes nothing. False if it is being read. */
+    public boolean isHungUp() {
+        if (!reading.tryLock()) {
+            return false;
+        }
+        try {
+            int patience = socket.getSoTimeout();
+            socket.setSoTimeout(1);
+            input.mark(MAX_LOOK_AHEAD_BYTES + 1);
+            try {
+                return input.readNBytes(MAX_LOOK_AHEAD_BYTES).length < MAX_LOOK_AHEAD_BYTES;
+            } finally {
+                input.reset();
+                socket.setSoTimeout(patience);
+            }
+        } catch (SocketTimeoutException _) {
+            return false;
+        } catch (IOException _) {
+            return true;
+        } finally {
+            reading.unlock();
+        }
+    }
+
+    /** How long each read may wait from now on. Zero is for ever. */
+    public void allowSilence(Duration limit) {
+        reading.lock();
+        try {
+            socket.setSoTimeout((int) limit.toMillis());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } finally {
+            reading.unlock();
         }
     }
 
@@ -58,6 +105,7 @@ public final class Frontend {
 
     private FrontendMessage read(boolean typed, int maxBytes) {
         release();
+        reading.lock();
         try {
             char type = typed ? (char) input.readUnsignedByte() : UNTYPED;
             int length = input.readInt() - Integer.BYTES;
@@ -75,6 +123,8 @@ public final class Frontend {
             return new FrontendMessage(type, body);
         } catch (IOException e) {
             throw failure(e);
+        } finally {
+            reading.unlock();
         }
     }
 

@@ -1,7 +1,8 @@
 package dev.shunt.session.transaction;
 
-import dev.shunt.value.SqlException;
-import dev.shunt.value.SqlState;
+import dev.shunt.query.QuerySupervisor;
+import dev.shunt.query.operator.MemoryAllowance;
+import dev.shunt.value.Supervision;
 import java.time.Duration;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
@@ -13,8 +14,7 @@ import java.util.function.Supplier;
  * cluster or computes rows: elsewhere that would close its socket, or leave the outcome of a commit unknown.
  */
 public final class Cancellation {
-    /** Why the statement must stop, or null. */
-    private volatile String reason;
+    private final QuerySupervisor supervisor = new QuerySupervisor(MemoryAllowance.OF_PROCESS);
 
     private Thread interruptible;
     private long statementNumber;
@@ -22,7 +22,7 @@ public final class Cancellation {
 
     /** Forgets earlier requests. A limit of zero is no limit. */
     public synchronized void restart(Duration limit) {
-        reason = null;
+        supervisor.forgetCancel();
         long statement = ++statementNumber;
         if (timer != null) {
             timer.cancel(false);
@@ -36,11 +36,18 @@ public final class Cancellation {
         stop("user request");
     }
 
+    /** All of a statement's work runs in here, so that its functions stop with it and their large values are counted. */
+    public void supervise(Runnable work) {
+        Supervision.call(supervisor, () -> {
+            work.run();
+            return null;
+        });
+    }
+
     void check() {
-        String cause = reason;
-        if (cause != null) {
-            throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to " + cause);
-        }
+        supervisor.cancellation().ifPresent(error -> {
+            throw error;
+        });
     }
 
     /** The work must touch no socket of the client's, and commit nothing. */
@@ -64,7 +71,7 @@ public final class Cancellation {
 
     private synchronized void leave() {
         interruptible = null;
-        if (reason != null) {
+        if (supervisor.cancellation().isPresent()) {
             Thread.interrupted();
         }
     }
@@ -76,7 +83,7 @@ public final class Cancellation {
     }
 
     private synchronized void stop(String cause) {
-        reason = cause;
+        supervisor.cancel(cause);
         if (interruptible != null) {
             interruptible.interrupt();
         }

@@ -10,6 +10,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Supervision;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -139,6 +140,7 @@ public final class Transaction {
     }
 
     public void write(RowChange change) {
+        Supervision.nextRow();
         cancellation.check();
         buffer.add(change);
         if (held != null) {

@@ -1,6 +1,5 @@
 package dev.shunt.console.http;
 
-import static dev.shunt.testing.Eventually.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -44,13 +43,12 @@ class HttpServerTest {
     }
 
     @Test
-    void aClientHasOnlySoManyConnectionsAtOnce() throws IOException {
+    void aClientWithTooManyConnectionsLosesItsOldestAndIsStillAnswered() throws IOException {
         try (var _ = serve(new HttpServer.Limits(9, 2, 100, LONG));
+                Socket oldest = connect();
                 var _ = connect()) {
-            try (var _ = connect()) {
-                assertThat(send(HELLO)).isEmpty();
-            }
-            eventually(() -> assertThat(send(HELLO)).startsWith("HTTP/1.1 200"));
+            assertThat(send(HELLO)).startsWith("HTTP/1.1 200");
+            assertThat(oldest.getInputStream().read()).isEqualTo(-1);
         }
     }
 
@@ -75,12 +73,16 @@ class HttpServerTest {
     }
 
     private HttpServer serve(HttpServer.Limits limits) throws IOException {
-        var server = new HttpServer(Optional.empty(), limits, request -> {
-            if (request.path().equals("/bug")) {
-                throw new StackOverflowError();
-            }
-            return Response.text(Status.OK, request.path());
-        });
+        var server = new HttpServer(
+                Optional.empty(),
+                limits,
+                request -> {
+                    if (request.path().equals("/bug")) {
+                        throw new StackOverflowError();
+                    }
+                    return Response.text(Status.OK, request.path());
+                },
+                _ -> false);
         server.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
         return server;
     }

@@ -2,6 +2,7 @@ package dev.shunt.expression.builtin;
 
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Supervision;
 import java.util.stream.IntStream;
 
 /** A LIKE pattern whose escape character is the backslash. Matching needs no recursion and no memory. */
@@ -69,6 +70,9 @@ public final class LikePattern {
             } else if (afterWildcard < 0) {
                 return false;
             } else {
+                if (elements.length >= Texts.LONG_SEARCH) {
+                    Supervision.check();
+                }
                 wildcardEnd += Character.charCount(text.codePointAt(wildcardEnd));
                 position = wildcardEnd;
                 next = afterWildcard;

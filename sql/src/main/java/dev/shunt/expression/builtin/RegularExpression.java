@@ -4,6 +4,7 @@ import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Supervision;
 
 /**
  * The part of PostgreSQL's regular expressions that means the same in RE2; the rest is refused. RE2 takes linear time
@@ -33,6 +34,31 @@ public final class RegularExpression {
     }
 
     public boolean occursIn(String text) {
-        return pattern.matcher(text).find();
+        return pattern.matcher(text.length() < Supervision.LARGE_CHARACTERS ? text : new Cancellable(text))
+                .find();
+    }
+
+    /** Linear time is still long for a large text and a large pattern. */
+    private record Cancellable(String text) implements CharSequence {
+        @Override
+        public char charAt(int index) {
+            Supervision.check();
+            return text.charAt(index);
+        }
+
+        @Override
+        public int length() {
+            return text.length();
+        }
+
+        @Override
+        public CharSequence subSequence(int start, int end) {
+            return text.subSequence(start, end);
+        }
+
+        @Override
+        public String toString() {
+            return text;
+        }
     }
 }

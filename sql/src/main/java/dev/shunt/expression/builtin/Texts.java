@@ -2,6 +2,7 @@ package dev.shunt.expression.builtin;
 
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Supervision;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -11,6 +12,9 @@ import java.util.HexFormat;
 public final class Texts {
     /** Well below PostgreSQL's gigabyte, so that one row cannot exhaust a node's heap. */
     private static final int LONGEST_RESULT = 16 << 20;
+
+    /** A search for less, or in a smaller set, ends within a second in the longest text. */
+    static final int LONG_SEARCH = 64;
 
     private Texts() {}
 
@@ -61,7 +65,7 @@ public final class Texts {
     }
 
     public static long position(String text, String sought) {
-        int index = text.indexOf(sought);
+        int index = indexOf(text, sought, 0);
         return index < 0 ? 0 : text.codePointCount(0, index) + 1L;
     }
 
@@ -70,11 +74,17 @@ public final class Texts {
             return text;
         }
         long growth = 0;
-        for (int at = text.indexOf(sought); at >= 0; at = text.indexOf(sought, at + sought.length())) {
+        for (int at = indexOf(text, sought, 0); at >= 0; at = indexOf(text, sought, at + sought.length())) {
             growth += replacement.length() - sought.length();
         }
         requireLength(growth);
-        return text.replace(sought, replacement);
+        var out = new StringBuilder();
+        int copied = 0;
+        for (int at = indexOf(text, sought, 0); at >= 0; at = indexOf(text, sought, copied)) {
+            out.append(text, copied, at).append(replacement);
+            copied = at + sought.length();
+        }
+        return copied == 0 ? text : out.append(text, copied, text.length()).toString();
     }
 
     public static String padStart(String text, long width, String filler) {
@@ -91,7 +101,7 @@ public final class Texts {
 
     public static String trimStart(String text, String unwanted) {
         int start = 0;
-        while (start < text.length() && unwanted.indexOf(text.codePointAt(start)) >= 0) {
+        while (start < text.length() && indexOf(unwanted, text.codePointAt(start)) >= 0) {
             start = text.offsetByCodePoints(start, 1);
         }
         return text.substring(start);
@@ -99,7 +109,7 @@ public final class Texts {
 
     public static String trimEnd(String text, String unwanted) {
         int end = text.length();
-        while (end > 0 && unwanted.indexOf(text.codePointBefore(end)) >= 0) {
+        while (end > 0 && indexOf(unwanted, text.codePointBefore(end)) >= 0) {
             end = text.offsetByCodePoints(end, -1);
         }
         return text.substring(0, end);
@@ -127,14 +137,14 @@ public final class Texts {
         long count = 1;
         for (int at = nextDelimiter(text, delimiter, 0);
                 at >= 0;
-                at = text.indexOf(delimiter, at + delimiter.length())) {
+                at = indexOf(text, delimiter, at + delimiter.length())) {
             count++;
         }
         return count;
     }
 
     private static int nextDelimiter(String text, String delimiter, int from) {
-        return delimiter.isEmpty() ? -1 : text.indexOf(delimiter, from);
+        return delimiter.isEmpty() ? -1 : indexOf(text, delimiter, from);
     }
 
     public static String repeat(String text, long times) {
@@ -146,7 +156,7 @@ public final class Texts {
         int[] replacements = to.codePoints().toArray();
         var out = new StringBuilder();
         text.codePoints().forEach(character -> {
-            int index = from.indexOf(character);
+            int index = indexOf(from, character);
             if (index < 0) {
                 out.appendCodePoint(character);
             } else if (from.codePointCount(0, index) < replacements.length) {
@@ -175,6 +185,28 @@ public final class Texts {
         return Character.toString((int) code);
     }
 
+    /** The library's search cannot be cancelled, and at worst takes the product of the two lengths. */
+    private static int indexOf(String text, String sought, int from) {
+        if (sought.length() < LONG_SEARCH) {
+            return text.indexOf(sought, from);
+        }
+        for (int at = text.indexOf(sought.charAt(0), from); at >= 0; at = text.indexOf(sought.charAt(0), at + 1)) {
+            Supervision.check();
+            if (text.startsWith(sought, at)) {
+                return at;
+            }
+        }
+        return -1;
+    }
+
+    /** Callers search once for each character of another text. */
+    private static int indexOf(String set, int codePoint) {
+        if (set.length() >= LONG_SEARCH) {
+            Supervision.check();
+        }
+        return set.indexOf(codePoint);
+    }
+
     private static String padding(long width, String filler) {
         return width <= 0 || filler.isEmpty() ? "" : left(repeat(filler, Math.ceilDiv(width, length(filler))), width);
     }
@@ -201,5 +233,6 @@ public final class Texts {
         if (length > LONGEST_RESULT) {
             throw new SqlException(SqlState.LIMIT_EXCEEDED, "requested length too large");
         }
+        Supervision.reserveText(length);
     }
 }

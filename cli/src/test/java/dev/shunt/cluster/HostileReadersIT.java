@@ -1,0 +1,147 @@
+package dev.shunt.cluster;
+
+import static dev.shunt.testing.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunt.testing.LocalCluster;
+import dev.shunt.testing.Postgres;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a user who may only read can do to a node with little memory. */
+class HostileReadersIT {
+    private static final String ENDLESS = "SELECT count(*) FROM t WHERE md5(repeat(id::text, 1000000)) = 'x'";
+
+    private static LocalCluster cluster;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws SQLException {
+        cluster = LocalCluster.start(folder, 1, "--shards", "2", "--memory", "1g");
+        cluster.apply("CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE wide (id INT PRIMARY KEY, body TEXT);");
+        String rows = IntStream.range(0, 100_000).mapToObj(id -> "(" + id + ")").collect(Collectors.joining(","));
+        assertThat(outcome(
+                        "INSERT INTO t VALUES " + rows + "; INSERT INTO wide VALUES (1, repeat('x', 1900000)); FLUSH"))
+                .isEqualTo("ok");
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    static Stream<String> hugeQueries() {
+        return Stream.of(
+                "SELECT " + list(4, "repeat('€', 15000000 + %d) || id") + " FROM t",
+                "SELECT " + list(1000, "body AS copy%d") + " FROM wide",
+                "SELECT length(greatest(" + list(500, "substr(body, %d + 2)") + ")) FROM wide");
+    }
+
+    @ParameterizedTest
+    @MethodSource("hugeQueries")
+    void manyHugeRowsAtOnceFailAndTheNodeLives(String query) {
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            List<CompletableFuture<String>> outcomes = Stream.generate(
+                            () -> CompletableFuture.supplyAsync(() -> outcome(query), threads))
+                    .limit(12)
+                    .toList();
+
+            assertThat(outcomes).map(CompletableFuture::join).isSubsetOf("53200", "54000", "ok");
+        }
+        assertThat(outcome("SELECT length(repeat(body, 4)) FROM wide")).isEqualTo("ok");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                ENDLESS,
+                "SELECT 1 FROM wide WHERE body LIKE '%' || left(body, 900000) || 'y'",
+                "SELECT strpos(body, left(body, 900000) || 'y') FROM wide",
+                "SELECT translate(body, repeat('y', 2000000), '') FROM wide",
+                "SELECT body ~ '(x?){900}y' OR body ~ '(x?){901}y' OR body ~ '(x?){902}y' FROM wide",
+                "SELECT strpos(repeat('x', 2000000), repeat('x', 1000000) || 'y')"
+            })
+    @Timeout(60)
+    void aTimeoutStopsTheWorkEverywhere(String query) {
+        assertThat(outcome("SET statement_timeout = 300; " + query)).isEqualTo("57014");
+
+        awaitNoQueryWork();
+    }
+
+    @Test
+    void soDoesAClientThatLeaves() throws Exception {
+        try (Connection connection = cluster.connect(0)) {
+            connection.setNetworkTimeout(Runnable::run, 500);
+            assertThatThrownBy(() -> Postgres.execute(connection, ENDLESS)).isInstanceOf(SQLException.class);
+        }
+
+        awaitNoQueryWork();
+    }
+
+    @Test
+    void idleConnectionsLeaveRoomForTheCommandLine() throws SQLException {
+        var idle = new ArrayList<Connection>();
+        try {
+            assertThatThrownBy(() -> {
+                        while (true) {
+                            idle.add(cluster.connect(0));
+                        }
+                    })
+                    .hasMessageContaining("already has 500 connections");
+
+            assertThat(cluster.status().healthy()).isTrue();
+        } finally {
+            for (Connection connection : idle) {
+                connection.close();
+            }
+        }
+        eventually(() -> assertThat(outcome("SELECT 1")).isEqualTo("ok"));
+    }
+
+    /** Each of these queries would compute for many minutes. */
+    private static void awaitNoQueryWork() {
+        eventually(() -> {
+            Duration before = processorTime();
+            LockSupport.parkNanos(Duration.ofMillis(500).toNanos());
+            assertThat(processorTime().minus(before)).isLessThan(Duration.ofMillis(100));
+        });
+    }
+
+    private static Duration processorTime() {
+        return ProcessHandle.of(cluster.pid(0))
+                .flatMap(process -> process.info().totalCpuDuration())
+                .orElseThrow();
+    }
+
+    private static String list(int count, String format) {
+        return IntStream.range(0, count).mapToObj(format::formatted).collect(Collectors.joining(", "));
+    }
+
+    private static String outcome(String sql) {
+        try (Connection connection = cluster.connect(0)) {
+            Postgres.execute(connection, sql);
+            return "ok";
+        } catch (SQLException failure) {
+            return failure.getSQLState();
+        }
+    }
+}

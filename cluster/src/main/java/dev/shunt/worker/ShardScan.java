@@ -1,0 +1,69 @@
+package dev.shunt.worker;
+
+import dev.shunt.query.QuerySupervisor;
+import dev.shunt.query.operator.MemoryAllowance;
+import dev.shunt.value.ByteWriter;
+import dev.shunt.value.RowCodec;
+import dev.shunt.value.RowCursor;
+import dev.shunt.value.Supervision;
+
+/** One scan of this node's shards for a gateway. Its buffers and its large values count against the queries' memory. */
+final class ShardScan implements AutoCloseable {
+    private static final int PAGE_BYTES = 128 << 10;
+
+    /** A page that is being written, and the blocks that the scan has open. */
+    private static final int SCAN_BYTES = 3 * PAGE_BYTES;
+
+    private static final MemoryAllowance MEMORY = MemoryAllowance.OF_PROCESS;
+
+    record Rows(byte[] bytes, int count, boolean last) {}
+
+    private final long ticket;
+    private final RowCursor rows;
+    private final QuerySupervisor supervisor = new QuerySupervisor(MEMORY);
+    private boolean counted;
+
+    /** Nothing may have been read from {@code rows} yet. */
+    ShardScan(long ticket, RowCursor rows) {
+        this.ticket = ticket;
+        this.rows = rows;
+    }
+
+    long ticket() {
+        return ticket;
+    }
+
+    /** From any thread. */
+    void cancel() {
+        supervisor.cancel("the end of its query");
+    }
+
+    Rows nextPage() {
+        if (!counted) {
+            MEMORY.take(SCAN_BYTES, "a scan");
+            counted = true;
+        }
+        return Supervision.call(supervisor, () -> {
+            var page = new ByteWriter();
+            int count = 0;
+            for (Object[] row = rows.next(); row != null; row = rows.next()) {
+                MemoryAllowance.reserveToSend(row);
+                RowCodec.writeRow(page, row);
+                count++;
+                if (page.size() >= PAGE_BYTES) {
+                    return new Rows(page.toByteArray(), count, false);
+                }
+            }
+            return new Rows(page.toByteArray(), count, true);
+        });
+    }
+
+    @Override
+    public void close() {
+        if (counted) {
+            MEMORY.giveBack(SCAN_BYTES);
+            counted = false;
+        }
+        rows.close();
+    }
+}

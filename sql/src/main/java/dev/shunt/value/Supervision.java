@@ -1,0 +1,84 @@
+package dev.shunt.value;
+
+import java.util.function.Supplier;
+
+/**
+ * Lets scans and functions count memory against the query that they work for, and stop when it is cancelled. A thread
+ * works for a query only inside {@link #call}. Elsewhere, as when views are kept fresh, all of this does nothing, so a
+ * view's rows never depend on what a node has free.
+ */
+public final class Supervision {
+    /** Smaller values are not worth counting. */
+    public static final int LARGE_CHARACTERS = 16 << 10;
+
+    /** Two bytes for a character, in the result and in one copy on the way to it. */
+    private static final int BYTES_PER_CHARACTER = 4;
+
+    private static final ScopedValue<Supervisor> CURRENT = ScopedValue.newInstance();
+
+    /** Its methods stop the query by throwing {@link Abort}. */
+    public interface Supervisor {
+        void check();
+
+        /** Counts memory until the next {@link #release}. */
+        void reserve(long bytes);
+
+        void release();
+    }
+
+    /** Not a {@link SqlException}, as the shards evaluate leniently, and would turn that into NULL. */
+    public static final class Abort extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        private final SqlException error;
+
+        public Abort(SqlException error) {
+            super(error.getMessage(), null, false, false);
+            this.error = error;
+        }
+    }
+
+    private Supervision() {}
+
+    /** Throws a {@link SqlException} if the supervisor stops the work. */
+    public static <T> T call(Supervisor supervisor, Supplier<T> work) {
+        try {
+            return ScopedValue.where(CURRENT, supervisor).call(work::get);
+        } catch (Abort abort) {
+            throw abort.error;
+        } finally {
+            supervisor.release();
+        }
+    }
+
+    /** For every loop that can run long. */
+    public static void check() {
+        if (CURRENT.isBound()) {
+            CURRENT.get().check();
+        }
+    }
+
+    /** For a source of rows, before each: whatever was computed from the last has been stored or sent by now. */
+    public static void nextRow() {
+        if (CURRENT.isBound()) {
+            Supervisor supervisor = CURRENT.get();
+            supervisor.release();
+            supervisor.check();
+        }
+    }
+
+    /** Call it before making a text of this length. */
+    public static void reserveText(long characters) {
+        if (characters >= LARGE_CHARACTERS) {
+            reserve(BYTES_PER_CHARACTER * characters);
+        }
+    }
+
+    /** Counts memory until the next row. */
+    public static void reserve(long bytes) {
+        if (CURRENT.isBound()) {
+            CURRENT.get().check();
+            CURRENT.get().reserve(bytes);
+        }
+    }
+}
