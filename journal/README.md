@@ -88,12 +88,15 @@ with PostgreSQL's. `shunt bench` plays the same kind of workload. Older entries 
 - [One scanner for the parser and the session](one-scanner.md)
 - [Sources: one source offset, a copy for each table, and a schema parsed once](sources.md)
 - [Changes that a source's stream does not tell of](gaps-in-sources.md)
+- [A source must not mislead: failovers of its origin, resets and freshness](sources-that-mislead.md)
 - [Backups are text, and a restore fills the views afterwards](backup.md)
 - [Four format numbers, and a test that notices a changed shape](formats.md)
 - [Upgrades without a stop: records that grow, and a feature level](feature-levels.md)
 - [How ingest statements are bound](ingest-statements.md)
 - [Transactions without locks](transactions-without-locks.md)
 - [Large writes travel as files](loads-as-files.md)
+- [Updates and deletions of any size, and their conflicts](large-updates.md)
+- [What a DELETE by key counts](counting-a-blind-delete.md)
 - [A new user's trial: what was awkward, and what was mended](a-new-users-trial.md)
 - [Setting aside views that cannot be kept fresh](setting-views-aside.md)
 - [Counting and cancelling the work of queries](supervising-queries.md)

@@ -95,6 +95,25 @@ class SecurityIT {
     }
 
     @Test
+    void anApplyWhoseSourceEditIsDeniedChangesNothing() throws IOException {
+        Path edited = Files.createDirectories(folder.resolve("with-source"));
+        Files.writeString(edited.resolve("graph.sql"), """
+                CREATE TABLE item (id INT PRIMARY KEY);
+                CREATE MATERIALIZED VIEW other AS SELECT count(*) AS items FROM item;
+                """);
+        Files.writeString(edited.resolve("shunt.toml"), """
+                [sources.feed]
+                tables = { item = "item" }
+                kafka = { brokers = "127.0.0.1:1", format = "json" }
+                """);
+        Result refused = shunt("migrate_user", cluster.environment(SECRET), "apply", edited.toString(), "--yes");
+        assertThat(refused.exit()).isEqualTo(1);
+        assertThat(refused.err()).contains("needs the role admin");
+        assertThat(shunt("read_user", cluster.environment(SECRET), "status").out())
+                .contains("Version 1 ");
+    }
+
+    @Test
     void historyNamesWhoLoggedInAndThePasswordMayComeFromAFile() throws IOException {
         Path passwords = Files.writeString(folder.resolve("pgpass"), "*:*:shunt:read_user:" + SECRET + "\n");
         Result history = shunt("read_user", Map.of("PGPASSFILE", passwords.toString()), "history", "--json");

@@ -1,5 +1,6 @@
 package dev.shunt.sources;
 
+import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.SourceSpec;
@@ -9,6 +10,7 @@ import dev.shunt.testing.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.producer.Producer;
@@ -25,6 +27,8 @@ class KafkaSourceIT {
             CREATE TABLE plain (id INT PRIMARY KEY, name TEXT);
             CREATE TABLE captured (id INT PRIMARY KEY, name TEXT, price NUMERIC(8, 2));
             CREATE TABLE reborn (id INT PRIMARY KEY);
+            CREATE TABLE compacted (id INT PRIMARY KEY);
+            CREATE TABLE growing (id INT PRIMARY KEY);
             CREATE TABLE expiring (id INT PRIMARY KEY);
             CREATE TABLE narrow (id INT PRIMARY KEY, amount SMALLINT);
             """;
@@ -32,6 +36,7 @@ class KafkaSourceIT {
     @TempDir
     private static Path folder;
 
+    private static String graph = GRAPH;
     private static KafkaBroker broker;
     private static SourceRig rig;
     private static Producer<String, String> producer;
@@ -107,7 +112,7 @@ class KafkaSourceIT {
         rig.await("source", State.STOPPED, "narrow, partition 0, offset 1: column amount");
         rig.awaitRows("SELECT id FROM narrow", "1");
 
-        rig.cluster.apply(GRAPH.replace("SMALLINT", "INT"));
+        edit("SMALLINT", "INT");
         rig.awaitRows("SELECT sum(amount) FROM narrow", "70004");
         assertThat(rig.status("source").changes()).isEqualTo(3);
     }
@@ -149,6 +154,48 @@ class KafkaSourceIT {
     }
 
     @Test
+    void aTombstoneThatCompactionRemovedUnreadStopsTheSourceAndAResetDeletesItsRow() throws Exception {
+        broker.createTopic(
+                "compacted",
+                1,
+                Map.of(
+                        "cleanup.policy",
+                        "compact",
+                        "delete.retention.ms",
+                        "1000",
+                        "segment.ms",
+                        "100",
+                        "min.cleanable.dirty.ratio",
+                        "0"));
+        send("compacted", "1", "{\"id\": 1}");
+        send("compacted", "2", "{\"id\": 2}");
+        follow("compacted", Format.JSON, Optional.empty());
+        rig.awaitRows("SELECT id FROM compacted ORDER BY id", "1", "2");
+        rig.declare(Map.of());
+        send("compacted", "2", null);
+        // Only a segment that has been followed by another is compacted.
+        eventually(() -> {
+            var _ = producer.send(new ProducerRecord<>("compacted", "3", "{\"id\": 3}"));
+            assertThat(broker.keys("compacted")).doesNotContain("2");
+        });
+        follow("compacted", Format.JSON, Optional.empty());
+        rig.await("source", State.STOPPED, "compaction may have removed deletions");
+        rig.admin.resetSource("source");
+        rig.awaitRows("SELECT id FROM compacted ORDER BY id", "1", "3");
+    }
+
+    @Test
+    void aColumnThatIsAddedHereIsFilledFromTheRecordsThatWereReadBefore() throws Exception {
+        broker.createTopic("growing", 2);
+        send("growing", "1", "{\"id\": 1, \"name\": \"first\"}");
+        send("growing", "1", "{\"id\": 1, \"name\": \"second\"}");
+        follow("growing", Format.JSON, Optional.empty());
+        rig.awaitRows("TABLE growing", "1");
+        edit("growing (id INT PRIMARY KEY", "growing (id INT PRIMARY KEY, name TEXT");
+        assertThat(rig.query("TABLE growing")).containsExactly(List.of("1", "second"));
+    }
+
+    @Test
     void brokenCredentialsAreNotQuoted() throws IOException {
         Path properties = Files.writeString(folder.resolve("client.properties"), """
                 security.protocol=SASL_PLAINTEXT
@@ -163,6 +210,11 @@ class KafkaSourceIT {
         rig.await("source", State.STOPPED, "refuses its settings");
         assertThat(rig.status("source").detail()).doesNotContain("sesame");
         assertThat(rig.cluster.folderOf(0).resolve("node.log")).content().doesNotContain("sesame");
+    }
+
+    private static void edit(String before, String after) {
+        graph = graph.replace(before, after);
+        rig.cluster.apply(graph);
     }
 
     private static void follow(String topic, Format format, Optional<String> rejects) {

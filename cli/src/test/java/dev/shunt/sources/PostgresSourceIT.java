@@ -217,11 +217,8 @@ class PostgresSourceIT {
             DROP TABLE parted | it was dropped
             ALTER PUBLICATION everything SET TABLE parted WHERE (id > 5) | the publication was edited
             ALTER PUBLICATION everything SET (publish = 'insert') | the publication was edited
-            TRUNCATE low | a partition was truncated
-            ALTER TABLE parted DETACH PARTITION low | a partition was detached
-            ALTER TABLE parted ATTACH PARTITION loose FOR VALUES FROM (90) TO (99) | a partition with rows was attached
             """)
-    void aChangeThatTheStreamDoesNotTellOfStopsTheSource(String change, String status) {
+    void aChangeOfWhatIsPublishedStopsTheSource(String change, String status) {
         followPartitions();
         upstream.execute(change);
         rig.await("source", State.STOPPED, status);
@@ -242,13 +239,12 @@ class PostgresSourceIT {
 
     @Test
     @Tag("long")
-    void moreThanANodeCanHoldStopsTheSourceAndNotTheNode() {
+    void aTransactionThatNoNodeCanHoldLandsAndRowsThatAreTooLargeStopTheSourceAndNotTheNode() {
         String insert = "INSERT INTO bulky SELECT n, repeat('0123456789', %d) FROM generate_series(1, %d) n";
         upstream.execute("CREATE TABLE bulky (id INT PRIMARY KEY, body TEXT COMPRESSION lz4)");
         follow("bulky");
         upstream.execute(insert.formatted(100_000, 100));
-        rig.await("source", State.STOPPED, "the most that commits as one");
-        rig.awaitRows("SELECT id FROM bulky");
+        rig.awaitRows("SELECT count(*), sum(length(body)) FROM bulky", "100 100000000");
 
         upstream.execute("TRUNCATE bulky;" + insert.formatted(300_000, 500));
         rig.admin.resetSource("source");

@@ -15,15 +15,27 @@ import java.util.stream.Collectors;
 final class Upstream implements AutoCloseable {
     private static final String OWN_SLOTS = " FROM pg_replication_slots WHERE database = current_database()";
 
-    private final String jdbcUrl = Postgres.shared().freshUrl();
-    private final Connection connection = connect();
+    private final String jdbcUrl;
+    private Connection connection;
 
     Upstream() throws SQLException {
+        this(Postgres.shared());
+    }
+
+    Upstream(Postgres server) throws SQLException {
+        jdbcUrl = server.freshUrl();
+        connection = connect();
         execute("SET TIME ZONE 'UTC'; CREATE PUBLICATION everything FOR ALL TABLES");
     }
 
     Connection connect() throws SQLException {
         return DriverManager.getConnection(jdbcUrl);
+    }
+
+    /** After the server has restarted. */
+    void reconnect() throws SQLException {
+        connection.close();
+        connection = connect();
     }
 
     String url() {

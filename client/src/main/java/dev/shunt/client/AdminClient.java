@@ -9,6 +9,7 @@ import dev.shunt.admin.MigrationApi.ApplyReply;
 import dev.shunt.admin.MigrationApi.PlanReply;
 import dev.shunt.admin.Procedure;
 import dev.shunt.admin.SourceApi;
+import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.StatusApi;
 import dev.shunt.admin.UserApi;
 import dev.shunt.algebra.SourceFile;
@@ -25,6 +26,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TimeZone;
@@ -169,6 +171,11 @@ public final class AdminClient implements AutoCloseable {
     public SourceApi.SourceChanges declareSources(SourceApi.DeclareSources request) {
         var command = request.dryRun() ? SourceApi.PLAN_SOURCES : SourceApi.DECLARE_SOURCES;
         return call(command, request, PLANNING);
+    }
+
+    /** Changes nothing, but fails as declaring them would, also for want of the right to. */
+    public void checkSources(Map<String, SourceSpec> sources) {
+        var _ = call(SourceApi.DECLARE_SOURCES, new SourceApi.DeclareSources(sources, true), PLANNING);
     }
 
     public SourceApi.SourceChanges resetSource(String name) {

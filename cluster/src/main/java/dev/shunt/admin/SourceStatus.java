@@ -1,5 +1,7 @@
 package dev.shunt.admin;
 
+import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 
 /**
@@ -9,6 +11,8 @@ import java.util.Optional;
  * @param changes the rows that it has written or deleted, in all
  * @param rejected the records that it has put in its table of rejects, in all
  * @param lag what it has yet to read: records of Kafka, or bytes of PostgreSQL's log
+ * @param lagSeconds how long ago its tables last had all that their origin had
+ * @param feeds its tables and the views that depend on them, unless it has been removed
  */
 public record SourceStatus(
         String name,
@@ -17,7 +21,28 @@ public record SourceStatus(
         String detail,
         long changes,
         long rejected,
-        Optional<Long> lag) {
+        Optional<Long> lag,
+        double lagSeconds,
+        List<String> tables,
+        List<String> feeds) {
+    /** The time within which a write must appear. */
+    private static final double FRESH_SECONDS = 10;
+
+    /** Whether it has stopped following its origin, though it is declared. */
+    public boolean hasFailed() {
+        return state == State.STOPPED || state == State.RETRYING;
+    }
+
+    /** Why the tables and views that it feeds are not fresh, if they are not. */
+    public Optional<String> staleness() {
+        return switch (state) {
+            case REMOVED -> Optional.empty();
+            case STREAMING -> Optional.of("source behind").filter(_ -> lagSeconds > FRESH_SECONDS);
+            case STARTING, COPYING, RETRYING, STOPPED ->
+                Optional.of("source " + state.name().toLowerCase(Locale.ROOT));
+        };
+    }
+
     public enum State {
         STARTING,
         /** Its tables do not yet stand at one point of the database that they come from. */

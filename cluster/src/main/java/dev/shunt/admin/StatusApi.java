@@ -5,6 +5,7 @@ import dev.shunt.change.MigrationReport;
 import dev.shunt.estimate.Sizes;
 import dev.shunt.security.Role;
 import dev.shunt.topology.MembershipState;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -40,6 +41,25 @@ public interface StatusApi {
         /** The lag of the views that are catching up, which stopped when their migration began. */
         public double stoppedSeconds() {
             return migration.map(running -> running.elapsedMillis() / 1000.0).orElse(0.0);
+        }
+
+        /** The sources that a table or view depends on, the one that is furthest behind first. */
+        public List<SourceStatus> sourcesOf(String name) {
+            return sources.stream()
+                    .filter(source -> source.feeds().contains(name))
+                    .sorted(Comparator.comparingDouble(SourceStatus::lagSeconds).reversed())
+                    .toList();
+        }
+
+        /** How far a table or view is behind the writes, those to the origins of its sources included. */
+        public double lagSecondsOf(String name) {
+            boolean stopped =
+                    catchingUp.filter(frozen -> frozen.views().contains(name)).isPresent();
+            return setAside(name).map(StaleViews::seconds).orElse(stopped ? stoppedSeconds() : lagSeconds)
+                    + sourcesOf(name).stream()
+                            .mapToDouble(SourceStatus::lagSeconds)
+                            .max()
+                            .orElse(0);
         }
 
         public Optional<StaleViews> setAside(String view) {

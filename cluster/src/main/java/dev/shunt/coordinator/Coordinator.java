@@ -62,7 +62,7 @@ final class Coordinator {
         layouts = new Layouts(term, surroundings.background());
         generations = new Generations(term, roster, pace);
         writes = new WriteIntake(term, roster, pace, generations);
-        loads = new LoadKeeper(term, roster);
+        loads = new LoadKeeper(term, roster, pace);
         reads = new ReadPoints(term, generations);
         var surveyor = new Surveyor(term, roster, pace.meter());
         var admissions = new Admissions(term, surveyor, surroundings.planner(), surroundings.background());
@@ -99,11 +99,19 @@ final class Coordinator {
         return writes.submit(part);
     }
 
+    CompletableFuture<ToCoordinator.RecentWrites> recentWrites(ToCoordinator.FindWrites request) {
+        loads.expectReadingWrites();
+        return writes.recentWrites(request);
+    }
+
     CompletableFuture<ToCoordinator.Routes> route(ToCoordinator.FindRoutes request) {
         return loads.route(request);
     }
 
     CompletableFuture<ToCoordinator.Frontier> frontier(ToCoordinator.FindFrontier request) {
+        if (request.flush()) {
+            loads.expectReadingWrites();
+        }
         return reads.find(request);
     }
 

@@ -54,6 +54,9 @@ public final class CoordinatorService implements Ledger.Leadership {
                         .orElseGet(() -> CompletableFuture.completedFuture(
                                 new WriteResult.NotTaken(WriteResult.Reason.NOT_COORDINATOR)))));
         transport.serve(
+                ToCoordinator.RECENT_WRITES,
+                (_, request) -> loop.submit(() -> current().recentWrites(request)));
+        transport.serve(
                 ToCoordinator.ROUTES,
                 (_, request) -> loop.submit(() -> current().route(request)));
         transport.serve(

@@ -5,10 +5,13 @@ import dev.shunt.admin.InspectionApi;
 import dev.shunt.admin.Json;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
+import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.Load;
+import dev.shunt.database.ScratchMap;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Store;
 import dev.shunt.load.LoadFiles;
 import dev.shunt.loop.ThreadLoop;
 import dev.shunt.protocol.EpochId;
@@ -18,6 +21,7 @@ import dev.shunt.protocol.ToCoordinator.FindFrontier;
 import dev.shunt.protocol.ToCoordinator.Frontier;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.query.spill.SpillSpace;
+import dev.shunt.replica.files.Scratch;
 import dev.shunt.security.UserSource;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Transport;
@@ -25,6 +29,7 @@ import dev.shunt.worker.Worker;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 
 /** Serves this node's client connections, each of which calls it on a thread of its own. */
 public final class Gateway implements Database, Worker.Readers {
@@ -41,15 +46,23 @@ public final class Gateway implements Database, Worker.Readers {
     private final Inspector inspector;
     private final BackupPoints backups;
     private final UserCache users;
+    private final Scratch scratch;
     private final long maxWriteBytes;
 
-    public Gateway(long incarnation, Transport transport, LoadFiles loadFiles, long maxWriteBytes, SpillSpace spill) {
+    public Gateway(
+            long incarnation,
+            Transport transport,
+            LoadFiles loadFiles,
+            long maxWriteBytes,
+            SpillSpace spill,
+            Scratch scratch) {
+        this.scratch = scratch;
         this.transport = transport;
         this.maxWriteBytes = maxWriteBytes;
         coordinator = new CoordinatorLink(transport);
         layouts = new LayoutCache(coordinator);
         writes = new WriteSender(incarnation, coordinator);
-        loads = new Loads(new ThreadLoop("loads"), loadFiles, coordinator, writes, maxWriteBytes);
+        loads = new Loads(new ThreadLoop("loads"), loadFiles, coordinator, writes, scratch, maxWriteBytes);
         inspector = new Inspector(() -> pin(new FindFrontier(CommitPoint.START, true)), coordinator, spill);
         backups = new BackupPoints(() -> pin(new FindFrontier(CommitPoint.START, true)), coordinator);
         users = new UserCache(coordinator);
@@ -87,6 +100,11 @@ public final class Gateway implements Database, Worker.Readers {
     }
 
     @Override
+    public Optional<FoundKeys> findKeys(Store.Table table, List<List<Object>> keys, CommitPoint atLeast) {
+        return new KeyLookup(transport, () -> pin(new FindFrontier(atLeast, false))).find(table, keys);
+    }
+
+    @Override
     public Snapshot backupPart(String handle) {
         var part = BackupPoints.Part.of(handle);
         LayoutCache.Version version =
@@ -96,12 +114,17 @@ public final class Gateway implements Database, Worker.Readers {
 
     @Override
     public Outcome commit(Write write) {
-        return writes.send(write, Optional.empty());
+        return writes.send(write);
     }
 
     @Override
-    public Load beginLoad() {
-        return loads.begin();
+    public Load beginLoad(LongConsumer memory) {
+        return loads.begin(memory);
+    }
+
+    @Override
+    public ScratchMap scratchMap(LongConsumer memory) {
+        return new SpillingMap(scratch, memory);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.shunt.gateway;
 
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.Load;
+import dev.shunt.database.SourceOffset;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
@@ -10,8 +11,10 @@ import dev.shunt.load.LoadUploader;
 import dev.shunt.load.Upload;
 import dev.shunt.loop.EventLoop;
 import dev.shunt.loop.Futures;
+import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.ToCoordinator;
+import dev.shunt.replica.files.Scratch;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.List;
@@ -21,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** The loads that this node's connections have open. */
 final class Loads {
@@ -28,24 +32,38 @@ final class Loads {
     private static final int SLICES_IN_MEMORY = 6;
 
     private static final long MOST_SLICE_BYTES = 16 << 20;
+    /** A commit lists at most so many keys that were read. More are checked by a {@link ConflictWatch}. */
+    private static final int MOST_READS_LISTED = 200_000;
+    /** For the hashes of the keys, written and read. */
+    private static final long KEY_BYTES = Long.BYTES * (Upload.MOST_HASHES + 2L * MOST_READS_LISTED);
 
     private final LoadFiles loadFiles;
     private final LoadUploader uploader;
+    private final CoordinatorLink coordinator;
     private final WriteSender writes;
+    private final Scratch scratch;
     private final long mostSliceBytes;
     private final Set<Long> open = ConcurrentHashMap.newKeySet();
 
-    Loads(EventLoop loop, LoadFiles loadFiles, CoordinatorLink coordinator, WriteSender writes, long maxWriteBytes) {
+    Loads(
+            EventLoop loop,
+            LoadFiles loadFiles,
+            CoordinatorLink coordinator,
+            WriteSender writes,
+            Scratch scratch,
+            long maxWriteBytes) {
+        this.coordinator = coordinator;
+        this.scratch = scratch;
         this.loadFiles = loadFiles;
         this.writes = writes;
         uploader = new LoadUploader(loop, loadFiles, request -> coordinator.call(ToCoordinator.ROUTES, request));
         mostSliceBytes = Math.min(MOST_SLICE_BYTES, maxWriteBytes / SLICES_IN_MEMORY);
     }
 
-    Load begin() {
+    Load begin(LongConsumer memory) {
         Upload upload = await(Upload.open(uploader, mostSliceBytes));
         open.add(upload.number());
-        return new OpenLoad(upload);
+        return new OpenLoad(upload, memory);
     }
 
     List<Long> open() {
@@ -68,20 +86,27 @@ final class Loads {
 
     private final class OpenLoad implements Load {
         private final Upload upload;
+        private final LongConsumer memory;
         private CompletableFuture<?> sending = CompletableFuture.completedFuture(null);
+        private KeysRead.Builder listedReads = new KeysRead.Builder();
+        /** While it is present, it has all the reads. */
+        private Optional<ConflictWatch> watch = Optional.empty();
 
-        OpenLoad(Upload upload) {
+        private long chargedBytes;
+
+        OpenLoad(Upload upload, LongConsumer memory) {
             this.upload = upload;
-        }
-
-        @Override
-        public long memoryBytes() {
-            return SLICES_IN_MEMORY * upload.sliceBytes();
+            this.memory = memory;
         }
 
         @Override
         public void add(RowChange change) {
             WriteSender.checkSize(change);
+            long moreBytes = KEY_BYTES + SLICES_IN_MEMORY * upload.sliceBytes() - chargedBytes;
+            if (moreBytes > 0) {
+                chargedBytes += moreBytes;
+                memory.accept(moreBytes);
+            }
             upload.add(change);
             if (upload.isSliceFull()) {
                 await(sending);
@@ -90,26 +115,45 @@ final class Loads {
         }
 
         @Override
-        public void recall(List<Catalog.Writable> tables, Consumer<RowChange> action) {
-            finish(tables)
-                    .files()
+        public void dependOn(Write.KeyRead read) {
+            if (watch.isPresent()) {
+                watch.get().add(read);
+                return;
+            }
+            listedReads.add(read);
+            if (listedReads.size() > MOST_READS_LISTED) {
+                watch = Optional.of(new ConflictWatch(coordinator, scratch, listedReads.build()));
+                listedReads = new KeysRead.Builder();
+            }
+        }
+
+        @Override
+        public void recall(Consumer<RowChange> action) {
+            finish().files()
                     .forEach(file -> await(loadFiles.read(file, file.holders())).forEach(action));
         }
 
         @Override
-        public Outcome commit(List<Catalog.Writable> tables, List<Write.KeyRead> reads) {
-            return writes.send(new Write(tables, List.of(), reads, Optional.empty()), Optional.of(finish(tables)));
+        public Outcome commit(List<Catalog.Writable> tables, Optional<SourceOffset> sourceOffset) {
+            LoadManifest manifest = finish();
+            var write = new Write(tables, List.of(), List.of(), sourceOffset);
+            return (watch.isPresent() ? watch.get().validate(upload.number()) : Optional.of(listedReads.build()))
+                    .map(reads -> writes.send(write, reads, Optional.of(manifest)))
+                    .orElseGet(Outcome.Conflict::new);
         }
 
         @Override
         public void close() {
             open.remove(upload.number());
+            watch.ifPresent(ConflictWatch::close);
+            watch = Optional.empty();
+            memory.accept(-chargedBytes);
+            chargedBytes = 0;
         }
 
-        private LoadManifest finish(List<Catalog.Writable> tables) {
+        private LoadManifest finish() {
             await(sending);
-            return await(upload.finish(
-                    tables.stream().map(table -> table.store().id()).toList()));
+            return await(upload.finish());
         }
     }
 }

@@ -5,8 +5,8 @@ import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
-import dev.shunt.dataflow.StoreId;
 import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.WritePart;
@@ -16,7 +16,6 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,14 +23,13 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.LongStream;
 
 /** Sends a transaction until its outcome is known. It keeps one id throughout, so it applies at most once. */
 final class WriteSender {
     private static final int PIECE_BYTES = 512 << 10;
-    private static final int MOST_KEYS_READ = 800_000;
+
     /** A cluster that is merely behind gets longer than one that is out of reach: this is how it slows a bulk load. */
-    private static final Duration PATIENCE_WHILE_BEHIND = Duration.ofMinutes(2);
+    static final Duration PATIENCE_WHILE_BEHIND = Duration.ofMinutes(2);
 
     /** A write this large takes seconds to compute, so its client waits for that and not those who read after it. */
     private static final int ROWS_ACKNOWLEDGED_ONCE_VISIBLE = 200_000;
@@ -49,8 +47,18 @@ final class WriteSender {
         this.coordinator = coordinator;
     }
 
-    Outcome send(Write write, Optional<LoadManifest> load) {
-        Outcome outcome = deliver(write, conditions(write, load));
+    Outcome send(Write write) {
+        var reads = new KeysRead.Builder();
+        write.reads().forEach(reads::add);
+        return send(write, reads.build(), Optional.empty());
+    }
+
+    /** {@code reads} stands for the write's own list of them. */
+    Outcome send(Write write, KeysRead reads, Optional<LoadManifest> load) {
+        long[] tables = write.tables().stream()
+                .mapToLong(table -> fingerprints.computeIfAbsent(table, WritePart::fingerprint))
+                .toArray();
+        Outcome outcome = deliver(write, new WritePart.Conditions(tables, reads, write.sourceOffset(), load));
         long rows = load.map(LoadManifest::rows).orElse(0L) + write.changes().size();
         if (outcome instanceof Outcome.Committed(CommitPoint point) && rows >= ROWS_ACKNOWLEDGED_ONCE_VISIBLE) {
             awaitVisible(point);
@@ -87,32 +95,6 @@ final class WriteSender {
         } finally {
             end(sequence);
         }
-    }
-
-    private WritePart.Conditions conditions(Write write, Optional<LoadManifest> load) {
-        if (write.reads().size() > MOST_KEYS_READ) {
-            throw new SqlException(
-                    SqlState.LIMIT_EXCEEDED,
-                    "a transaction may depend on at most " + MOST_KEYS_READ + " rows; split it");
-        }
-        var tablesRead = new LinkedHashMap<StoreId, Long>();
-        write.reads()
-                .forEach(read -> tablesRead.merge(read.table(), read.readAt().position(), Math::min));
-        return new WritePart.Conditions(
-                write.tables().stream()
-                        .mapToLong(table -> fingerprints.computeIfAbsent(table, WritePart::fingerprint))
-                        .toArray(),
-                LongStream.concat(
-                                write.reads().stream().mapToLong(read -> WritePart.keyHash(read.table(), read.key())),
-                                tablesRead.keySet().stream().mapToLong(WritePart::anyKeyHash))
-                        .toArray(),
-                LongStream.concat(
-                                write.reads().stream()
-                                        .mapToLong(read -> read.readAt().position()),
-                                tablesRead.values().stream().mapToLong(Long::longValue))
-                        .toArray(),
-                write.sourceOffset(),
-                load);
     }
 
     private static List<ChangeBlock> cut(List<RowChange> changes) {

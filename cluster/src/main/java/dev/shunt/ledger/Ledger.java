@@ -5,10 +5,12 @@ import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.SourceOffset;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.log.LogApplier;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.protocol.KeptFiles;
 import dev.shunt.protocol.LoadFile;
+import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.security.Users;
 import dev.shunt.topology.ClusterShape;
@@ -16,6 +18,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -109,6 +112,11 @@ public final class Ledger implements LogApplier {
 
     public synchronized List<Long> openLoads() {
         return transactions.loads().save().open();
+    }
+
+    /** The keys written to each table after its point, up to {@link #committed}. */
+    public synchronized ToCoordinator.RecentWrites writesAfter(Map<StoreId, CommitPoint> points, boolean paused) {
+        return new ToCoordinator.RecentWrites(transactions.recentKeys().after(points), committed(), paused);
     }
 
     public synchronized KeptFiles keptFiles() {

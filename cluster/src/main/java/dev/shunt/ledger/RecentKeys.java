@@ -1,69 +1,113 @@
 package dev.shunt.ledger;
 
 import dev.shunt.database.CommitPoint;
-import dev.shunt.protocol.ChangeBlock;
-import dev.shunt.protocol.WritePart;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.protocol.KeyBounds;
+import dev.shunt.protocol.KeysRead;
+import dev.shunt.protocol.KeysWritten;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.nio.LongBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 
-/** Hashes of the keys written lately, to refuse a write that was worked out from rows which have changed since. */
+/**
+ * The keys written lately, to refuse a write that was worked out from rows which have changed since. The newest are
+ * known by their hashes, and older ones only by their bounds. Those still tell a purge of old rows from a day's new ones.
+ */
 final class RecentKeys {
-    private static final int KEYS_KEPT = 1 << 20;
-    private static final int PIECES_KEPT = 1 << 16;
+    private static final int HASHES_KEPT = 1 << 20;
+    private static final int WRITES_KEPT = 1 << 16;
+    /** The oldest writes are merged so many at a time, or up to an eighth of all hashes. */
+    private static final int WRITES_MERGED = 1 << 10;
 
-    record Written(long position, long[] keys) {}
+    private static final int MERGED_KEPT = 1 << 11;
 
-    private final ArrayDeque<Written> written;
-    private long keyCount;
+    record Written(CommitPoint point, KeysWritten keys) {}
 
-    RecentKeys(List<Written> saved) {
-        written = new ArrayDeque<>(saved);
-        keyCount = saved.stream().mapToLong(piece -> piece.keys.length).sum();
+    record Saved(CommitPoint forgottenUpTo, List<Written> merged, List<Written> newest) {}
+
+    static final Saved EMPTY = new Saved(CommitPoint.START, List.of(), List.of());
+
+    private final ArrayDeque<Written> merged;
+    private final ArrayDeque<Written> newest;
+    private CommitPoint forgottenUpTo;
+    private long hashCount;
+
+    RecentKeys(Saved saved) {
+        forgottenUpTo = saved.forgottenUpTo;
+        merged = new ArrayDeque<>(saved.merged);
+        newest = new ArrayDeque<>(saved.newest);
+        hashCount = newest.stream().mapToLong(write -> write.keys.hashCount()).sum();
     }
 
-    List<Written> save() {
-        return List.copyOf(written);
+    Saved save() {
+        return new Saved(forgottenUpTo, List.copyOf(merged), List.copyOf(newest));
     }
 
-    void add(CommitPoint point, ChangeBlock changes) {
-        var keys = LongBuffer.allocate(changes.rows());
-        changes.forEach(change -> keys.put(WritePart.keyHash(change.table(), change.key())));
-        add(point, keys.array());
-    }
-
-    void add(CommitPoint point, long[] keys) {
-        written.add(new Written(point.position(), keys));
-        keyCount += keys.length;
-        while (written.size() > 1 && (keyCount > KEYS_KEPT || written.size() > PIECES_KEPT)) {
-            keyCount -= written.remove().keys.length;
+    void add(CommitPoint point, KeysWritten keys) {
+        newest.add(new Written(point, keys));
+        hashCount += keys.hashCount();
+        while (hashCount > HASHES_KEPT || newest.size() > WRITES_KEPT) {
+            mergeOldest();
         }
     }
 
     /** A read from further back than is remembered counts as a conflict. */
-    boolean conflictsWith(WritePart.Conditions conditions) {
-        if (conditions.keysRead().length == 0 || written.isEmpty()) {
+    boolean conflictsWith(KeysRead reads) {
+        if (reads.tables().isEmpty()) {
             return false;
         }
-        var readAt = new Long2LongOpenHashMap(conditions.keysRead().length);
+        var readAt = new Long2LongOpenHashMap(reads.hashes().length);
         readAt.defaultReturnValue(Long.MAX_VALUE);
-        for (int i = 0; i < conditions.keysRead().length; i++) {
-            long key = conditions.keysRead()[i];
-            readAt.put(key, Math.min(readAt.get(key), conditions.readAt()[i]));
+        for (int i = 0; i < reads.hashes().length; i++) {
+            readAt.mergeLong(reads.hashes()[i], reads.readAt()[i], Math::min);
         }
-        long earliest = Arrays.stream(conditions.readAt()).min().orElseThrow();
-        for (Written piece : written.reversed()) {
-            if (piece.position <= earliest) {
-                return false;
-            }
-            for (long key : piece.keys) {
-                if (readAt.get(key) < piece.position) {
-                    return true;
-                }
-            }
+        return reads.tables().stream()
+                .anyMatch(read -> after(read.earliest(), read.bounds())
+                        .anyMatch(write -> !read.listed() || mayHaveChanged(write, readAt)));
+    }
+
+    /** Those of each table after its point, perhaps with others. */
+    List<KeysWritten> after(Map<StoreId, CommitPoint> points) {
+        return points.entrySet().stream()
+                .flatMap(table -> after(table.getValue(), KeyBounds.ofWholeTable(table.getKey())))
+                .map(Written::keys)
+                .distinct()
+                .toList();
+    }
+
+    private Stream<Written> after(CommitPoint point, KeyBounds bounds) {
+        if (!point.covers(forgottenUpTo)) {
+            return Stream.of(new Written(forgottenUpTo, new KeysWritten(List.of(bounds), Optional.empty())));
         }
-        return written.getFirst().position > earliest + 1;
+        return Stream.concat(newest.reversed().stream(), merged.reversed().stream())
+                .takeWhile(write -> !point.covers(write.point))
+                .filter(write -> write.keys.overlaps(bounds));
+    }
+
+    private static boolean mayHaveChanged(Written write, Long2LongOpenHashMap readAt) {
+        return write.keys
+                .hashes()
+                .map(hashes -> Arrays.stream(hashes).anyMatch(hash -> readAt.get(hash) < write.point.position()))
+                .orElse(true);
+    }
+
+    private void mergeOldest() {
+        var bounds = new KeyBounds.Builder();
+        long target = hashCount - HASHES_KEPT / 8;
+        CommitPoint last = CommitPoint.START;
+        for (int count = 0; count < WRITES_MERGED && hashCount > target && !newest.isEmpty(); count++) {
+            Written oldest = newest.remove();
+            oldest.keys.bounds().forEach(bounds::add);
+            hashCount -= oldest.keys.hashCount();
+            last = oldest.point;
+        }
+        merged.add(new Written(last, new KeysWritten(bounds.build(), Optional.empty())));
+        if (merged.size() > MERGED_KEPT) {
+            forgottenUpTo = merged.remove().point;
+        }
     }
 }

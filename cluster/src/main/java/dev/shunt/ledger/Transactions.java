@@ -5,6 +5,7 @@ import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.SourceOffset;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.KeptFiles;
+import dev.shunt.protocol.KeysWritten;
 import dev.shunt.protocol.LoadFile;
 import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.Portion;
@@ -26,13 +27,14 @@ final class Transactions {
 
     record Saved(
             Backlog.Saved backlog,
-            List<RecentKeys.Written> recentKeys,
+            RecentKeys.Saved recentKeys,
             List<Outcomes.Gateway> outcomes,
             List<Staged> staged,
             List<SourceOffsets.Move> sourceOffsets,
             OpenLoads.Saved loads) {}
 
-    static final Saved EMPTY = new Saved(Backlog.EMPTY, List.of(), List.of(), List.of(), List.of(), OpenLoads.EMPTY);
+    static final Saved EMPTY =
+            new Saved(Backlog.EMPTY, RecentKeys.EMPTY, List.of(), List.of(), List.of(), OpenLoads.EMPTY);
 
     private final Backlog backlog;
     private final RecentKeys recentKeys;
@@ -71,6 +73,10 @@ final class Transactions {
 
     Backlog backlog() {
         return backlog;
+    }
+
+    RecentKeys recentKeys() {
+        return recentKeys;
     }
 
     OpenLoads loads() {
@@ -133,12 +139,14 @@ final class Transactions {
         if (!Arrays.stream(conditions.tables()).allMatch(liveTables::contains)) {
             return new Outcome.StaleCatalog();
         }
-        if (recentKeys.conflictsWith(conditions)
+        if (recentKeys.conflictsWith(conditions.reads())
                 || !conditions.sourceOffset().map(sourceOffsets::isNext).orElse(true)) {
             return new Outcome.Conflict();
         }
         // A source that only notes its position must not cost an idle cluster an epoch.
-        if (conditions.sourceOffset().isEmpty() || blocks.getFirst().rows() > 0) {
+        if (conditions.sourceOffset().isEmpty()
+                || conditions.load().isPresent()
+                || blocks.getFirst().rows() > 0) {
             conditions.load().ifPresentOrElse(this::append, () -> append(blocks));
         }
         conditions.sourceOffset().ifPresent(sourceOffset -> sourceOffsets.move(backlog.end(), sourceOffset));
@@ -148,17 +156,17 @@ final class Transactions {
     private void append(List<ChangeBlock> blocks) {
         for (int i = 0; i < blocks.size(); i++) {
             backlog.add(new Portion(blocks.get(i), List.of()), i == blocks.size() - 1);
-            recentKeys.add(backlog.end(), blocks.get(i));
+            recentKeys.add(backlog.end(), KeysWritten.of(blocks.get(i)));
         }
     }
 
     private void append(LoadManifest load) {
-        long[] keys = load.tables().stream().mapToLong(WritePart::anyKeyHash).toArray();
+
         for (int i = 0; i < load.slices().size(); i++) {
             backlog.add(
                     new Portion(ChangeBlock.EMPTY, load.slices().get(i)),
                     i == load.slices().size() - 1);
-            recentKeys.add(backlog.end(), keys);
         }
+        recentKeys.add(backlog.end(), load.keys());
     }
 }

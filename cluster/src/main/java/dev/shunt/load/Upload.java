@@ -1,9 +1,9 @@
 package dev.shunt.load;
 
 import dev.shunt.dataflow.RowChange;
-import dev.shunt.dataflow.StoreId;
 import dev.shunt.load.LoadFiles.Delivery;
 import dev.shunt.loop.Futures;
+import dev.shunt.protocol.KeysWritten;
 import dev.shunt.protocol.LoadFile;
 import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.ToCoordinator.FindRoutes;
@@ -17,18 +17,20 @@ import java.util.concurrent.CompletableFuture;
 
 /** One load on its way to files, a slice at a time. It is for one thread, and no method blocks. */
 public final class Upload {
-    /** Other writers wait while a load is computed, and this keeps that to about a minute for a table without views. */
-    private static final long MOST_BYTES = 4L << 30;
+    /** The hashes of so many keys may go into the manifest. A larger load is known only by the bounds of its keys. */
+    public static final int MOST_HASHES = 400_000;
 
     /** The manifest must fit in one log entry. */
-    private static final int MOST_FILES = 20_000;
+    private static final int MOST_FILES = 60_000;
 
     /** Large enough to be worth a flush. */
     private static final long FILE_BYTES = 1 << 20;
 
     private final LoadUploader uploader;
     private final long sliceBytes;
+    private final long mostSliceBytes;
     private final List<CompletableFuture<List<LoadFile>>> sent = new ArrayList<>();
+    private final KeysWritten.Builder keys = new KeysWritten.Builder(MOST_HASHES);
     private volatile Routes routes;
     private Slice slice;
     private int files;
@@ -37,6 +39,7 @@ public final class Upload {
     private Upload(LoadUploader uploader, Routes routes, long mostSliceBytes) {
         this.uploader = uploader;
         this.routes = routes;
+        this.mostSliceBytes = mostSliceBytes;
         sliceBytes = Math.min(mostSliceBytes, FILE_BYTES * routes.usable().size());
         slice = new Slice(routes);
     }
@@ -52,15 +55,16 @@ public final class Upload {
     }
 
     public long sliceBytes() {
-        return sliceBytes;
+        return isHuge() ? mostSliceBytes : sliceBytes;
     }
 
     public void add(RowChange change) {
         slice.add(change);
+        keys.add(change);
     }
 
     public boolean isSliceFull() {
-        return slice.bytes() >= sliceBytes || slice.rows() >= routes.sliceRows();
+        return slice.bytes() >= sliceBytes() || (!isHuge() && slice.rows() >= routes.sliceRows());
     }
 
     /** Sends what was added since the last call, which takes memory until the result completes. */
@@ -72,11 +76,11 @@ public final class Upload {
         files += deliveries.size();
         bytes += slice.bytes();
         slice = new Slice(routes);
-        if (bytes > MOST_BYTES || files > MOST_FILES) {
+        if (files > MOST_FILES) {
             throw new SqlException(
                     SqlState.LIMIT_EXCEEDED,
                     "the transaction writes over %d bytes, which is the limit; commit in smaller parts"
-                            .formatted(Math.min(bytes, MOST_BYTES)));
+                            .formatted(bytes));
         }
         FindRoutes request = request();
         sent.add(uploader.routes(request).thenCompose(newer -> {
@@ -88,23 +92,29 @@ public final class Upload {
         return sent.getLast();
     }
 
-    /** Sends the rest, and completes once every file is known to be on enough nodes. */
-    public CompletableFuture<LoadManifest> finish(List<StoreId> tables) {
+    /** Sends the rest, and completes once every file is known to be on enough nodes. More may be added afterwards. */
+    public CompletableFuture<LoadManifest> finish() {
         var _ = sendSlice();
         FindRoutes request = request();
         return Futures.all(sent)
-                .thenCompose(slices -> uploader.routes(request)
-                        .thenCompose(newer -> uploader.confirm(
-                                slices.stream().flatMap(List::stream).toList(), newer, request))
-                        .thenApply(confirmed -> new LoadManifest(
-                                number(),
-                                tables,
-                                slices.stream()
-                                        .map(each -> each.stream()
-                                                .map(file -> confirmed.get(
-                                                        file.name().number()))
-                                                .toList())
-                                        .toList())));
+                .thenCompose(slices -> uploader.routes(request).thenCompose(newer -> confirm(slices, newer, request)));
+    }
+
+    private CompletableFuture<LoadManifest> confirm(List<List<LoadFile>> slices, Routes newer, FindRoutes request) {
+        return uploader.confirm(slices.stream().flatMap(List::stream).toList(), newer, request)
+                .thenApply(confirmed -> new LoadManifest(
+                        number(),
+                        keys.build(newer.hashesWanted()),
+                        slices.stream()
+                                .map(each -> each.stream()
+                                        .map(file -> confirmed.get(file.name().number()))
+                                        .toList())
+                                .toList()));
+    }
+
+    /** Its slices are then as large as memory allows, to spare the files that are left. */
+    private boolean isHuge() {
+        return files > MOST_FILES / 4;
     }
 
     private FindRoutes request() {

@@ -1,6 +1,5 @@
 package dev.shunt.protocol;
 
-import dev.shunt.dataflow.StoreId;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -9,7 +8,7 @@ import java.util.stream.Stream;
  *
  * @param slices in order; an epoch takes whole slices, and no two files of one slice share a shard
  */
-public record LoadManifest(long load, List<StoreId> tables, List<List<LoadFile>> slices) {
+public record LoadManifest(long load, KeysWritten keys, List<List<LoadFile>> slices) {
     public Stream<LoadFile> files() {
         return slices.stream().flatMap(List::stream);
     }

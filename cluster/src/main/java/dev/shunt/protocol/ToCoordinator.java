@@ -3,12 +3,14 @@ package dev.shunt.protocol;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.SourceOffset;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.security.Users;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Endpoint;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Requests from gateways. A node that is not the coordinator answers with CLUSTER_UNAVAILABLE, or NotTaken. */
@@ -24,6 +26,8 @@ public interface ToCoordinator {
             new Endpoint<>("source-offsets", CommitPoint.class, SourceOffsets.class);
 
     Endpoint<FindRoutes, Routes> ROUTES = new Endpoint<>("routes", FindRoutes.class, Routes.class);
+    Endpoint<FindWrites, RecentWrites> RECENT_WRITES =
+            new Endpoint<>("recent-writes", FindWrites.class, RecentWrites.class);
     Endpoint<Void, Users> USERS = new Endpoint<>("users", Void.class, Users.class);
 
     Endpoint<Command, Answer> ADMINISTER = new Endpoint<>("administer", Command.class, Answer.class);
@@ -57,12 +61,29 @@ public interface ToCoordinator {
      *
      * @param usable the nodes that are up and are not leaving
      * @param holders by shard; the first is the one that will most likely compute it
+     * @param hashesWanted whether some transaction may be open that has read in order to write
      */
-    record Routes(long load, ClusterShape shape, List<NodeId> usable, List<List<NodeId>> holders, long sliceRows) {
+    record Routes(
+            long load,
+            ClusterShape shape,
+            List<NodeId> usable,
+            List<List<NodeId>> holders,
+            long sliceRows,
+            boolean hashesWanted) {
         public List<NodeId> of(ShardId shard) {
             return holders.get(shard.number());
         }
     }
+
+    /**
+     * Asks what has been written to each table after a point.
+     *
+     * @param pauseFor a load that is about to commit, for which other writers should wait a moment
+     */
+    record FindWrites(Map<StoreId, CommitPoint> after, Optional<Long> pauseFor) {}
+
+    /** If {@code paused}, nothing will be written after {@code upTo} until the load commits, provided that it does so at once. */
+    record RecentWrites(List<KeysWritten> keys, CommitPoint upTo, boolean paused) {}
 
     record Command(String name, String json) {}
 

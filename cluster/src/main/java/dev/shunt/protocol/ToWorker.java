@@ -3,6 +3,7 @@ package dev.shunt.protocol;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.engine.guard.WorkLimit;
@@ -44,6 +45,9 @@ public interface ToWorker {
     Endpoint<TakeSamples, Samples> SAMPLE = new Endpoint<>("sample", TakeSamples.class, Samples.class);
 
     Endpoint<Exchange, Void> EXCHANGE = new Endpoint<>("exchange", Exchange.class, Void.class);
+    /** Gives for each key whether it has a row. */
+    Endpoint<FindKeys, boolean[]> FIND_KEYS = new Endpoint<>("find-keys", FindKeys.class, boolean[].class);
+
     Endpoint<OpenScan, Page> OPEN_SCAN = new Endpoint<>("open-scan", OpenScan.class, Page.class);
     Endpoint<ScanId, Page> NEXT_PAGE = new Endpoint<>("next-page", ScanId.class, Page.class);
     Endpoint<ScanId, Void> CLOSE_SCAN = new Endpoint<>("close-scan", ScanId.class, Void.class);
@@ -174,6 +178,11 @@ public interface ToWorker {
     /** {@code keyPrefix} is a row from {@code RowCodec}. */
     /** {@code stores} are as the reader's version has them, which may be newer than the dataflow that the epoch ran. */
     record OpenScan(EpochId epoch, List<ShardId> shards, Flow flow, Dataflow stores, byte[] keyPrefix, long ticket) {}
+
+    record FindKeys(EpochId epoch, Store.Table table, List<Key> keys) {}
+
+    /** {@code values} is a row from {@code RowCodec}. */
+    record Key(ShardId shard, byte[] values) {}
 
     record ScanId(EpochId epoch, long number) {}
 

@@ -25,28 +25,18 @@ public record WritePart(
 
     /**
      * @param tables a {@link #fingerprint} of each table definition that the rows were checked against
-     * @param keysRead a {@link #keyHash} of each key that must not have been written after its point in {@code readAt}
      * @param load the rows, if they are in files and not in the pieces
      */
     public record Conditions(
-            long[] tables,
-            long[] keysRead,
-            long[] readAt,
-            Optional<SourceOffset> sourceOffset,
-            Optional<LoadManifest> load) {
-        public Conditions(long[] tables, long[] keysRead, long[] readAt) {
-            this(tables, keysRead, readAt, Optional.empty(), Optional.empty());
+            long[] tables, KeysRead reads, Optional<SourceOffset> sourceOffset, Optional<LoadManifest> load) {
+        public Conditions(long[] tables, KeysRead reads) {
+            this(tables, reads, Optional.empty(), Optional.empty());
         }
     }
 
     /** A collision can only refuse a write that could have been let in. */
     public static long keyHash(StoreId table, byte[] key) {
         return Partitioner.hash(key, key.length) + table.number() * 0x9E3779B97F4A7C15L;
-    }
-
-    /** The log does not see a load's keys. So a load writes this for each of its tables, and whoever reads a key reads it too. */
-    public static long anyKeyHash(StoreId table) {
-        return keyHash(table, new byte[0]);
     }
 
     public static long fingerprint(Catalog.Writable table) {
@@ -60,9 +50,10 @@ public record WritePart(
 
     public int size() {
         return changes.bytes().length
-                + load().map(load -> (int) load.files().count() * LoadFile.RECORD_BYTES)
+                + load().map(load -> (int) load.files().count() * LoadFile.RECORD_BYTES
+                                + Long.BYTES * load.keys().hashCount())
                         .orElse(0)
-                + commitIf.map(conditions -> 2 * Long.BYTES * conditions.keysRead().length)
+                + commitIf.map(conditions -> 2 * Long.BYTES * conditions.reads().hashes().length)
                         .orElse(0);
     }
 }

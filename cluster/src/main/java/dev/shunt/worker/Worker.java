@@ -97,6 +97,7 @@ public final class Worker {
             return CompletableFuture.completedFuture(null);
         });
         scans.serve(transport);
+        new KeyService(epochs, threads.scans).serve(transport);
         new SampleService(epochs, threads.scans).serve(transport);
     }
 

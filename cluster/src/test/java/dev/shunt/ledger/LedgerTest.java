@@ -11,6 +11,7 @@ import dev.shunt.coordinator.CoordinatorService;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.SourceOffset;
+import dev.shunt.database.Write;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.Pacing;
@@ -19,6 +20,7 @@ import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
@@ -37,7 +39,7 @@ class LedgerTest {
     private static final long TERM = 3;
     private static final long RESERVED_BYTES = 1_000;
     private static final StoreId TABLE = new StoreId(1);
-    private static final WritePart.Conditions BLIND = new WritePart.Conditions(new long[0], new long[0], new long[0]);
+    private static final WritePart.Conditions BLIND = new WritePart.Conditions(new long[0], KeysRead.NONE);
     private static final String ORDERS = "CREATE TABLE orders (id BIGINT PRIMARY KEY, amount INT);";
     private static final String TOTALS =
             "CREATE MATERIALIZED VIEW totals AS SELECT amount, count(*) FROM orders GROUP BY amount;";
@@ -118,18 +120,14 @@ class LedgerTest {
     @Test
     void aSourceOffsetStaysIfItsRowsAreRefused() {
         var stale = new WritePart.Conditions(
-                new long[] {42},
-                new long[0],
-                new long[0],
-                Optional.of(new SourceOffset("feed", 1, "after a")),
-                Optional.empty());
+                new long[] {42}, KeysRead.NONE, Optional.of(new SourceOffset("feed", 1, "after a")), Optional.empty());
         write(part(1, 0, "a", Optional.of(stale)));
         assertThat(ledger.sourceOffsets()).isEmpty();
     }
 
     @Test
     void rowsCheckedAgainstAnotherDefinitionAreRefused() {
-        var conditions = new WritePart.Conditions(new long[] {42}, new long[0], new long[0]);
+        var conditions = new WritePart.Conditions(new long[] {42}, KeysRead.NONE);
         assertThat(write(part(1, 0, "a", Optional.of(conditions))))
                 .isEqualTo(new WriteResult.Decided(new Outcome.StaleCatalog()));
     }
@@ -376,15 +374,14 @@ class LedgerTest {
     }
 
     private static Optional<WritePart.Conditions> moves(SourceOffset sourceOffset) {
-        return Optional.of(new WritePart.Conditions(
-                new long[0], new long[0], new long[0], Optional.of(sourceOffset), Optional.empty()));
+        return Optional.of(
+                new WritePart.Conditions(new long[0], KeysRead.NONE, Optional.of(sourceOffset), Optional.empty()));
     }
 
     private static Optional<WritePart.Conditions> read(String key, long point) {
-        return Optional.of(new WritePart.Conditions(
-                new long[0],
-                new long[] {WritePart.keyHash(TABLE, key.getBytes(StandardCharsets.UTF_8))},
-                new long[] {point}));
+        var reads = new KeysRead.Builder();
+        reads.add(new Write.KeyRead(TABLE, key.getBytes(StandardCharsets.UTF_8), new CommitPoint(point)));
+        return Optional.of(new WritePart.Conditions(new long[0], reads.build()));
     }
 
     private static WritePart part(long sequence, int index, String key, Optional<WritePart.Conditions> commitIf) {

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunt.codec.Codec;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
+import dev.shunt.database.Write;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.KeysRead;
+import dev.shunt.protocol.KeysWritten;
 import dev.shunt.protocol.LoadFile;
 import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.WritePart;
@@ -17,6 +20,7 @@ import dev.shunt.topology.MembershipState;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
 import dev.shunt.topology.ShardId;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -72,7 +76,7 @@ class LoadsTest {
 
     @Test
     void aWriteBeforeALoadIsPublishedWithoutWaitingForIt() {
-        commitRow(new long[0]);
+        commitRow(KeysRead.NONE);
         apply(new Step.OpenLoad(1));
         commitLoad(STAYING_HOLDERS);
 
@@ -87,32 +91,53 @@ class LoadsTest {
     }
 
     @Test
-    void aLoadConflictsOnlyWithReadersOfItsTables() {
+    void aLoadWithoutHashesConflictsWithReadersOfAnyKeyWithinItsBounds() {
         apply(new Step.OpenLoad(1));
-        commitLoad(STAYING_HOLDERS);
+        commitLoad(STAYING_HOLDERS, keys(false, 10, 20));
+        assertThat(commitRow(read(TABLE, 15))).isEqualTo(new Outcome.Conflict());
+        assertThat(commitRow(read(TABLE, 21))).isInstanceOf(Outcome.Committed.class);
+        assertThat(commitRow(read(new StoreId(2), 15))).isInstanceOf(Outcome.Committed.class);
+    }
 
-        assertThat(commitRow(new long[] {WritePart.anyKeyHash(TABLE)})).isEqualTo(new Outcome.Conflict());
-        assertThat(commitRow(new long[] {WritePart.anyKeyHash(new StoreId(2))})).isInstanceOf(Outcome.Committed.class);
+    @Test
+    void aLoadWithHashesConflictsOnlyWithReadersOfItsKeys() {
+        apply(new Step.OpenLoad(1));
+        commitLoad(STAYING_HOLDERS, keys(true, 10, 20));
+        assertThat(commitRow(read(TABLE, 20))).isEqualTo(new Outcome.Conflict());
+        assertThat(commitRow(read(TABLE, 15))).isInstanceOf(Outcome.Committed.class);
+    }
+
+    private static KeysWritten keys(boolean withHashes, int... keys) {
+        var written = new KeysWritten.Builder(keys.length);
+        Arrays.stream(keys).forEach(key -> written.add(RowChange.delete(TABLE, new byte[] {(byte) key})));
+        return written.build(withHashes);
+    }
+
+    private static KeysRead read(StoreId table, int key) {
+        var reads = new KeysRead.Builder();
+        reads.add(new Write.KeyRead(table, new byte[] {(byte) key}, CommitPoint.START));
+        return reads.build();
+    }
+
+    private Outcome commitLoad(List<NodeId> holders) {
+        return commitLoad(holders, keys(false, 1));
     }
 
     /** Three slices of 100 rows. */
-    private Outcome commitLoad(List<NodeId> holders) {
+    private Outcome commitLoad(List<NodeId> holders, KeysWritten keys) {
         List<List<LoadFile>> slices = IntStream.range(0, 3)
                 .mapToObj(number -> List.of(
                         new LoadFile(new LoadFile.Name(1, number), 100, 1_000, 0, List.of(new ShardId(0)), holders)))
                 .toList();
-        var manifest = Optional.of(new LoadManifest(1, List.of(TABLE), slices));
+        var manifest = Optional.of(new LoadManifest(1, keys, slices));
         return commit(
-                ChangeBlock.EMPTY,
-                new WritePart.Conditions(new long[0], new long[0], new long[0], Optional.empty(), manifest));
+                ChangeBlock.EMPTY, new WritePart.Conditions(new long[0], KeysRead.NONE, Optional.empty(), manifest));
     }
 
-    private Outcome commitRow(long[] keysReadAtTheStart) {
+    private Outcome commitRow(KeysRead reads) {
         var block = new ChangeBlock.Builder();
         block.add(RowChange.delete(TABLE, new byte[] {1}));
-        return commit(
-                block.build(),
-                new WritePart.Conditions(new long[0], keysReadAtTheStart, new long[keysReadAtTheStart.length]));
+        return commit(block.build(), new WritePart.Conditions(new long[0], reads));
     }
 
     private Outcome commit(ChangeBlock changes, WritePart.Conditions conditions) {

@@ -8,7 +8,6 @@ import dev.shunt.protocol.LoadFile;
 import dev.shunt.protocol.LoadManifest;
 import dev.shunt.topology.NodeId;
 import dev.shunt.value.SqlException;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -45,7 +44,7 @@ class LoadCopiesTest {
                     cluster.nodes().stream()
                             .skip(1)
                             .forEach(node -> cluster.disk(node).setFull(true));
-                    return upload.finish(List.of(TABLE));
+                    return upload.finish();
                 });
 
         assertThat(failureOf(load)).hasMessageContaining("disk is full");
@@ -58,7 +57,7 @@ class LoadCopiesTest {
                 cluster.nodes().stream()
                         .limit(copies)
                         .forEach(node -> cluster.disk(node).loadFiles().clear());
-                return upload.finish(List.of(TABLE));
+                return upload.finish();
             });
         });
     }

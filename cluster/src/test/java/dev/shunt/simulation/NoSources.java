@@ -4,6 +4,8 @@ import dev.shunt.admin.Backup;
 import dev.shunt.admin.SourceApi;
 import dev.shunt.admin.SourceHost;
 import dev.shunt.admin.SourceStatus;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Dataflow;
 import java.util.List;
 
 /** Sources run on real threads against real servers, so a simulated cluster has none. */
@@ -15,7 +17,7 @@ final class NoSources implements SourceHost {
     public void stop() {}
 
     @Override
-    public List<SourceStatus> status() {
+    public List<SourceStatus> status(Catalog catalog, Dataflow dataflow) {
         return List.of();
     }
 

@@ -1,6 +1,10 @@
 package dev.shunt.database;
 
 import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Store;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongConsumer;
 
 /** Every method may block, is safe from any thread, and reports trouble as a {@code SqlException}. */
 public interface Database {
@@ -13,6 +17,14 @@ public interface Database {
     /** Pins a point that covers every write acknowledged before this call, on any node. */
     Snapshot flushedSnapshot();
 
+    /**
+     * Tells which of these keys have rows, at the newest published point that covers {@code atLeast}. It is for a
+     * statement that must go on in any case, so it is empty if no such point can be read within a few seconds.
+     *
+     * @param keys the values of each key's columns
+     */
+    Optional<FoundKeys> findKeys(Store.Table table, List<List<Object>> keys, CommitPoint atLeast);
+
     /** Pins a backup's point again. It has only the tables, and of those only the rows in the part with this handle. */
     Snapshot backupPart(String handle);
 
@@ -23,14 +35,23 @@ public interface Database {
      */
     Outcome commit(Write write);
 
-    /** For a write that is too large to be worth keeping in memory or sending through the log. */
-    Load beginLoad();
+    /**
+     * For a write that is too large to be worth keeping in memory or sending through the log.
+     *
+     * @param memory is told of the bytes that it takes, and of those that it gives back as a negative number
+     */
+    Load beginLoad(LongConsumer memory);
+
+    /** {@code memory} is as for {@link #beginLoad}. */
+    ScratchMap scratchMap(LongConsumer memory);
 
     /** The most bytes of keys and rows that one write may hold. */
     long maxWriteBytes();
 
     /** Runs one of the command line's requests. Both texts are JSON. */
     String administer(String command, String request);
+
+    record FoundKeys(CommitPoint point, boolean[] present) {}
 
     sealed interface Outcome {
         record Committed(CommitPoint point) implements Outcome {}

@@ -3,21 +3,22 @@ package dev.shunt.database;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** A transaction whose changes leave memory as they come. It is for one thread, and every method may block. */
 public interface Load extends AutoCloseable {
-    /** The most heap that it holds, however many changes it takes. */
-    long memoryBytes();
-
     /** A later change of a key wins. */
     void add(RowChange change);
 
-    /** Gives all the changes back, those of each key in order. Only closing may follow. */
-    void recall(List<Catalog.Writable> tables, Consumer<RowChange> action);
+    /** Makes it a condition of the commit that nobody has written this key since it was read. */
+    void dependOn(Write.KeyRead read);
 
-    /** As {@link Database#commit}. To other transactions it has written every key of these tables. */
-    Database.Outcome commit(List<Catalog.Writable> tables, List<Write.KeyRead> reads);
+    /** Gives all the changes so far back, those of each key in order. */
+    void recall(Consumer<RowChange> action);
+
+    /** As {@link Database#commit}. Only closing may follow. */
+    Database.Outcome commit(List<Catalog.Writable> tables, Optional<SourceOffset> sourceOffset);
 
     /** Abandons it, unless it has been committed. */
     @Override

@@ -16,7 +16,7 @@ public enum Format {
     /** The JSON between the command line and a node. */
     COMMANDS(2),
     /** A backup is the way from one disk format to the next, so whoever raises this must go on reading the last. */
-    BACKUP(2);
+    BACKUP(3);
 
     /** The connection's setting in which a client states its version of {@link #COMMANDS}. */
     public static final String COMMANDS_SETTING = "command_format";
@@ -41,7 +41,7 @@ public enum Format {
 
     /** Why {@code what}, which is in the version that was found, cannot be read; empty if it can. */
     public Optional<String> refusal(String what, int found) {
-        if (found == version) {
+        if (found == version || (this == BACKUP && found == version - 1)) {
             return Optional.empty();
         }
         return Optional.of(

@@ -14,6 +14,7 @@ import dev.shunt.loop.Urgency;
 import dev.shunt.pgwire.SqlServer;
 import dev.shunt.query.spill.SpillSpace;
 import dev.shunt.replica.DiskReplicas;
+import dev.shunt.replica.files.Scratch;
 import dev.shunt.security.Logins;
 import dev.shunt.security.UserSource;
 import dev.shunt.security.Users;
@@ -86,8 +87,13 @@ public final class Node {
         var replicas =
                 new DiskReplicas(folder.shards(), transport, memory.shardHeapBytes(), memory.shardNativeBytes(), cores);
         var loadFiles = new LoadFiles(transport, new FolderLoadDisk(folder.loads()), background);
-        var gateway =
-                new Gateway(incarnation, transport, loadFiles, memory.maxWriteBytes(), new SpillSpace(folder.path()));
+        var gateway = new Gateway(
+                incarnation,
+                transport,
+                loadFiles,
+                memory.maxWriteBytes(),
+                new SpillSpace(folder.path()),
+                new Scratch(folder.scratch()));
         var nodes = new AtomicReference<>(shape.nodes());
         var canaries =
                 new Canaries(new ThreadLoop("canaries"), new LocalHardware(folder.canary()), transport, nodes::get);

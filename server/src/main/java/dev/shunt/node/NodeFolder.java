@@ -68,6 +68,10 @@ public record NodeFolder(Path path) {
         return path.resolve("loads");
     }
 
+    Path scratch() {
+        return path.resolve("scratch");
+    }
+
     Path shards() {
         return path.resolve("shards");
     }

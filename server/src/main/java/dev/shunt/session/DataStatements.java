@@ -28,7 +28,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -67,8 +66,8 @@ final class DataStatements {
             if (!(statement.bind(snapshot.catalog(), parameters) instanceof BoundStatement.Query query)) {
                 throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "only a SELECT can be used here");
             }
-            admitViews(query.rows(), snapshot);
-            Snapshot read = statement.readsSystemTables() ? new SystemSnapshot(snapshot, database, runner) : snapshot;
+            Snapshot tables = admit(namesIn(query.rows()), snapshot);
+            Snapshot read = statement.readsSystemTables() ? new SystemSnapshot(tables, database, runner) : tables;
             RowCursor rows = transaction.keepOpen(runner.run(query.rows(), parameters, read), snapshot);
             kept = true;
             return new Result.Rows(query.fields(), rows, count -> "SELECT " + count);
@@ -85,6 +84,11 @@ final class DataStatements {
         Affected affected = new BlindWrites(transaction, catalog, parameters)
                 .attempt(statement.bind(catalog, parameters))
                 .orElseGet(() -> readAndModify(statement, parameters));
+        if (!affected.isExact()) {
+            client.warn(
+                    SqlState.WARNING,
+                    "the table cannot be read just now, so the count is of the keys that were named, and not of their rows");
+        }
         return affected.fields()
                 .<Result>map(fields -> Result.Rows.of(fields, affected.returnedRows(), affected.tag()))
                 .orElseGet(() -> new Result.Done(affected.tag()));
@@ -151,8 +155,7 @@ final class DataStatements {
     private Affected readAndModify(Prepared statement, List<Object> parameters) {
         try (Snapshot snapshot = transaction.snapshotForWrite()) {
             BoundStatement bound = statement.bind(snapshot.catalog(), parameters);
-            admitViews(rowsOf(bound), snapshot);
-            return new ReadingWrites(transaction, runner, snapshot, parameters).run(bound);
+            return new ReadingWrites(transaction, runner, admit(namesReadBy(bound), snapshot), parameters).run(bound);
         }
     }
 
@@ -175,28 +178,32 @@ final class DataStatements {
         }
     }
 
-    private void admitViews(Relation rows, Snapshot snapshot) {
-        Supplier<Stream<String>> ofTheGraph =
-                () -> namesIn(rows).distinct().filter(snapshot.catalog().relations()::containsKey);
-        if (snapshot.freeze().isPresent() || !snapshot.setAside().isEmpty()) {
-            FrozenViews.admit(ofTheGraph.get().toList(), snapshot, client);
-        }
+    /** Warns of the views that are not as the client would expect, and gives the snapshot that the statement is to read. */
+    private Snapshot admit(Stream<String> read, Snapshot snapshot) {
+        List<String> names = read.distinct()
+                .filter(snapshot.catalog().relations()::containsKey)
+                .toList();
+        FrozenViews.admit(names, snapshot, client);
         if (transaction.hasWrites()) {
-            ofTheGraph
-                    .get()
+            names.stream()
                     .filter(name -> !snapshot.catalog().tables().containsKey(name))
                     .forEach(view -> client.warn(
                             SqlState.WARNING,
                             "view \"" + view + "\" does not reflect this transaction's uncommitted writes"));
         }
+        return transaction.withOwnWrites(snapshot, names);
     }
 
-    private static Relation rowsOf(BoundStatement statement) {
+    private static Stream<String> namesReadBy(BoundStatement statement) {
         return switch (statement) {
-            case BoundStatement.Query query -> query.rows();
-            case BoundStatement.Insert insert -> insert.rows();
-            case BoundStatement.Update update -> update.rows();
-            case BoundStatement.Delete delete -> delete.rows();
+            case BoundStatement.Query query -> namesIn(query.rows());
+            case BoundStatement.Insert insert ->
+                insert.onConflict() instanceof BoundStatement.OnConflict.Overwrite
+                        ? namesIn(insert.rows())
+                        : Stream.concat(
+                                namesIn(insert.rows()), Stream.of(insert.table().name()));
+            case BoundStatement.Update update -> namesIn(update.rows());
+            case BoundStatement.Delete delete -> namesIn(delete.rows());
         };
     }
 

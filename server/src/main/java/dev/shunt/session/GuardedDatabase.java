@@ -4,12 +4,18 @@ import dev.shunt.admin.Json;
 import dev.shunt.admin.Procedures;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
+import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.Load;
+import dev.shunt.database.ScratchMap;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Store;
 import dev.shunt.security.Login;
 import dev.shunt.security.Role;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongConsumer;
 
 /**
  * The database as one user may use it. Whatever serves a client holds only this, so a new statement is checked without
@@ -35,6 +41,12 @@ public record GuardedDatabase(Database database, Login login) implements Databas
     }
 
     @Override
+    public Optional<FoundKeys> findKeys(Store.Table table, List<List<Object>> keys, CommitPoint atLeast) {
+        login.require(Role.READ, "reading");
+        return database.findKeys(table, keys, atLeast);
+    }
+
+    @Override
     public Snapshot backupPart(String handle) {
         login.require(Role.ADMIN, "a backup");
         return database.backupPart(handle);
@@ -47,9 +59,15 @@ public record GuardedDatabase(Database database, Login login) implements Databas
     }
 
     @Override
-    public Load beginLoad() {
+    public Load beginLoad(LongConsumer memory) {
         login.require(Role.WRITE, "writing");
-        return database.beginLoad();
+        return database.beginLoad(memory);
+    }
+
+    @Override
+    public ScratchMap scratchMap(LongConsumer memory) {
+        login.require(Role.WRITE, "writing");
+        return database.scratchMap(memory);
     }
 
     @Override

@@ -1,9 +1,13 @@
 package dev.shunt.sources;
 
+import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus;
 import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.database.Database;
 import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.planner.Downstream;
 import dev.shunt.sources.kafka.KafkaReader;
 import dev.shunt.sources.postgres.PostgresReader;
 import dev.shunt.sources.sink.Activity;
@@ -12,10 +16,13 @@ import dev.shunt.sources.sink.Register;
 import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.SourceRecord;
 import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,11 +35,9 @@ final class Runner {
     /** What stopped a source may be mended in the other system, which does not tell us. */
     private static final Duration RETRY_STOPPED_AFTER = Duration.ofSeconds(30);
 
-    private static final Activity STARTING = new Activity(State.STARTING, "", Optional.empty());
-    private static final Activity REMOVED = new Activity(
-            State.REMOVED,
-            "it keeps its position, and PostgreSQL its log from there on, until shunt reset-source",
-            Optional.empty());
+    private static final Activity STARTING = Activity.of(State.STARTING, "");
+    private static final Activity REMOVED = Activity.of(
+            State.REMOVED, "it keeps its position, and PostgreSQL its log from there on, until shunt reset-source");
 
     private final String name;
     private final Database database;
@@ -41,6 +46,9 @@ final class Runner {
     private volatile Activity activity = STARTING;
     /** The revision that {@link #activity} is true of. */
     private volatile long revision;
+
+    /** The log is told of it only every few seconds. */
+    private volatile long currentAtMillis;
 
     private volatile boolean stopped;
 
@@ -66,9 +74,13 @@ final class Runner {
         return !thread.isAlive();
     }
 
-    Optional<SourceStatus> status() {
+    Optional<SourceStatus> status(Catalog catalog, Dataflow dataflow) {
         return register.read(name).record().map(record -> {
-            Activity now = record.removed() ? REMOVED : record.revision() == revision ? activity : STARTING;
+            Activity last = activity;
+            boolean outdated =
+                    record.revision() != revision || !catalog.tables().values().containsAll(last.tables());
+            Activity now = record.removed() ? REMOVED : outdated ? STARTING : last;
+            long lagMillis = System.currentTimeMillis() - Math.max(currentAtMillis, record.currentAtMillis());
             return new SourceStatus(
                     name,
                     record.spec().kind(),
@@ -76,8 +88,19 @@ final class Runner {
                     now.detail(),
                     record.changes(),
                     record.rejected(),
-                    now.lag());
+                    now.lag(),
+                    Math.max(0, lagMillis) / 1000.0,
+                    record.spec().tables().keySet().stream().sorted().toList(),
+                    record.removed() ? List.of() : feeds(record.spec(), catalog, dataflow));
         });
+    }
+
+    private static List<String> feeds(SourceSpec spec, Catalog catalog, Dataflow dataflow) {
+        List<StoreId> tables = spec.tables().keySet().stream()
+                .flatMap(table -> Stream.ofNullable(catalog.tables().get(table)))
+                .map(table -> table.store().id())
+                .toList();
+        return Downstream.views(Downstream.of(tables, List.of(dataflow)), catalog);
     }
 
     private void run() {
@@ -106,7 +129,10 @@ final class Runner {
         } catch (Halt halt) {
             pauseAfter(halt, catalog);
         } catch (SqlException clusterTrouble) {
-            pauseAfter(Halt.retrying(clusterTrouble.getMessage()), catalog);
+            String why = clusterTrouble.getMessage();
+            pauseAfter(
+                    clusterTrouble.state() == SqlState.LIMIT_EXCEEDED ? Halt.stopped(why) : Halt.retrying(why),
+                    catalog);
         } catch (RuntimeException | LinkageError bug) {
             // Left uncaught it would end this node, and then each coordinator that took over.
             LOG.error("source {} failed", name, bug);
@@ -120,7 +146,7 @@ final class Runner {
     }
 
     private void pauseAfter(Halt halt, Catalog catalog) {
-        show(new Activity(halt.state(), halt.getMessage(), Optional.empty()));
+        show(Activity.of(halt.state(), halt.getMessage()));
         Duration pause = halt.state() == State.STOPPED
                 ? RETRY_STOPPED_AFTER
                 : halt.state() == State.RETRYING ? RETRY_AFTER : POLL;
@@ -138,6 +164,7 @@ final class Runner {
             LOG.info("source {} is {}: {}", name, next.state(), next.detail());
         }
         activity = next;
+        currentAtMillis = Math.max(currentAtMillis, next.currentAtMillis());
     }
 
     private void await(Duration atMost, BooleanSupplier hasChanged) {

@@ -11,6 +11,8 @@ import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.SourceOffset;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Dataflow;
 import dev.shunt.sources.kafka.KafkaReader;
 import dev.shunt.sources.postgres.KeptSlots;
 import dev.shunt.sources.postgres.PostgresReader;
@@ -55,10 +57,13 @@ public final class Sources implements SourceHost {
     }
 
     @Override
-    public List<SourceStatus> status() {
+    public List<SourceStatus> status(Catalog catalog, Dataflow dataflow) {
         review();
         return register.names().stream()
-                .flatMap(name -> Optional.ofNullable(runners.get(name)).flatMap(Runner::status).stream())
+                .flatMap(name ->
+                        Optional.ofNullable(runners.get(name))
+                                .flatMap(runner -> runner.status(catalog, dataflow))
+                                .stream())
                 .toList();
     }
 
@@ -66,6 +71,10 @@ public final class Sources implements SourceHost {
     public SourceChanges declare(DeclareSources request) {
         var names = new TreeSet<>(register.names());
         names.addAll(request.sources().keySet());
+        // One that is refused must leave all the others as they were, and a dry run must refuse it too.
+        request.sources()
+                .forEach((name, wanted) ->
+                        requireSameKind(name, register.read(name).record(), wanted));
         var changes = new ArrayList<String>();
         for (String name : names) {
             Optional<SourceSpec> wanted = Optional.ofNullable(request.sources().get(name));
@@ -91,7 +100,13 @@ public final class Sources implements SourceHost {
                         name, record -> record.filter(found -> !found.removed()).map(SourceRecord::reset))
                 .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_OBJECT, "there is no source " + name));
         var changes = new ArrayList<String>();
-        changes.add("Source %s %s.".formatted(name, before.removed() ? "is forgotten" : "starts from the beginning"));
+        changes.add(
+                "Source %s %s."
+                        .formatted(
+                                name,
+                                before.removed()
+                                        ? "is forgotten"
+                                        : "starts from the beginning. Its tables keep their rows until the new ones replace them"));
         before.spec()
                 .postgres()
                 .flatMap(server -> PostgresReader.release(server, before))
@@ -140,12 +155,16 @@ public final class Sources implements SourceHost {
         if (wanted.isEmpty()) {
             return record.map(SourceRecord::remove);
         }
-        if (record.isPresent() && record.get().spec().kind() != wanted.get().kind()) {
+        requireSameKind(name, record, wanted.get());
+        return Optional.of(record.map(found -> found.declare(wanted.get())).orElse(SourceRecord.of(wanted.get())));
+    }
+
+    private static void requireSameKind(String name, Optional<SourceRecord> record, SourceSpec wanted) {
+        if (record.isPresent() && record.get().spec().kind() != wanted.kind()) {
             throw new SqlException(
                     SqlState.NOT_IN_PREREQUISITE_STATE,
                     "source %s has a position in another kind of system; give the new source another name"
                             .formatted(name));
         }
-        return Optional.of(record.map(found -> found.declare(wanted.get())).orElse(SourceRecord.of(wanted.get())));
     }
 }

@@ -56,23 +56,38 @@ record ClusterTables(CatalogTables listing, Database database) {
         };
     }
 
-    /** All that is not being rebuilt is published together, and so is equally fresh. */
+    /** All that is not being rebuilt is published together, and so is as fresh as its sources are. */
     private Stream<Object[]> freshness(Status status) {
-        double stoppedSeconds = status.stoppedSeconds();
+
         return listing.names()
                 .map(name -> status.setAside(name)
                         .map(group -> row(
                                 name,
                                 group.failed() ? "failed" : "catching up",
                                 group.point(),
-                                group.seconds(),
+                                status.lagSecondsOf(name),
                                 Optional.empty()))
                         .or(() -> status.catchingUp()
                                 .filter(frozen -> frozen.views().contains(name))
-                                .map(frozen ->
-                                        row(name, "catching up", frozen.point(), stoppedSeconds, frozen.secondsLeft())))
-                        .orElseGet(() ->
-                                row(name, "fresh", status.publishedPoint(), status.lagSeconds(), Optional.empty())));
+                                .map(frozen -> row(
+                                        name,
+                                        "catching up",
+                                        frozen.point(),
+                                        status.lagSecondsOf(name),
+                                        frozen.secondsLeft())))
+                        .orElseGet(() -> row(
+                                name,
+                                stateOf(name, status),
+                                status.publishedPoint(),
+                                status.lagSecondsOf(name),
+                                Optional.empty())));
+    }
+
+    private static String stateOf(String name, Status status) {
+        return status.sourcesOf(name).stream()
+                .flatMap(source -> source.staleness().stream())
+                .findFirst()
+                .orElse("fresh");
     }
 
     private static Stream<Object[]> nodes(Status status) {

@@ -8,6 +8,7 @@ import dev.shunt.database.Database;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.Freeze;
 import dev.shunt.database.Load;
+import dev.shunt.database.ScratchMap;
 import dev.shunt.database.SetAside;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.SourceOffset;
@@ -35,10 +36,13 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -153,6 +157,20 @@ public final class FakeDatabase implements Database {
     }
 
     @Override
+    public synchronized Optional<FoundKeys> findKeys(Store.Table table, List<List<Object>> keys, CommitPoint atLeast) {
+        if (atLeast.position() > publishedPosition) {
+            published = committed;
+            publishedPosition = position;
+        }
+        var present = new boolean[keys.size()];
+        for (int i = 0; i < present.length; i++) {
+            Row row = published.get(new Key(table.id(), ByteBuffer.wrap(KeyCodec.encode(keys.get(i)))));
+            present[i] = row != null && !row.change().deletes();
+        }
+        return Optional.of(new FoundKeys(new CommitPoint(publishedPosition), present));
+    }
+
+    @Override
     public synchronized Outcome commit(Write write) {
         beforeCommit.run();
         if (!catalog.tables().values().containsAll(write.tables())) {
@@ -180,8 +198,13 @@ public final class FakeDatabase implements Database {
     }
 
     @Override
-    public Load beginLoad() {
+    public Load beginLoad(LongConsumer memory) {
         return new ListLoad();
+    }
+
+    @Override
+    public ScratchMap scratchMap(LongConsumer memory) {
+        return new TreeScratchMap(new TreeMap<>(Arrays::compareUnsigned));
     }
 
     public int openLoads() {
@@ -198,17 +221,35 @@ public final class FakeDatabase implements Database {
         return command + ":" + request;
     }
 
+    private record TreeScratchMap(NavigableMap<byte[], byte[]> entries) implements ScratchMap {
+        @Override
+        public void put(byte[] key, byte[] value) {
+            entries.put(key, value);
+        }
+
+        @Override
+        public byte[] get(byte[] key) {
+            return entries.get(key);
+        }
+
+        @Override
+        public Map.Entry<byte[], byte[]> ceiling(byte[] key) {
+            return entries.ceilingEntry(key);
+        }
+
+        @Override
+        public void close() {
+            entries.clear();
+        }
+    }
+
     private final class ListLoad implements Load {
         private final List<RowChange> changes = new ArrayList<>();
+        private final List<Write.KeyRead> reads = new ArrayList<>();
         private long bytes;
 
         ListLoad() {
             openLoads.incrementAndGet();
-        }
-
-        @Override
-        public long memoryBytes() {
-            return 0;
         }
 
         @Override
@@ -221,13 +262,18 @@ public final class FakeDatabase implements Database {
         }
 
         @Override
-        public void recall(List<Catalog.Writable> tables, Consumer<RowChange> action) {
+        public void dependOn(Write.KeyRead read) {
+            reads.add(read);
+        }
+
+        @Override
+        public void recall(Consumer<RowChange> action) {
             changes.forEach(action);
         }
 
         @Override
-        public Outcome commit(List<Catalog.Writable> tables, List<Write.KeyRead> reads) {
-            return FakeDatabase.this.commit(new Write(tables, changes, reads, Optional.empty()));
+        public Outcome commit(List<Catalog.Writable> tables, Optional<SourceOffset> sourceOffset) {
+            return FakeDatabase.this.commit(new Write(tables, changes, reads, sourceOffset));
         }
 
         @Override

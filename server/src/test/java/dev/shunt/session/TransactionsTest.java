@@ -63,11 +63,21 @@ class TransactionsTest {
     }
 
     @Test
-    void deleteByKeyCountsTheKeysNamed() throws SQLException {
+    void deleteByKeyCountsPublishedRowsAndItsOwnWithoutWaitingForAny() throws SQLException {
+        execute(one, "FLUSH; INSERT INTO item (id) VALUES (2), (3)");
+        execute(one, "DELETE FROM item WHERE id = 3");
+        execute(two, "INSERT INTO item (id) VALUES (4)");
         try (Statement statement = one.createStatement()) {
-            assertThat(statement.executeUpdate("DELETE FROM item WHERE id IN (1, 1, 9, NULL)"))
-                    .isEqualTo(2);
+            statement.execute("BEGIN; INSERT INTO item (id) VALUES (5), (6); DELETE FROM item WHERE id = 6");
+            assertThat(statement.executeUpdate("DELETE FROM item WHERE id IN (1, 1, 2, 3, 4, 5, 6, 9, NULL)"))
+                    .as("1 is published, 2 and 5 are its own, and nobody can see 4 yet")
+                    .isEqualTo(3);
+            assertThat(statement.executeUpdate("DELETE FROM item WHERE id IN (1, 2, 5)"))
+                    .isZero();
         }
+        execute(two, "INSERT INTO item (id) VALUES (1)");
+        assertThat(outcome(one, "COMMIT")).isEqualTo("ok");
+        assertThat(rows(one, "SELECT id FROM item")).isEmpty();
     }
 
     @Test

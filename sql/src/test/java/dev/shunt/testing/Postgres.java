@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The oracle: a private PostgreSQL 15 server on loopback, which starts on first use and goes when the JVM exits. */
-public final class Postgres {
+public final class Postgres implements AutoCloseable {
     private static final Path DEBIAN_INSTALLS = Path.of("/usr/lib/postgresql");
     private static final String SETTINGS = "-c listen_addresses=127.0.0.1 -c fsync=off -c synchronous_commit=off"
             + " -c full_page_writes=off -c jit=off -c timezone=UTC -c max_locks_per_transaction=1024"
@@ -36,9 +36,34 @@ public final class Postgres {
         }
         runServerProgram("initdb", "-U", "postgres", "-A", "trust", "--locale=C", "-E", "UTF8", "-N");
         port = Ports.reserve(1);
-        String options = "-p %d -k %s %s".formatted(port, folder, SETTINGS);
-        runServerProgram("pg_ctl", "-w", "-l", folder.resolve("log").toString(), "-o", options, "start");
-        Runtime.getRuntime().addShutdownHook(new Thread(this::stop));
+        start();
+        Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+    }
+
+    /** A server that a test may harm. */
+    public static Postgres ofItsOwn() throws IOException {
+        return new Postgres();
+    }
+
+    /** Restarts the server, and keeps a copy of its disk as it was meanwhile. */
+    public void copyDisk() throws IOException {
+        runServerProgram("pg_ctl", "-m", "fast", "stop");
+        run(List.of("cp", "-a", folder.toString(), folder + "-copy"));
+        start();
+    }
+
+    /** Crashes the server, and starts it from the copy: as it is, or as a standby that is promoted. */
+    public void goBackToTheCopy(boolean promoted) throws IOException {
+        runServerProgram("pg_ctl", "-m", "immediate", "stop");
+        run(List.of("rm", "-rf", folder.toString()));
+        Files.move(Path.of(folder + "-copy"), folder);
+        if (promoted) {
+            Files.createFile(folder.resolve("standby.signal"));
+        }
+        start();
+        if (promoted) {
+            runServerProgram("pg_ctl", "-w", "promote");
+        }
     }
 
     public static synchronized Postgres shared() {
@@ -97,7 +122,16 @@ public final class Postgres {
         return "jdbc:postgresql://127.0.0.1:%d/%s?user=postgres&binaryTransfer=false".formatted(port, database);
     }
 
-    private void stop() {
+    private void start() throws IOException {
+        String options = "-p %d -k %s %s".formatted(port, folder, SETTINGS);
+        runServerProgram("pg_ctl", "-w", "-l", folder.resolve("log").toString(), "-o", options, "start");
+    }
+
+    @Override
+    public void close() {
+        if (!Files.exists(folder)) {
+            return;
+        }
         try {
             runServerProgram("pg_ctl", "-m", "immediate", "stop");
             run(List.of("rm", "-rf", folder.toString()));

@@ -70,6 +70,7 @@ final class Applier {
     }
 
     private int run(Change change, Optional<Expectation> expected, AdminClient client, ClusterOptions cluster) {
+        change.settings.checkSources(client);
         try (var watching = new Watching(cluster)) {
             MigrationApi.ApplyReply reply = client.apply(new MigrationApi.ApplyRequest(
                     change.request,
@@ -90,7 +91,7 @@ final class Applier {
             }
             int exit = watching.follow(reply.migration().get(), client);
             if (exit == Exit.DONE) {
-                change.settings.declareSources(client).forEach(cluster::say);
+                SourceFollowUp.run(reply.migration().get(), change.settings, client, cluster);
             }
             return exit;
         }

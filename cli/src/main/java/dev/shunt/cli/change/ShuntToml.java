@@ -43,6 +43,13 @@ record ShuntToml(Budget budget, Optional<Map<String, SourceSpec>> sources) {
         return declare(client, true);
     }
 
+    /** Fails if {@link #declareSources} would be denied, so that this can be known before anything has changed. */
+    void checkSources(AdminClient client) {
+        if (!planSources(client).isEmpty()) {
+            client.checkSources(sources.orElseThrow());
+        }
+    }
+
     /** Asks first, as only a change needs the right to make one. */
     List<String> declareSources(AdminClient client) {
         return planSources(client).isEmpty() ? List.of() : declare(client, false);

@@ -10,8 +10,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "reset-source",
         description =
-                "Make a source forget its position. PostgreSQL's tables are emptied here and copied again, and"
-                        + " Kafka's topics read from their beginning. A source that is no longer declared is forgotten for good.")
+                "Make a source forget its position. PostgreSQL's tables are copied again, and Kafka's topics read from their"
+                        + " beginning, out of sight; the new rows then replace the old at one point. A source that is no longer declared is forgotten for good.")
 public final class ResetSourceCommand implements Runnable {
     @Parameters(paramLabel = "SOURCE", description = "Its name in shunt.toml.")
     private String name;

@@ -1,5 +1,6 @@
 package dev.shunt.coordinator.command;
 
+import dev.shunt.admin.SourceStatus;
 import dev.shunt.admin.StatusApi;
 import dev.shunt.admin.StatusApi.CatchingUp;
 import dev.shunt.admin.StatusApi.NodeStatus;
@@ -38,7 +39,10 @@ final class StatusReporter {
         Catalog catalog = state.journal().live().catalog();
         List<NodeStatus> nodes =
                 term.shape().peers().stream().map(peer -> describe(peer, state)).toList();
-        boolean healthy = roster.usable().containsAll(term.shape().nodes())
+        List<SourceStatus> sources =
+                term.sources().status(catalog, state.journal().live().dataflow());
+        boolean healthy = sources.stream().noneMatch(SourceStatus::hasFailed)
+                && roster.usable().containsAll(term.shape().nodes())
                 && term.shape().nodes().equals(term.shape().nodes(MembershipState.MEMBER))
                 && nodes.stream().allMatch(node -> node.replicasBehind() == 0)
                 && term.shape().nodes().stream().noneMatch(roster::isSlow)
@@ -70,7 +74,7 @@ final class StatusReporter {
                                 freeze.views(),
                                 freeze.point().position(),
                                 freeze.secondsLeft(term.loop().wallMillis()))),
-                term.sources().status(),
+                sources,
                 term.ledger().setAside().withViewsIn(state.journal().live()).stream()
                         .map(group -> describe(group, catalog))
                         .toList());

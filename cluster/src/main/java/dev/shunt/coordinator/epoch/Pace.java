@@ -41,7 +41,7 @@ public final class Pace {
         return plainEpoch;
     }
 
-    long epochRows() {
+    public long epochRows() {
         return epochRows;
     }
 

@@ -1,5 +1,6 @@
 package dev.shunt.coordinator.traffic;
 
+import dev.shunt.coordinator.epoch.Pace;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.ledger.Step;
@@ -16,21 +17,34 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Opens loads, says where their files should go, and abandons those that no gateway names any more. */
 public final class LoadKeeper {
     /** Longer than a gateway is cut off or paused for in a fault that its clients would sit out. */
     private static final Duration ABANDON_AFTER = Duration.ofSeconds(20);
+    /** As long as a client may be silent in a transaction. */
+    private static final Duration HASHES_WANTED_FOR = Duration.ofMinutes(10);
+    /** However costly the graph is, smaller files would not be worth their flushes. */
+    private static final long LEAST_FILE_ROWS = 4_000;
 
     private final LeaderTerm term;
     private final Roster roster;
+    private final Pace pace;
     private final Map<Long, Duration> lastNamedAt = new HashMap<>();
     private long lastOffered;
+    private Optional<Duration> readToWriteAt = Optional.empty();
 
-    public LoadKeeper(LeaderTerm term, Roster roster) {
+    public LoadKeeper(LeaderTerm term, Roster roster, Pace pace) {
         this.term = term;
         this.roster = roster;
+        this.pace = pace;
+    }
+
+    /** Loads then put the hashes of their keys into the log, which a bulk load into a new cluster is spared. */
+    public void expectReadingWrites() {
+        readToWriteAt = Optional.of(term.loop().now());
     }
 
     public CompletableFuture<Routes> route(FindRoutes request) {
@@ -90,7 +104,10 @@ public final class LoadKeeper {
                 term.state().generation().leaders().stream()
                         .map(leader -> holders.computeIfAbsent(leader, _ -> holdersFor(leader, usable)))
                         .toList(),
-                term.limits().epochRows());
+                Math.min(term.limits().epochRows(), Math.max(pace.epochRows() / 2, LEAST_FILE_ROWS * usable.size())),
+                readToWriteAt
+                        .filter(at -> term.loop().since(at).compareTo(HASHES_WANTED_FOR) < 0)
+                        .isPresent());
     }
 
     /** The leader and the nodes after it, on other hosts where there are any, so that all get an equal share. */

@@ -4,8 +4,11 @@ import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.epoch.Pace;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.Step;
 import dev.shunt.protocol.LoadManifest;
+import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
 import dev.shunt.protocol.WriteResult.Reason;
@@ -18,6 +21,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Group commit: packs waiting writes into log entries, and holds them back while the shards are behind. */
@@ -28,6 +32,14 @@ public final class WriteIntake {
 
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
     private static final Duration ABANDON_AFTER = Duration.ofSeconds(20);
+    private static final Duration LONGEST_PAUSE = Duration.ofMillis(750);
+
+    /** All other writes wait, so that a load can compare the keys that it read with all that were written before it. */
+    private record Pause(
+            long load,
+            Map<StoreId, CommitPoint> after,
+            Duration since,
+            CompletableFuture<ToCoordinator.RecentWrites> answer) {}
 
     /** A transaction is admitted with its first piece, which reserves the room for all. */
     private record Waiting(WritePart part, boolean admitted, Duration since, CompletableFuture<WriteResult> result) {
@@ -46,6 +58,7 @@ public final class WriteIntake {
     private final Generations generations;
     private final Deque<Waiting> queue = new ArrayDeque<>();
     private final Map<WritePart.Id, Duration> lastPieceAt = new HashMap<>();
+    private Optional<Pause> pause = Optional.empty();
     private int entriesInFlight;
     private long bytesInFlight;
     private long filedRowsInFlight;
@@ -74,6 +87,17 @@ public final class WriteIntake {
         return waiting.result;
     }
 
+    public CompletableFuture<ToCoordinator.RecentWrites> recentWrites(ToCoordinator.FindWrites request) {
+        if (request.pauseFor().isEmpty() || pause.isPresent()) {
+            return CompletableFuture.completedFuture(term.ledger().writesAfter(request.after(), false));
+        }
+        var answer = new CompletableFuture<ToCoordinator.RecentWrites>();
+        pause = Optional.of(
+                new Pause(request.pauseFor().get(), request.after(), term.loop().now(), answer));
+        send();
+        return answer;
+    }
+
     public void review() {
         send();
         if (!queue.isEmpty()) {
@@ -89,16 +113,38 @@ public final class WriteIntake {
     public void refuseAll() {
         queue.forEach(waiting -> waiting.result.complete(new WriteResult.NotTaken(Reason.NOT_COORDINATOR)));
         queue.clear();
+        pause.ifPresent(current -> current.answer.completeExceptionally(LeaderTerm.notCoordinator()));
     }
 
     private void send() {
-        while (entriesInFlight < ENTRIES_IN_FLIGHT && !queue.isEmpty()) {
+        pause.ifPresent(this::reviewPause);
+        while (pause.isEmpty() && entriesInFlight < ENTRIES_IN_FLIGHT && !queue.isEmpty()) {
             List<Waiting> batch = nextBatch();
             if (batch.isEmpty()) {
                 return;
             }
             append(batch);
         }
+    }
+
+    private void reviewPause(Pause current) {
+        boolean expired = term.loop().since(current.since).compareTo(LONGEST_PAUSE) > 0;
+        if (!current.answer.isDone() && (expired || entriesInFlight == 0)) {
+            current.answer.complete(term.ledger().writesAfter(current.after, !expired));
+        }
+        Optional<Waiting> commit = queue.stream()
+                .filter(waiting -> waiting.part
+                        .load()
+                        .filter(load -> load.load() == current.load)
+                        .isPresent())
+                .findFirst();
+        if (expired || commit.isPresent()) {
+            pause = Optional.empty();
+        }
+        commit.ifPresent(waiting -> {
+            queue.remove(waiting);
+            append(List.of(waiting));
+        });
     }
 
     private List<Waiting> nextBatch() {

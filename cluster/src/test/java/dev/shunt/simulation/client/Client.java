@@ -2,11 +2,13 @@ package dev.shunt.simulation.client;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
+import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.gateway.EventDrivenGateway;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToCoordinator.FindFrontier;
 import dev.shunt.protocol.WritePart;
@@ -64,7 +66,7 @@ public final class Client {
     public CompletableFuture<Outcome> write(Reading basis, List<Put> puts) {
         Map<String, Catalog.Writable> tables = basis.catalog.tables();
         var blocks = new ArrayList<>(List.of(new ChangeBlock.Builder()));
-        var keysRead = new ArrayList<Long>();
+        var keysRead = new KeysRead.Builder();
         for (Put put : puts) {
             RowChange change = encode(tables.get(put.table()), put);
             if (blocks.getLast().size() > 0 && world.chance(0.15)) {
@@ -72,8 +74,7 @@ public final class Client {
             }
             blocks.getLast().add(change);
             if (put.table().equals("counters")) {
-                keysRead.add(WritePart.keyHash(change.table(), change.key()));
-                keysRead.add(WritePart.anyKeyHash(change.table()));
+                keysRead.add(new Write.KeyRead(change.table(), change.key(), basis.publication.point()));
             }
         }
         var conditions = new WritePart.Conditions(
@@ -83,10 +84,7 @@ public final class Client {
                         .map(tables::get)
                         .mapToLong(WritePart::fingerprint)
                         .toArray(),
-                keysRead.stream().mapToLong(key -> key).toArray(),
-                keysRead.stream()
-                        .mapToLong(_ -> basis.publication.point().position())
-                        .toArray());
+                keysRead.build());
         List<ChangeBlock> pieces =
                 blocks.stream().map(ChangeBlock.Builder::build).toList();
         if (loads && world.chance(0.5)) {
@@ -98,8 +96,7 @@ public final class Client {
                                     List.of(ChangeBlock.EMPTY),
                                     new WritePart.Conditions(
                                             conditions.tables(),
-                                            conditions.keysRead(),
-                                            conditions.readAt(),
+                                            conditions.reads(),
                                             Optional.empty(),
                                             Optional.of(manifest))));
         }

@@ -30,7 +30,7 @@ record Loading(World world, EventDrivenGateway gateway) {
                         world.pick(List.of(1, 60, 1_000)),
                         upload -> fill(upload, changes)
                                 .thenComposeAsync(
-                                        _ -> world.chance(0.03) ? walkAway() : finish(upload, changes, commit), soon()))
+                                        _ -> world.chance(0.03) ? walkAway() : finish(upload, commit), soon()))
                 .exceptionallyCompose(failure -> {
                     if (!(Futures.cause(failure) instanceof SqlException refusal)) {
                         return CompletableFuture.failedFuture(failure);
@@ -52,9 +52,8 @@ record Loading(World world, EventDrivenGateway gateway) {
     }
 
     private CompletableFuture<Outcome> finish(
-            Upload upload, List<RowChange> changes, Function<LoadManifest, CompletableFuture<Outcome>> commit) {
-        return upload.finish(changes.stream().map(RowChange::table).distinct().toList())
-                .thenComposeAsync(commit, soon());
+            Upload upload, Function<LoadManifest, CompletableFuture<Outcome>> commit) {
+        return upload.finish().thenComposeAsync(commit, soon());
     }
 
     private CompletableFuture<Outcome> walkAway() {

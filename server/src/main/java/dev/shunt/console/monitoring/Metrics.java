@@ -62,7 +62,10 @@ public final class Metrics {
 
     private void cluster(Vitals vitals) {
         StatusApi.Status status = vitals.status();
-        sheet.gauge("healthy", "Whether every node is up and every replica has caught up.", one(status.healthy()));
+        sheet.gauge(
+                "healthy",
+                "Whether every node is up, every replica has caught up and no source has failed.",
+                one(status.healthy()));
         sheet.gauge("serving", "Whether reads can be answered.", one(vitals.serving()));
         sheet.gauge("coordinator", "The coordinator's node number.", status.coordinator());
         sheet.gauge("term", "The coordinator's term.", status.term());
@@ -93,12 +96,7 @@ public final class Metrics {
                 .filter(name -> !catalog.tables().containsKey(name) && !name.startsWith(Catalog.held("")))
                 .toList();
         Sheet.Series<String> views = sheet.each(names, name -> Labels.of("view", name));
-        views.gauge(
-                "view_lag_seconds",
-                "How far the view is behind the writes.",
-                name -> status.setAside(name)
-                        .map(StatusApi.StaleViews::seconds)
-                        .orElse(stopped.contains(name) ? status.stoppedSeconds() : status.lagSeconds()));
+        views.gauge("view_lag_seconds", "How far the view is behind the writes.", status::lagSecondsOf);
         views.gauge(
                 "view_catching_up",
                 "Whether a rebuild or a heavy write has stopped it.",
@@ -167,6 +165,10 @@ public final class Metrics {
                         pair -> one(pair.source.state() == pair.state));
         Sheet.Series<SourceStatus> sources = sheet.each(all, source -> Labels.of("source", source.name()));
         sources.counter("source_changes", "Rows that it has written or deleted.", SourceStatus::changes);
+        sources.gauge(
+                "source_lag_seconds",
+                "How long ago its tables last had all that their origin had.",
+                SourceStatus::lagSeconds);
         sources.counter("source_rejected", "Records that it has put among the rejects.", SourceStatus::rejected);
         sheet.each(
                         all.stream().filter(source -> source.lag().isPresent()).toList(),

@@ -1,45 +1,65 @@
 package dev.shunt.session.transaction;
 
+import dev.shunt.database.ScratchMap;
 import dev.shunt.dataflow.RowChange;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Iterator;
-import java.util.NavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * A transaction's changes to one table, by key. Every version is kept, numbered by its place among the transaction's
- * changes, so that a cursor left open does not see what later statements write.
+ * changes, so that a cursor left open does not see what later statements write. A {@code horizon} is the number of the
+ * first change that is not to be seen.
  */
-final class OwnRows {
-    private record Version(int place, RowChange change, Version earlier) {
-        RowChange before(int horizon) {
-            Version version = this;
-            while (version != null && version.place >= horizon) {
-                version = version.earlier;
-            }
-            return version == null ? null : version.change;
-        }
+public final class OwnRows {
+    /** An entry's key is the row's and then the place, inverted so that the newest version comes first. */
+    private final ScratchMap versions;
+
+    OwnRows(ScratchMap versions) {
+        this.versions = versions;
     }
 
-    private final NavigableMap<byte[], Version> newest = new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
-
-    void put(int place, RowChange change) {
-        newest.put(change.key(), new Version(place, change, newest.get(change.key())));
+    /** The key's newest row, which is empty if it was deleted, or null if the key has not been changed. */
+    public byte[] latest(byte[] key, long horizon) {
+        Map.Entry<byte[], byte[]> version = versions.ceiling(entryKey(key, horizon - 1));
+        return version != null && Arrays.equals(rowKey(version), key) ? version.getValue() : null;
     }
 
-    boolean changed(byte[] key, int horizon) {
-        Version version = newest.get(key);
-        return version != null && version.before(horizon) != null;
+    /** The keys and rows that were written and not deleted again. */
+    public Stream<Map.Entry<byte[], byte[]>> rows(byte[] keyPrefix, long horizon) {
+        return Stream.iterate(
+                        versions.ceiling(keyPrefix),
+                        version -> version != null && startsWith(version.getKey(), keyPrefix),
+                        version -> versions.ceiling(pastAllVersions(rowKey(version))))
+                .map(OwnRows::rowKey)
+                .flatMap(key -> Stream.ofNullable(latest(key, horizon))
+                        .filter(row -> row.length > 0)
+                        .map(row -> Map.entry(key, row)));
     }
 
-    /** The rows that were written and not deleted again. */
-    Iterator<byte[]> rows(byte[] keyPrefix, int horizon) {
-        return newest.tailMap(keyPrefix).entrySet().stream()
-                .takeWhile(entry -> startsWith(entry.getKey(), keyPrefix))
-                .map(entry -> entry.getValue().before(horizon))
-                .filter(change -> change != null && !change.deletes())
-                .map(RowChange::row)
-                .iterator();
+    void put(long place, RowChange change) {
+        versions.put(entryKey(change.key(), place), change.row());
+    }
+
+    void close() {
+        versions.close();
+    }
+
+    /** No key of a table begins with another, so the versions of each lie together. */
+    private static byte[] entryKey(byte[] key, long place) {
+        return ByteBuffer.allocate(key.length + Long.BYTES)
+                .put(key)
+                .putLong(Long.MAX_VALUE - place)
+                .array();
+    }
+
+    private static byte[] pastAllVersions(byte[] key) {
+        return entryKey(key, -1);
+    }
+
+    private static byte[] rowKey(Map.Entry<byte[], byte[]> version) {
+        return Arrays.copyOf(version.getKey(), version.getKey().length - Long.BYTES);
     }
 
     private static boolean startsWith(byte[] key, byte[] prefix) {

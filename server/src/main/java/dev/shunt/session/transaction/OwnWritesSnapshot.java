@@ -32,11 +32,11 @@ import java.util.Optional;
 final class OwnWritesSnapshot implements Snapshot {
     private final Snapshot committed;
     private final Map<StoreId, OwnRows> ownRows;
-    private final int horizon;
+    private final long horizon;
     private final Map<StoreId, Store.Table> storeByAlias = new HashMap<>();
     private final Catalog catalog;
 
-    OwnWritesSnapshot(Snapshot committed, List<Catalog.Writable> tables, Map<StoreId, OwnRows> ownRows, int horizon) {
+    OwnWritesSnapshot(Snapshot committed, List<Catalog.Writable> tables, Map<StoreId, OwnRows> ownRows, long horizon) {
         this.committed = committed;
         this.ownRows = ownRows;
         this.horizon = horizon;
@@ -123,7 +123,9 @@ final class OwnWritesSnapshot implements Snapshot {
             changes = ownRows.get(store.id());
             filter = Evaluator.lenient(flow.filter());
             columns = flow.columns().stream().map(Evaluator::lenient).toList();
-            written = changes.rows(KeyCodec.encode(keyPrefix), horizon);
+            written = changes.rows(KeyCodec.encode(keyPrefix), horizon)
+                    .map(Map.Entry::getValue)
+                    .iterator();
             var withKey = new ArrayList<>(flow.columns());
             for (int slot : store.keyColumns()) {
                 withKey.add(new Expression.Column(
@@ -139,8 +141,8 @@ final class OwnWritesSnapshot implements Snapshot {
                 Object[] row = stored.next();
                 if (row == null) {
                     storedEnded = true;
-                } else if (!changes.changed(
-                        KeyCodec.encode(Arrays.copyOfRange(row, columns.size(), row.length)), horizon)) {
+                } else if (changes.latest(KeyCodec.encode(Arrays.copyOfRange(row, columns.size(), row.length)), horizon)
+                        == null) {
                     return Arrays.copyOf(row, columns.size());
                 }
             }

@@ -2,21 +2,29 @@ package dev.shunt.session.transaction;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
+import dev.shunt.database.ScratchMap;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Supervision;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,10 +32,18 @@ import org.slf4j.LoggerFactory;
 public final class Transaction {
     private static final Logger LOG = LoggerFactory.getLogger(Transaction.class);
 
+    /** From here on, files are cheaper than the log. */
+    private static final long LOAD_BYTES = 1 << 20;
+
     private final Database database;
     private final Cancellation cancellation;
     private final WriteMemory.Account memory;
     private final Set<OpenCursor> cursors = new HashSet<>();
+    /** The definitions that its rows were checked against. */
+    private final Map<String, Catalog.Writable> tables = new LinkedHashMap<>();
+
+    private final RecentCommits recentCommits = new RecentCommits();
+
     private Isolation isolation = Isolation.READ_COMMITTED;
     private boolean readOnly;
     private WriteBuffer buffer;
@@ -44,7 +60,7 @@ public final class Transaction {
         this.database = database;
         this.cancellation = cancellation;
         this.memory = memory.open(cancellation);
-        this.buffer = new WriteBuffer(this.memory, database);
+        this.buffer = new WriteBuffer(database, this.memory::charge, LOAD_BYTES);
     }
 
     public Isolation isolation() {
@@ -74,11 +90,11 @@ public final class Transaction {
 
     /** Whether discarding it would lose nothing that a statement has done. */
     public boolean isUntouched() {
-        return held == null && buffer.isEmpty();
+        return held == null && !hasWrites();
     }
 
     public boolean hasWrites() {
-        return !buffer.isEmpty();
+        return buffer.size() > 0;
     }
 
     /** The catalog for a statement that reads no rows. Unless a snapshot is held, it may be a little out of date. */
@@ -95,13 +111,29 @@ public final class Transaction {
         }
     }
 
+    /** Shows only what is committed; see {@link #withOwnWrites}. */
     public Snapshot snapshotForQuery() {
-        return forStatement(holdsSnapshot() ? new BorrowedSnapshot(held()) : pinPublished());
+        return holdsSnapshot() ? new BorrowedSnapshot(held()) : pinPublished();
     }
 
     /** Covers all acknowledged writes, as one that it missed would be a certain conflict. */
     public Snapshot snapshotForWrite() {
-        return forStatement(holdsSnapshot() ? new BorrowedSnapshot(held()) : pinFlushed());
+        return holdsSnapshot() ? new BorrowedSnapshot(held()) : pinFlushed();
+    }
+
+    /** Lays the changes made so far to the tables of these names over a snapshot. Later ones will not show in it. */
+    public Snapshot withOwnWrites(Snapshot committed, Collection<String> names) {
+        if (!hasWrites()) {
+            return committed;
+        }
+        var ownRows = new HashMap<StoreId, OwnRows>();
+        tables.forEach((name, table) -> {
+            if (names.contains(name)) {
+                buffer.changesOf(table.store().id())
+                        .ifPresent(rows -> ownRows.put(table.store().id(), rows));
+            }
+        });
+        return new OwnWritesSnapshot(committed, List.copyOf(tables.values()), ownRows, buffer.size());
     }
 
     /** Makes later statements see every write that has been acknowledged by now, unless a snapshot is already held. */
@@ -136,7 +168,36 @@ public final class Transaction {
 
     /** Must come before a statement's changes to this table. */
     public void include(Catalog.Writable table) {
-        buffer.include(table);
+        Catalog.Writable earlier = tables.putIfAbsent(table.definition().name(), table);
+        if (earlier != null && !earlier.equals(table)) {
+            throw redefined();
+        }
+    }
+
+    /**
+     * Counts the rows that these deletions would find: at the published point, or among this connection's own writes.
+     * It neither waits for those to be computed nor makes the commit depend on anything. Empty if nothing can be read.
+     *
+     * @param keys the values of each deletion's key
+     */
+    public OptionalLong countRows(Store.Table table, List<RowChange> deletions, List<List<Object>> keys) {
+        if (keys.isEmpty()) {
+            return OptionalLong.of(0);
+        }
+        Optional<Database.FoundKeys> found =
+                cancellation.interruptibly(() -> database.findKeys(table, keys, recentCommits.forgottenUpTo()));
+        if (found.isEmpty()) {
+            return OptionalLong.empty();
+        }
+        boolean[] present = found.get().present();
+        recentCommits.applyAfter(found.get().point(), deletions, present);
+        Optional<OwnRows> uncommitted = buffer.changesOf(table.id());
+        return OptionalLong.of(IntStream.range(0, present.length)
+                .filter(i -> uncommitted
+                        .map(rows -> rows.latest(deletions.get(i).key(), buffer.size()))
+                        .map(row -> row.length > 0)
+                        .orElse(present[i]))
+                .count());
     }
 
     public void write(RowChange change) {
@@ -166,6 +227,11 @@ public final class Transaction {
         memory.charge(bytes);
     }
 
+    /** For what a statement must remember of each row. The caller closes it. */
+    public ScratchMap scratchMap() {
+        return database.scratchMap(memory::charge);
+    }
+
     /** Waits until there is room for memory that only the current statement needs. */
     public void makeRoom(long bytes) {
         memory.borrow(bytes);
@@ -175,7 +241,7 @@ public final class Transaction {
     public Optional<SqlException> commit() {
         try {
             releaseSnapshots();
-            if (buffer.isEmpty()) {
+            if (!hasWrites()) {
                 return Optional.empty();
             }
             Database.Outcome outcome = send();
@@ -183,6 +249,7 @@ public final class Transaction {
             return switch (outcome) {
                 case Database.Outcome.Committed(CommitPoint point) -> {
                     lastCommit = point;
+                    recentCommits.add(point, buffer.changesInMemory());
                     yield Optional.empty();
                 }
                 case Database.Outcome.Conflict _ ->
@@ -200,10 +267,14 @@ public final class Transaction {
     }
 
     public void discard() {
-        buffer.discard();
-        buffer = new WriteBuffer(memory, database);
-        memory.releaseAll();
-        releaseSnapshots();
+        try {
+            releaseSnapshots();
+        } finally {
+            buffer.close();
+            buffer = new WriteBuffer(database, memory::charge, LOAD_BYTES);
+            tables.clear();
+            memory.releaseAll();
+        }
     }
 
     static SqlException redefined() {
@@ -243,22 +314,13 @@ public final class Transaction {
 
     private Database.Outcome send() {
         try {
-            return buffer.commit();
+            return buffer.commit(List.copyOf(tables.values()), Optional.empty());
         } catch (SqlException e) {
             throw e;
         } catch (RuntimeException e) {
             // Any other error would tell the client that nothing was committed.
             LOG.error("A commit failed unexpectedly", e);
             throw new SqlException(SqlState.OUTCOME_UNKNOWN, "the transaction may or may not be committed: " + e);
-        }
-    }
-
-    private Snapshot forStatement(Snapshot snapshot) {
-        try {
-            return buffer.isEmpty() ? snapshot : buffer.over(snapshot);
-        } catch (RuntimeException e) {
-            snapshot.close();
-            throw e;
         }
     }
 

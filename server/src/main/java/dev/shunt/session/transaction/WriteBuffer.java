@@ -2,127 +2,127 @@ package dev.shunt.session.transaction;
 
 import dev.shunt.database.Database;
 import dev.shunt.database.Load;
-import dev.shunt.database.Snapshot;
+import dev.shunt.database.SourceOffset;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.value.SqlException;
-import dev.shunt.value.SqlState;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
-/** A transaction's changes, in order. They are indexed by key only if the transaction goes on to read. Many blind
- * ones go to a {@link Load} and not into memory. */
-final class WriteBuffer {
+/**
+ * A transaction's changes, in order, and the keys that it depends on. Once they are many they go to a {@link Load}, and
+ * not into memory. A table's changes are indexed by key only if the transaction goes on to read that table.
+ */
+public final class WriteBuffer implements AutoCloseable {
     /** The heap that one entry takes beyond its bytes: a record, array headers and a place in a list. */
     private static final int ENTRY_OVERHEAD_BYTES = 72;
 
-    /** From here on, files are cheaper than the log. */
-    private static final long LOAD_BYTES = 1 << 20;
-
-    private final WriteMemory.Account memory;
     private final Database database;
-    private final long maxBytes;
-    private final Map<String, Catalog.Writable> tables = new LinkedHashMap<>();
+    private final LongConsumer memory;
+    private final long loadBytes;
     private final List<RowChange> changes = new ArrayList<>();
     private final List<Write.KeyRead> reads = new ArrayList<>();
+    private final Set<StoreId> changedTables = new HashSet<>();
     private final Map<StoreId, OwnRows> indexes = new HashMap<>();
-    private int indexed;
+    private long count;
     private long bytes;
-
-    /** While it is present, it has all the changes. */
+    /** While it is present, it has all the changes and reads. */
     private Optional<Load> load = Optional.empty();
 
-    WriteBuffer(WriteMemory.Account memory, Database database) {
-        this.memory = memory;
+    /**
+     * @param memory is told of the bytes that it takes, and of those that it gives back as a negative number
+     * @param loadBytes the size of keys and rows from which it is a load
+     */
+    public WriteBuffer(Database database, LongConsumer memory, long loadBytes) {
         this.database = database;
-        maxBytes = database.maxWriteBytes();
+        this.memory = memory;
+        this.loadBytes = loadBytes;
     }
 
-    boolean isEmpty() {
-        return changes.isEmpty() && load.isEmpty();
+    /** The number of changes. */
+    public long size() {
+        return count;
     }
 
-    void include(Catalog.Writable table) {
-        Catalog.Writable earlier = tables.putIfAbsent(table.definition().name(), table);
-        if (earlier != null && !earlier.equals(table)) {
-            throw Transaction.redefined();
+    public void add(RowChange change) {
+        changedTables.add(change.table());
+        OwnRows index = indexes.get(change.table());
+        if (index != null) {
+            index.put(count, change);
         }
-    }
-
-    void add(RowChange change) {
+        count++;
         if (load.isPresent()) {
             load.get().add(change);
-            return;
-        }
-        keep(change);
-        if (bytes >= LOAD_BYTES && indexed == 0 && reads.isEmpty()) {
-            load = Optional.of(database.beginLoad());
-            memory.borrow(load.get().memoryBytes());
-            changes.forEach(load.get()::add);
-            changes.clear();
-            bytes = 0;
+        } else {
+            changes.add(change);
+            charge(change.key().length + change.row().length);
         }
     }
 
     void add(Write.KeyRead read) {
-        count(read.key().length);
-        reads.add(read);
+        if (load.isPresent()) {
+            load.get().dependOn(read);
+        } else {
+            reads.add(read);
+            charge(read.key().length);
+        }
     }
 
-    Database.Outcome commit() {
-        List<Catalog.Writable> written = List.copyOf(tables.values());
+    /** The table's changes by key, with those that are added later. Empty if there are none yet. */
+    public Optional<OwnRows> changesOf(StoreId table) {
+        if (changedTables.contains(table) && !indexes.containsKey(table)) {
+            var index = new OwnRows(database.scratchMap(memory));
+            indexes.put(table, index);
+            // Only the order of each key's changes matters, and that all of these are numbered below the size.
+            var place = new AtomicLong();
+            Consumer<RowChange> keep = change -> {
+                if (change.table().equals(table)) {
+                    index.put(place.getAndIncrement(), change);
+                }
+            };
+            load.ifPresentOrElse(sent -> sent.recall(keep), () -> changes.forEach(keep));
+        }
+        return Optional.ofNullable(indexes.get(table));
+    }
+
+    /** The changes, unless they have left memory. */
+    Optional<List<RowChange>> changesInMemory() {
+        return load.isPresent() ? Optional.empty() : Optional.of(changes);
+    }
+
+    /** {@code tables} are the definitions that the rows were checked against. */
+    public Database.Outcome commit(List<Catalog.Writable> tables, Optional<SourceOffset> sourceOffset) {
         return load.isPresent()
-                ? load.get().commit(written, reads)
-                : database.commit(new Write(written, changes, reads, Optional.empty()));
+                ? load.get().commit(tables, sourceOffset)
+                : database.commit(new Write(tables, changes, reads, sourceOffset));
     }
 
-    void discard() {
+    @Override
+    public void close() {
+        indexes.values().forEach(OwnRows::close);
         load.ifPresent(Load::close);
-        load = Optional.empty();
     }
 
-    /** Lays the changes made so far over a snapshot. Later ones will not show in it. */
-    Snapshot over(Snapshot committed) {
-        load.ifPresent(this::recall);
-        for (; indexed < changes.size(); indexed++) {
-            memory.charge(ENTRY_OVERHEAD_BYTES);
-            RowChange change = changes.get(indexed);
-            indexes.computeIfAbsent(change.table(), _ -> new OwnRows()).put(indexed, change);
-        }
-        return new OwnWritesSnapshot(committed, List.copyOf(tables.values()), Map.copyOf(indexes), indexed);
-    }
-
-    private void recall(Load sent) {
-        try {
-            sent.recall(List.copyOf(tables.values()), this::keep);
-        } catch (SqlException e) {
-            throw e.state() == SqlState.LIMIT_EXCEEDED
-                    ? new SqlException(
-                            e.state(), "a transaction that has written this much cannot read; commit it first")
-                    : e;
-        }
-        discard();
-    }
-
-    private void keep(RowChange change) {
-        count(change.key().length + change.row().length);
-        changes.add(change);
-    }
-
-    private void count(int entryBytes) {
+    private void charge(int entryBytes) {
         bytes += entryBytes;
-        if (bytes > maxBytes) {
-            throw new SqlException(
-                    SqlState.LIMIT_EXCEEDED,
-                    "the transaction writes over %d bytes, which is the limit; commit in smaller parts"
-                            .formatted(maxBytes));
+        memory.accept(entryBytes + ENTRY_OVERHEAD_BYTES);
+        if (bytes >= loadBytes) {
+            Load begun = database.beginLoad(memory);
+            load = Optional.of(begun);
+            changes.forEach(begun::add);
+            reads.forEach(begun::dependOn);
+            memory.accept(-bytes - (long) ENTRY_OVERHEAD_BYTES * (changes.size() + reads.size()));
+            changes.clear();
+            reads.clear();
         }
-        memory.charge(entryBytes + ENTRY_OVERHEAD_BYTES);
     }
 }

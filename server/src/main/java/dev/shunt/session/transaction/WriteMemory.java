@@ -76,11 +76,11 @@ public final class WriteMemory {
             this.cancellation = cancellation;
         }
 
-        /** May wait for other transactions to end. */
+        /** May wait for other transactions to end. A negative number gives bytes back, for later charges to use. */
         void charge(long bytes) {
             usedBytes += bytes;
             long missing = usedBytes - ALLOWANCE_BYTES - heldBytes;
-            if (missing <= 0) {
+            if (missing <= 0 || bytes <= 0) {
                 return;
             }
             if (usedBytes > budgetBytes) {

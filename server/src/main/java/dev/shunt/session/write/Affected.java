@@ -19,6 +19,7 @@ public final class Affected {
     private final RowExpressions returned;
     private final List<byte[]> encodedRows = new ArrayList<>();
     private long count;
+    private boolean exact = true;
 
     /** {@code verb} is the command tag without its count. */
     Affected(
@@ -40,6 +41,20 @@ public final class Affected {
             transaction.charge(encoded.length + ROW_OVERHEAD_BYTES);
             encodedRows.add(encoded);
         }
+    }
+
+    /** For rows that are not at hand, in a statement that returns none. */
+    void count(long rows) {
+        count += rows;
+    }
+
+    void countAtMost(long rows) {
+        count += rows;
+        exact = false;
+    }
+
+    public boolean isExact() {
+        return exact;
     }
 
     public String tag() {

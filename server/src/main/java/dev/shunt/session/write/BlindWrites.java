@@ -4,12 +4,14 @@ import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.Store;
 import dev.shunt.expression.Expression;
 import dev.shunt.session.transaction.Transaction;
 import dev.shunt.sql.BoundStatement;
 import dev.shunt.sql.BoundStatement.OnConflict;
 import dev.shunt.value.Type;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -94,14 +96,21 @@ public final class BlindWrites {
     private Affected delete(BoundStatement.Delete delete, List<Object[]> keyRows) {
         RowEncoder encoder = open(delete.table());
         var affected = new Affected(transaction, "DELETE", Optional.empty(), parameters);
-        var keys = new HashSet<ByteBuffer>();
+        var distinct = new HashSet<ByteBuffer>();
+        var deletions = new ArrayList<RowChange>();
+        var keys = new ArrayList<List<Object>>();
         for (Object[] row : keyRows) {
             RowChange change = encoder.delete(row);
-            if (keys.add(ByteBuffer.wrap(change.key()))) {
-                transaction.write(change);
-                affected.add(row);
+            if (distinct.add(ByteBuffer.wrap(change.key()))) {
+                deletions.add(change);
+                keys.add(encoder.keyValues(row));
             }
         }
+        Store.Table table = catalog.tables().get(delete.table().name()).store();
+        transaction
+                .countRows(table, deletions, keys)
+                .ifPresentOrElse(affected::count, () -> affected.countAtMost(keys.size()));
+        deletions.forEach(transaction::write);
         return affected;
     }
 

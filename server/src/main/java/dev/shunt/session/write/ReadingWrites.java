@@ -3,6 +3,7 @@ package dev.shunt.session.write;
 import dev.shunt.algebra.Relation;
 import dev.shunt.database.Snapshot;
 import dev.shunt.expression.Evaluator;
+import dev.shunt.expression.Expression;
 import dev.shunt.query.QueryRunner;
 import dev.shunt.session.transaction.Transaction;
 import dev.shunt.sql.BoundStatement;
@@ -48,19 +49,20 @@ public final class ReadingWrites {
 
     private Affected insert(BoundStatement.Insert insert) {
         var affected = new Affected(transaction, "INSERT 0", insert.returning(), parameters);
-        var edit = new TableEdit(transaction, snapshot, insert.table(), affected);
-        switch (insert.onConflict()) {
-            case OnConflict.Overwrite _ -> forEach(insert.rows(), edit::insert);
-            case OnConflict.DoNothing _ ->
-                forEachWithExisting(insert.rows(), edit, (proposed, existing) -> {
-                    if (existing.isEmpty() && !edit.hasTouched(proposed)) {
-                        edit.insert(proposed);
-                    }
-                });
-            case OnConflict.DoUpdate doUpdate ->
-                forEachWithExisting(insert.rows(), edit, insertOrUpdate(doUpdate, edit));
+        try (var edit = new TableEdit(transaction, snapshot, insert.table(), affected)) {
+            switch (insert.onConflict()) {
+                case OnConflict.Overwrite _ -> forEach(insert.rows(), edit::overwrite);
+                case OnConflict.DoNothing _ ->
+                    forEachWithExisting(insert.rows(), edit, (proposed, existing) -> {
+                        if (existing.isEmpty() && !edit.hasTouched(proposed)) {
+                            edit.insert(proposed);
+                        }
+                    });
+                case OnConflict.DoUpdate doUpdate ->
+                    forEachWithExisting(insert.rows(), edit, insertOrUpdate(doUpdate, edit));
+            }
+            edit.finish();
         }
-        edit.finish();
         return affected;
     }
 
@@ -86,18 +88,36 @@ public final class ReadingWrites {
 
     private Affected update(BoundStatement.Update update) {
         var affected = new Affected(transaction, "UPDATE", update.returning(), parameters);
-        var edit = new TableEdit(transaction, snapshot, update.table(), affected);
         int width = update.table().columns().size();
-        forEach(
-                update.rows(),
-                both -> edit.replace(Arrays.copyOf(both, width), Arrays.copyOfRange(both, width, 2 * width)));
-        edit.finish();
+        boolean inPlace = isInPlace(update);
+        try (var edit = new TableEdit(transaction, snapshot, update.table(), affected)) {
+            forEach(update.rows(), both -> {
+                Object[] newRow = Arrays.copyOfRange(both, width, 2 * width);
+                if (inPlace) {
+                    edit.overwrite(newRow);
+                } else {
+                    edit.replace(Arrays.copyOf(both, width), newRow);
+                }
+            });
+            edit.finish();
+        }
         return affected;
+    }
+
+    /** Whether each row comes once and keeps its key, so that no key need be remembered. */
+    private static boolean isInPlace(BoundStatement.Update update) {
+        int width = update.table().columns().size();
+        return update.rows() instanceof Relation.Project(Relation input, List<Expression> columns)
+                && (input instanceof Relation.Scan || input instanceof Relation.Filter(Relation.Scan _, Expression _))
+                && update.table().primaryKey().stream()
+                        .allMatch(column -> columns.get(width + column).equals(columns.get(column)));
     }
 
     private Affected delete(BoundStatement.Delete delete) {
         var affected = new Affected(transaction, "DELETE", delete.returning(), parameters);
-        forEach(delete.rows(), new TableEdit(transaction, snapshot, delete.table(), affected)::delete);
+        try (var edit = new TableEdit(transaction, snapshot, delete.table(), affected)) {
+            forEach(delete.rows(), edit::delete);
+        }
         return affected;
     }
 

@@ -10,15 +10,10 @@ import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.ValueText;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -27,12 +22,9 @@ import java.util.stream.Gatherers;
  * One reading statement's changes to its table. Every key that it writes or looks up, present or not, becomes a
  * condition of the commit.
  */
-final class TableEdit {
+final class TableEdit implements AutoCloseable {
     /** Scans start when they are opened, so this many lookups share one wait for the network. */
     static final int LOOKUPS_AT_ONCE = 128;
-
-    /** The heap that a key takes in the sets below. */
-    private static final int TRACKING_BYTES = 200;
 
     private final Transaction transaction;
     private final Snapshot snapshot;
@@ -40,14 +32,8 @@ final class TableEdit {
     private final RowEncoder encoder;
     private final Affected affected;
 
-    /** The keys that this statement has given a row. */
-    private final Set<ByteBuffer> occupied = new HashSet<>();
-
-    /** The keys whose rows it has replaced, each with the change that empties it if no row takes its place. */
-    private final Map<ByteBuffer, RowChange> replaced = new LinkedHashMap<>();
-
-    /** The keys that rows have moved to, with their values. */
-    private final Map<ByteBuffer, List<Object>> arrivals = new LinkedHashMap<>();
+    private final TouchedKeys touched;
+    private boolean keysMoved;
 
     TableEdit(Transaction transaction, Snapshot snapshot, TableDefinition definition, Affected affected) {
         this.transaction = transaction;
@@ -56,11 +42,11 @@ final class TableEdit {
         this.encoder = new RowEncoder(table);
         this.affected = affected;
         transaction.include(table);
+        touched = new TouchedKeys(transaction.scratchMap());
     }
 
     boolean hasTouched(Object[] row) {
-        ByteBuffer key = ByteBuffer.wrap(encoder.key(row));
-        return occupied.contains(key) || replaced.containsKey(key);
+        return touched.contains(encoder.key(row));
     }
 
     /** Passes on each row with the one that had its key when the statement began. */
@@ -76,9 +62,15 @@ final class TableEdit {
         }
     }
 
-    void insert(Object[] row) {
-        occupy(encoder.upsert(row));
+    /** Writes a row without remembering its key, for a statement that will not ask about it again. */
+    void overwrite(Object[] row) {
+        transaction.writeIfUnchanged(encoder.upsert(row), snapshot.point());
         affected.add(row);
+    }
+
+    void insert(Object[] row) {
+        touched.occupy(encoder.key(row));
+        overwrite(row);
     }
 
     void delete(Object[] row) {
@@ -88,43 +80,40 @@ final class TableEdit {
 
     /** Does nothing if this statement has replaced the old row already. */
     void replace(Object[] oldRow, Object[] newRow) {
-        RowChange removal = encoder.delete(oldRow);
-        if (replaced.putIfAbsent(ByteBuffer.wrap(removal.key()), removal) != null) {
+        byte[] oldKey = encoder.key(oldRow);
+        if (!touched.vacate(oldKey)) {
             return;
         }
         RowChange change = encoder.upsert(newRow);
-        if (!occupy(change)) {
+        boolean moves = !Arrays.equals(change.key(), oldKey);
+        keysMoved |= moves;
+        if (!(moves ? touched.moveTo(change.key(), encoder.keyValues(newRow)) : touched.occupy(change.key()))) {
             throw duplicate(encoder.keyValues(newRow));
         }
-        if (!Arrays.equals(change.key(), removal.key())) {
-            arrivals.put(ByteBuffer.wrap(change.key()), encoder.keyValues(newRow));
-        }
+        transaction.writeIfUnchanged(change, snapshot.point());
         affected.add(newRow);
     }
 
     /** Settles the rows that changed key. Uniqueness is checked only now, so that {@code SET id = id + 1} works. */
     void finish() {
-        arrivals.keySet().removeAll(replaced.keySet());
-        arrivals.values().stream()
-                .gather(Gatherers.windowFixed(LOOKUPS_AT_ONCE))
-                .forEach(keys -> {
-                    for (Optional<Object[]> existing : lookUp(keys)) {
-                        if (existing.isPresent()) {
-                            throw duplicate(encoder.keyValues(existing.get()));
-                        }
-                    }
-                });
-        replaced.forEach((key, removal) -> {
-            if (!occupied.contains(key)) {
-                transaction.writeIfUnchanged(removal, snapshot.point());
+        if (!keysMoved) {
+            return;
+        }
+        touched.newKeys().gather(Gatherers.windowFixed(LOOKUPS_AT_ONCE)).forEach(keys -> {
+            for (Optional<Object[]> existing : lookUp(keys)) {
+                if (existing.isPresent()) {
+                    throw duplicate(encoder.keyValues(existing.get()));
+                }
             }
         });
+        touched.emptyKeys()
+                .forEach(key -> transaction.writeIfUnchanged(
+                        RowChange.delete(table.store().id(), key), snapshot.point()));
     }
 
-    private boolean occupy(RowChange change) {
-        transaction.charge(TRACKING_BYTES);
-        transaction.writeIfUnchanged(change, snapshot.point());
-        return occupied.add(ByteBuffer.wrap(change.key()));
+    @Override
+    public void close() {
+        touched.close();
     }
 
     private List<Optional<Object[]>> lookUp(List<List<Object>> keys) {

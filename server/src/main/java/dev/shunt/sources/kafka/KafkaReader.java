@@ -1,21 +1,18 @@
 package dev.shunt.sources.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.SourceRecord;
 import dev.shunt.sources.sink.Target;
-import dev.shunt.sources.sink.Unreadable;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -26,41 +23,41 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RetriableException;
 
-/** One run of a Kafka source. It reads every partition of its topics itself, in no consumer group. */
+/**
+ * One run of a Kafka source. It reads every partition of its topics itself, in no consumer group.
+ *
+ * <p>After a reset, or when a table has gained a column, a topic is read again from its beginning. That replay is one
+ * transaction, up to where the topics ended when it began, so the tables never go back in time.
+ */
 public final class KafkaReader {
     private static final Duration POLL = Duration.ofMillis(100);
     private static final Duration PATIENCE = Duration.ofSeconds(5);
     private static final Duration TICK = Duration.ofSeconds(1);
 
-    /** {@code next} moves on with each record that the sink takes. */
-    private record Topic(Target target, String id, RecordDecoder decoder, Map<Integer, Long> next) {}
-
     private final Consumer<byte[], byte[]> consumer;
-    private final TopicIds ids;
+    private final TopicAdmin admin;
     private final Sink sink;
-    private final Map<String, Topic> topics = new HashMap<>();
+    private final Map<String, TopicProgress> topics = new HashMap<>();
     private List<TopicPartition> assigned = List.of();
     private Offsets committed;
+    private boolean replaying;
 
-    private KafkaReader(SourceSpec.Kafka spec, Consumer<byte[], byte[]> consumer, TopicIds ids, Sink sink) {
-        this.ids = ids;
+    private KafkaReader(SourceSpec.Kafka spec, Consumer<byte[], byte[]> consumer, TopicAdmin admin, Sink sink) {
+        this.admin = admin;
         this.consumer = consumer;
         this.sink = sink;
         committed = sink.record().positionAs(Offsets.class).orElse(Offsets.NONE);
-        sink.record().spec().tables().forEach((table, topic) -> {
-            Target target = sink.target(table);
-            Offsets.Topic read =
-                    committed.of(target, topic).orElseGet(() -> new Offsets.Topic(topic, ids.of(topic), Map.of()));
-            topics.put(
-                    topic, new Topic(target, read.id(), new RecordDecoder(spec, target), new HashMap<>(read.next())));
-        });
+        sink.record()
+                .spec()
+                .tables()
+                .forEach((table, topic) -> topics.put(topic, open(spec, sink.target(table), topic)));
     }
 
     /** Ends only by throwing. */
     public static void run(SourceSpec.Kafka spec, Sink sink) {
         Consumer<byte[], byte[]> consumer = Consumers.open(spec, sink.name());
-        try (var ids = new TopicIds(Consumers.openAdmin(spec, sink.name()))) {
-            new KafkaReader(spec, consumer, ids, sink).follow();
+        try (var admin = new TopicAdmin(Consumers.openAdmin(spec, sink.name()))) {
+            new KafkaReader(spec, consumer, admin, sink).follow();
         } catch (RetriableException | InterruptException e) {
             throw Halt.retrying("Kafka: " + e.getMessage());
         } catch (KafkaException e) {
@@ -85,73 +82,123 @@ public final class KafkaReader {
         }
     }
 
+    private TopicProgress open(SourceSpec.Kafka spec, Target target, String topic) {
+        TopicAdmin.Cleanup cleanup = admin.cleanupOf(topic);
+        Offsets.Topic start =
+                committed.of(target, topic).orElseGet(() -> Offsets.Topic.unread(topic, admin.idOf(topic)));
+        List<String> added = start.next().isEmpty() ? List.of() : sink.addedColumns(target);
+        if (!added.isEmpty() && !cleanup.keepsEveryKey() && hasLostItsBeginning(topic)) {
+            throw Halt.stopped(("topic %s no longer has its oldest records, so their rows cannot be given their %s;"
+                            + " drop that again, or run shunt reset-source to fill it from the records that are left")
+                    .formatted(topic, String.join(", ", added)));
+        }
+        if (sink.record().wasReset() || !added.isEmpty()) {
+            replaying = true;
+            start = Offsets.Topic.unread(topic, start.id());
+            sink.report(State.COPYING, "reading " + topic + " again", Optional.empty());
+            // Any other topic may have lost the records of rows that are still wanted.
+            if (cleanup.keepsEveryKey()) {
+                sink.truncate(target);
+            }
+        }
+        return new TopicProgress(target, new RecordDecoder(spec, target), cleanup, start);
+    }
+
+    private boolean hasLostItsBeginning(String topic) {
+        return consumer.beginningOffsets(partitionsOf(topic), PATIENCE).values().stream()
+                .anyMatch(offset -> offset > 0);
+    }
+
     private void follow() {
+        assignPartitions();
+        if (replaying) {
+            replay();
+        }
         while (true) {
-            assignPartitions();
+            long now = System.currentTimeMillis();
+            Map<TopicPartition, Long> ends = consumer.endOffsets(assigned, PATIENCE);
+            sink.noteEnd(now, () -> lag(committed, ends) == 0);
+            sink.report(State.STREAMING, assigned.size() + " partitions", Optional.of(lag(committed, ends)));
             long start = System.nanoTime();
-            boolean idle = true;
             while (System.nanoTime() - start < TICK.toNanos()) {
-                idle &= !poll();
+                poll();
             }
             commit();
-            sink.report(State.STREAMING, assigned.size() + " partitions", Optional.of(lag(idle)));
+            assignPartitions();
         }
+    }
+
+    private void replay() {
+        Map<TopicPartition, Long> ends = consumer.endOffsets(assigned, PATIENCE);
+        for (long left = lag(offsets(), ends); left > 0; left = lag(offsets(), ends)) {
+            sink.report(State.COPYING, "reading the topics again", Optional.of(left));
+            poll();
+        }
+        requireSameTopics();
+        sink.endTransaction();
+        Offsets offsets = offsets();
+        sink.commit(offsets);
+        committed = offsets;
+        replaying = false;
     }
 
     /** The client learns of new partitions when it refreshes its metadata. */
     private void assignPartitions() {
         requireSameTopics();
-        var partitions = new ArrayList<TopicPartition>();
-        for (String topic : topics.keySet()) {
-            int count = consumer.partitionsFor(topic, PATIENCE).size();
-            if (count == 0) {
-                throw Halt.retrying("Kafka has no topic " + topic);
-            }
-            for (int number = 0; number < count; number++) {
-                partitions.add(new TopicPartition(topic, number));
-            }
-        }
+        List<TopicPartition> partitions = topics.keySet().stream()
+                .flatMap(topic -> partitionsOf(topic).stream())
+                .toList();
         if (partitions.equals(assigned)) {
             return;
         }
         assigned = partitions;
         consumer.assign(partitions);
-        // A new topic is read from what is left of it. All of a partition that comes later is owed, from offset 0.
+        // A new topic is read from what is left of it.
         List<TopicPartition> unread = partitions.stream()
-                .filter(partition -> next(partition).isEmpty())
+                .filter(partition -> topics.get(partition.topic()).isUnread())
                 .toList();
         consumer.beginningOffsets(unread, PATIENCE)
-                .forEach((partition, offset) -> next(partition).put(partition.partition(), offset));
+                .forEach((partition, offset) -> topics.get(partition.topic()).beginAt(partition.partition(), offset));
         for (TopicPartition partition : partitions) {
-            consumer.seek(partition, next(partition).computeIfAbsent(partition.partition(), _ -> 0L));
+            consumer.seek(partition, topics.get(partition.topic()).placeIn(partition.partition()));
         }
     }
 
-    private void requireSameTopics() {
-        topics.forEach((name, topic) -> ids.require(name, topic.id));
+    private List<TopicPartition> partitionsOf(String topic) {
+        int count = consumer.partitionsFor(topic, PATIENCE).size();
+        if (count == 0) {
+            throw Halt.retrying("Kafka has no topic " + topic);
+        }
+        return IntStream.range(0, count)
+                .mapToObj(number -> new TopicPartition(topic, number))
+                .toList();
     }
 
-    private boolean poll() {
+    private void requireSameTopics() {
+        topics.forEach((name, topic) -> admin.require(name, topic.offsets().id()));
+    }
+
+    private void poll() {
         ConsumerRecords<byte[], byte[]> records = fetch();
         try {
             records.forEach(this::take);
+            records.nextOffsets()
+                    .forEach((partition, next) ->
+                            topics.get(partition.topic()).skipTo(partition.partition(), next.offset(), sink));
         } catch (Halt halt) {
             if (halt.state() == State.STOPPED) {
                 commit();
             }
             throw halt;
         }
-        // This steps over the markers and aborted records of Kafka's transactions.
-        records.nextOffsets().forEach((partition, next) -> next(partition).put(partition.partition(), next.offset()));
         if (records.isEmpty() && sink.hasPending()) {
             commit();
         }
-        return !records.isEmpty();
     }
 
     private ConsumerRecords<byte[], byte[]> fetch() {
         try {
-            return consumer.poll(sink.hasPending() ? Duration.ZERO : POLL);
+            return consumer.poll(sink.hasPending() && !replaying ? Duration.ZERO : POLL);
         } catch (OffsetOutOfRangeException e) {
             requireSameTopics();
             commit();
@@ -162,48 +209,18 @@ public final class KafkaReader {
     }
 
     private void take(ConsumerRecord<byte[], byte[]> record) {
-        Topic topic = topics.get(record.topic());
-        try {
-            apply(topic, topic.decoder.decode(record.key(), record.value()));
-        } catch (Unreadable why) {
-            byte[] shown = record.value() != null ? record.value() : record.key();
-            sink.reject(
-                    "%s, partition %d, offset %d".formatted(record.topic(), record.partition(), record.offset()),
-                    shown == null ? "" : new String(shown, UTF_8),
-                    why);
+        topics.get(record.topic()).take(record, sink);
+        if (!replaying) {
+            sink.endTransaction();
         }
-        sink.endTransaction();
-        topic.next.put(record.partition(), record.offset() + 1);
         if (sink.isDue()) {
             commit();
         }
     }
 
-    private void apply(Topic topic, Effect effect) {
-        switch (effect) {
-            case Effect.Upsert upsert -> {
-                if (!upsert.unchanged().isEmpty()) {
-                    Object[] old = sink.current(topic.target, upsert.row());
-                    upsert.unchanged().forEach(column -> upsert.row()[column] = old[column]);
-                }
-                sink.add(topic.target.upsert(upsert.row()));
-            }
-            case Effect.Delete delete -> sink.add(topic.target.delete(delete.key()));
-            case Effect.Truncate _ -> {
-                if (topic.next.size() > 1) {
-                    throw new Unreadable("a truncation has no place in the order of the topic's other partitions");
-                }
-                sink.truncate(topic.target);
-            }
-        }
-    }
-
     private void commit() {
-        var tables = new TreeMap<Integer, Offsets.Topic>();
-        topics.forEach((name, topic) ->
-                tables.put(topic.target.id(), new Offsets.Topic(name, topic.id, new TreeMap<>(topic.next))));
-        var offsets = new Offsets(tables);
-        if (!offsets.equals(committed)) {
+        Offsets offsets = offsets();
+        if (!replaying && (!offsets.equals(committed) || sink.isTimeDue())) {
             // The consumer goes on into a new topic of the same name without a word.
             requireSameTopics();
             sink.commit(offsets);
@@ -211,18 +228,22 @@ public final class KafkaReader {
         }
     }
 
-    /** A quiet topic and brokers that are gone look alike to a poll, so an idle reader asks them. */
-    private long lag(boolean idle) {
-        if (idle) {
-            var _ = consumer.endOffsets(assigned, PATIENCE);
-        }
-        return assigned.stream()
-                .mapToLong(
-                        partition -> Math.max(0, consumer.currentLag(partition).orElse(0)))
-                .sum();
+    private Offsets offsets() {
+        var tables = new TreeMap<Integer, Offsets.Topic>();
+        topics.values().forEach(topic -> tables.put(topic.target().id(), topic.offsets()));
+        return new Offsets(tables);
     }
 
-    private Map<Integer, Long> next(TopicPartition partition) {
-        return topics.get(partition.topic()).next;
+    /** How many offsets lie between these and the ends. */
+    private long lag(Offsets offsets, Map<TopicPartition, Long> ends) {
+        long lag = 0;
+        for (Map.Entry<TopicPartition, Long> end : ends.entrySet()) {
+            String topic = end.getKey().topic();
+            long next = offsets.of(topics.get(topic).target(), topic)
+                    .map(read -> read.next().get(end.getKey().partition()))
+                    .orElse(0L);
+            lag += Math.max(0, end.getValue() - next);
+        }
+        return lag;
     }
 }

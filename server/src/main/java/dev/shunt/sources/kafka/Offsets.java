@@ -2,6 +2,7 @@ package dev.shunt.sources.kafka;
 
 import dev.shunt.sources.sink.Target;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /** How far a Kafka source has got. It is kept by {@link Target#id}, so a new table or topic is read from its beginning. */
@@ -11,8 +12,19 @@ record Offsets(Map<Integer, Topic> tables) {
     /**
      * @param id Kafka's own, which a topic that is deleted and created again does not keep
      * @param next by partition, the first offset that is yet to be read
+     * @param leaderEpochs by partition, that of the last record, by which Kafka can tell if a new leader lacks it
+     * @param begunAtMillis when it was last read from its beginning
      */
-    record Topic(String name, String id, Map<Integer, Long> next) {}
+    record Topic(
+            String name, String id, Map<Integer, Long> next, Map<Integer, Integer> leaderEpochs, long begunAtMillis) {
+        Topic {
+            leaderEpochs = Objects.requireNonNullElse(leaderEpochs, Map.of());
+        }
+
+        static Topic unread(String name, String id) {
+            return new Topic(name, id, Map.of(), Map.of(), System.currentTimeMillis());
+        }
+    }
 
     Optional<Topic> of(Target table, String topic) {
         return Optional.ofNullable(tables.get(table.id())).filter(found -> found.name.equals(topic));

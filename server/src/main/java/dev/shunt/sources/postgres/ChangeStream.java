@@ -25,25 +25,25 @@ final class ChangeStream {
     private final Changes changes;
     private final List<Origin> origins;
     private final GapWatch gaps;
-    private final String caveat;
-    private Position position;
-    private long lastTickAt = System.nanoTime();
 
-    ChangeStream(Server server, Sink sink, Position position, List<Origin> origins) {
+    private Position position;
+    private long lastTickAt = System.nanoTime() - TICK.toNanos();
+    private State reported = State.STARTING;
+
+    ChangeStream(Server server, Sink sink, Position position, List<Origin> origins, Changes changes) {
         this.server = server;
         this.sink = sink;
         this.position = position;
-        changes = new Changes(sink, position, origins);
+        this.changes = changes;
         this.origins = origins;
         gaps = new GapWatch(server, origins);
-        caveat = caveat(position, origins);
     }
 
-    void follow() throws SQLException {
+    void follow(long from) throws SQLException {
         Connection connection = server.connectToReplicate();
         try {
             MessageLimit.impose(connection, sink.maxRecordBytes());
-            PGReplicationStream stream = open(connection);
+            PGReplicationStream stream = open(connection, from);
             while (true) {
                 step(stream);
             }
@@ -53,24 +53,14 @@ final class ChangeStream {
         }
     }
 
-    private static String caveat(Position position, List<Origin> origins) {
-        List<String> added = origins.stream()
-                .flatMap(origin -> origin.columns().stream()
-                        .filter(column ->
-                                !position.copyOf(origin.target()).columns().contains(column))
-                        .map(column -> origin.target().name() + "." + column))
-                .toList();
-        return added.isEmpty() ? "" : "; rows unchanged since before " + added + " came hold the default there";
-    }
-
-    private PGReplicationStream open(Connection connection) throws SQLException {
+    private PGReplicationStream open(Connection connection, long from) throws SQLException {
         return connection
                 .unwrap(PGConnection.class)
                 .getReplicationAPI()
                 .replicationStream()
                 .logical()
                 .withSlotName(position.slot())
-                .withStartPosition(LogSequenceNumber.valueOf(position.lsn()))
+                .withStartPosition(LogSequenceNumber.valueOf(from))
                 .withSlotOption("proto_version", 1)
                 .withSlotOption(
                         "publication_names", Server.quote(server.publication()).replace("'", "''"))
@@ -83,31 +73,52 @@ final class ChangeStream {
     private void step(PGReplicationStream stream) throws SQLException {
         boolean idle = !take(stream);
         boolean tick = System.nanoTime() - lastTickAt > TICK.toNanos();
-        // A position alone is worth committing now and then, or the server would keep the log of all its other tables.
-        boolean worthCommitting = sink.hasPending() ? idle || sink.isDue() : tick;
-        if (worthCommitting && !changes.inTransaction() && changes.appliedUpTo() > position.lsn()) {
+        if (isWorthCommitting(idle, tick) && !changes.inTransaction() && changes.mayCommit()) {
             commit();
             stream.setFlushedLSN(LogSequenceNumber.valueOf(position.lsn()));
             stream.setAppliedLSN(LogSequenceNumber.valueOf(position.lsn()));
         } else if (idle) {
             LockSupport.parkNanos(IDLE_PAUSE.toNanos());
         }
-        if (tick) {
+        if (tick || state() != reported) {
             lookForGaps();
+            report();
             lastTickAt = System.nanoTime();
-            sink.report(
-                    position.isConsistent() ? State.STREAMING : State.COPYING,
-                    "slot %s at %s".formatted(position.slot(), Server.show(position.lsn())) + caveat,
-                    Optional.of(Math.max(0, server.endOfLog() - position.lsn())));
         }
+    }
+
+    private boolean isWorthCommitting(boolean idle, boolean tick) {
+        if (sink.hasPending()) {
+            return idle || sink.isDue();
+        }
+        // A position alone is worth committing now and then, or the server would keep the log of all its other tables.
+        return changes.appliedUpTo() > position.lsn()
+                ? tick || (idle && !position.isConsistent())
+                : tick && sink.isTimeDue();
+    }
+
+    private State state() {
+        return !position.isConsistent() ? State.COPYING : changes.mayCommit() ? State.STREAMING : State.STARTING;
+    }
+
+    private void report() throws SQLException {
+        long now = System.currentTimeMillis();
+        long end = server.endOfLog();
+        sink.noteEnd(now, () -> state() == State.STREAMING && position.lsn() >= end);
+        reported = state();
+        sink.report(
+                reported,
+                "slot %s at %s".formatted(position.slot(), Server.show(position.lsn())),
+                Optional.of(Math.max(0, end - position.lsn())));
     }
 
     /** New partitions are noted with the next commit, and a gap at once. */
     private void lookForGaps() throws SQLException {
         position = gaps.review(position);
-        if (position.hasGaps()) {
+        if (position.isBroken()) {
             commit();
             GapWatch.requireNone(position, origins);
+            throw Halt.restarting("a table has changed on the server in a way that the stream does not tell");
         }
     }
 
@@ -134,7 +145,10 @@ final class ChangeStream {
     }
 
     private void commit() {
-        position = position.at(changes.appliedUpTo());
-        sink.commit(position);
+        if (changes.mayCommit()) {
+            Position next = position.at(changes.appliedUpTo(), changes.last());
+            sink.commit(next);
+            position = next;
+        }
     }
 }

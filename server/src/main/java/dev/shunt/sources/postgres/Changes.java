@@ -22,13 +22,22 @@ final class Changes {
     private final Position start;
     private final List<Origin> origins;
     private final Map<Long, Table> tables = new HashMap<>();
-    private long commitLsn;
-    private long transaction;
+    private final ResumeCheck resume;
+    private final long holdUntil;
+    private Optional<PgOutputMessage.Begin> last;
+    private PgOutputMessage.Begin current;
     private int changeNumber;
     private boolean inTransaction;
     private long appliedUpTo;
 
-    Changes(Sink sink, Position position, List<Origin> origins) {
+    /**
+     * @param confirmed where the stream begins, which may be before the position
+     * @param holdUntil all that comes before this place joins the sink's open transaction
+     */
+    Changes(Sink sink, Position position, List<Origin> origins, long confirmed, long holdUntil) {
+        this.holdUntil = holdUntil;
+        resume = new ResumeCheck(position, confirmed);
+        last = position.last();
         this.sink = sink;
         this.origins = origins;
         start = position;
@@ -41,7 +50,17 @@ final class Changes {
 
     /** The server's number for the one that began last. */
     long transaction() {
-        return transaction;
+        return current.transaction();
+    }
+
+    /** False until the stream has been checked, and has caught up with any copy that is waiting for it. */
+    boolean mayCommit() {
+        return resume.hasPassed() && appliedUpTo >= holdUntil;
+    }
+
+    /** The last transaction before {@link #appliedUpTo}. */
+    Optional<PgOutputMessage.Begin> last() {
+        return last;
     }
 
     /** The sink has every transaction that committed before this. */
@@ -52,20 +71,24 @@ final class Changes {
     /** Between transactions, the server has sent all that committed before any place that it names. */
     void heardOf(long lsn) {
         if (!inTransaction) {
+            resume.reached(lsn);
             appliedUpTo = Math.max(appliedUpTo, lsn);
+            if (mayCommit()) {
+                sink.endTransaction();
+            }
         }
     }
 
     void apply(PgOutputMessage message) {
         switch (message) {
-            case PgOutputMessage.Begin(long lsn, long id) -> {
-                transaction = id;
-                commitLsn = lsn;
+            case PgOutputMessage.Begin begin -> {
+                resume.saw(begin);
+                current = begin;
                 changeNumber = 0;
                 inTransaction = true;
             }
             case PgOutputMessage.Commit(long endLsn) -> {
-                sink.endTransaction();
+                last = current.commitLsn() >= start.lsn() ? Optional.of(current) : last;
                 inTransaction = false;
                 heardOf(endLsn);
             }
@@ -94,7 +117,8 @@ final class Changes {
     }
 
     private Optional<Table> followed(long oid) {
-        return Optional.ofNullable(tables.get(oid)).filter(table -> commitLsn >= table.copiedAt);
+        return Optional.ofNullable(tables.get(oid))
+                .filter(table -> current.commitLsn() >= Math.max(start.lsn(), table.copiedAt));
     }
 
     private void change(long oid, String operation, Tuple tuple, Consumer<Table> action) {
@@ -108,7 +132,7 @@ final class Changes {
                 action.accept(table);
             } catch (Unreadable why) {
                 String place = "%s, change %d of transaction %s"
-                        .formatted(table.target.name(), changeNumber, Server.show(commitLsn));
+                        .formatted(table.target.name(), changeNumber, Server.show(current.commitLsn()));
                 sink.reject(place, table.layout.describe(operation, tuple), why);
             }
         });

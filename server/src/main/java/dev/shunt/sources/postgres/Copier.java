@@ -17,14 +17,20 @@ import org.postgresql.copy.CopyOut;
 import org.postgresql.replication.ReplicationSlotInfo;
 
 /**
- * Copies tables from a snapshot whose place in the server's log is known. A snapshot dies with its connection, so after
- * a crash the unfinished table is emptied and copied from a later one. Finished tables are kept, as the stream skips
- * for each table just the transactions that its own copy holds.
+ * Copies tables from a snapshot whose place in the server's log is known. The stream then skips, for each
+ * table, just the transactions that its own copy holds.
+ *
+ * <p>Empty tables are committed as the rows come, and one that is finished is kept through a crash. If any has rows, the
+ * whole copy is left in one open transaction, which the stream commits once it has brought the other tables to the same
+ * place. So readers see the old rows and then the new, and never a part.
  */
 final class Copier {
+    private static final int ROWS_BETWEEN_REPORTS = 50_000;
+
     private final Server server;
     private final Sink sink;
     private Position position;
+    private boolean replaces;
 
     Copier(Server server, Sink sink, Position position) {
         this.server = server;
@@ -32,7 +38,7 @@ final class Copier {
         this.position = position;
     }
 
-    /** Gives the position that it has committed. */
+    /** Gives the position after the copy, which is not committed yet if it {@link #replaces}. */
     Position copyUnfinished(List<Origin> origins) throws SQLException {
         List<Origin> unfinished = origins.stream()
                 .filter(origin -> position.copyOf(origin.target()).lsn().isEmpty())
@@ -40,25 +46,31 @@ final class Copier {
         if (unfinished.isEmpty()) {
             return position;
         }
-        for (Origin origin : unfinished) {
-            sink.report(State.COPYING, "emptying " + origin.target().name(), Optional.empty());
-            sink.empty(origin.target(), position);
-        }
+        replaces = unfinished.stream().anyMatch(origin -> sink.holdsRows(origin.target()));
         sink.commit(position);
         sink.report(State.COPYING, "waiting for the server's open transactions to end", Optional.empty());
         try (Connection connection = server.connectToCopy()) {
             MessageLimit.impose(connection, sink.maxRecordBytes());
             long lsn = beginSnapshot(connection);
             for (Origin origin : unfinished) {
+                if (replaces) {
+                    sink.truncate(origin.target());
+                }
                 copy(origin, connection, lsn);
-                position = position.copied(
+                position = position.with(
                         origin.target(),
                         new Copy(
                                 origin.oid(), origin.columns(), Optional.of(lsn), origin.coverage(), Optional.empty()));
-                sink.commit(position);
+                if (!replaces) {
+                    sink.commit(position);
+                }
             }
         }
         return position;
+    }
+
+    boolean replaces() {
+        return replaces;
     }
 
     /** Only making a slot gives a snapshot together with its exact place. This slot goes with its connection. */
@@ -98,9 +110,14 @@ final class Copier {
                 String place = "row %d of the copy of %s at %s".formatted(count, target.name(), Server.show(lsn));
                 sink.reject(place, layout.describe("copy", tuple), why);
             }
-            sink.endTransaction();
-            if (sink.isDue()) {
+            if (!replaces) {
+                sink.endTransaction();
+            }
+            boolean due = sink.isDue();
+            if (due) {
                 sink.commit(position);
+            }
+            if (due || count % ROWS_BETWEEN_REPORTS == 0) {
                 sink.report(
                         State.COPYING,
                         String.format(Locale.ROOT, "%,d rows of %s", count, target.name()),

@@ -23,14 +23,14 @@ final class GapWatch {
         this.origins = origins;
     }
 
-    /** Gives the position with any gaps, and any new partitions, noted in it. */
+    /** Gives the position with any gaps, any new partitions and any need for another copy noted in it. */
     Position review(Position position) throws SQLException {
         Position next = position;
         if (waiting.isPresent() && waiting.get().lsn <= position.lsn()) {
             for (Origin origin : origins) {
                 next = next.with(
                         origin.target(),
-                        next.copyOf(origin.target()).after(waiting.get().tables.get(origin)));
+                        next.copyOf(origin.target()).after(waiting.get().tables.get(origin), origin.target()));
             }
             waiting = Optional.empty();
         }
@@ -48,7 +48,7 @@ final class GapWatch {
         Position next = position;
         for (Origin origin : origins) {
             Position.Copy copy = next.copyOf(origin.target());
-            if (oids.contains(origin.oid()) && !copy.coverage().files().isEmpty()) {
+            if (oids.contains(origin.oid())) {
                 next = next.with(
                         origin.target(),
                         copy.covering(copy.coverage().afterTruncation(server, origin.oid(), transaction)));

@@ -49,6 +49,8 @@ public final class KeptSlots {
                                 .getOrDefault(
                                         position.slot(), Position.first(source).slot()),
                         position.lsn(),
-                        Target.renumber(position.tables(), ids)));
+                        Target.renumber(position.tables(), ids),
+                        position.timeline(),
+                        position.last()));
     }
 }

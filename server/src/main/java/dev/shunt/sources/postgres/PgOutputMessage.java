@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /** A message of pgoutput's protocol, version 1. Transactions come whole, in the order of their commits. */
 sealed interface PgOutputMessage {
-    record Begin(long commitLsn, long transaction) implements PgOutputMessage {}
+    record Begin(long commitLsn, long commitMicros, long transaction) implements PgOutputMessage {}
 
     record Commit(long endLsn) implements PgOutputMessage {}
 
@@ -34,10 +34,7 @@ sealed interface PgOutputMessage {
     static PgOutputMessage decode(ByteBuffer input) {
         byte type = input.get();
         return switch (type) {
-            case 'B' ->
-                new Begin(
-                        input.getLong(),
-                        Integer.toUnsignedLong(skip(input, Long.BYTES).getInt()));
+            case 'B' -> new Begin(input.getLong(), input.getLong(), Integer.toUnsignedLong(input.getInt()));
             case 'C' -> new Commit(skip(input, Byte.BYTES + Long.BYTES).getLong());
             case 'R' -> relation(input);
             case 'I' -> new Insert(oid(input), tuple(input));

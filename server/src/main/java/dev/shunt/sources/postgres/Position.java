@@ -4,17 +4,26 @@ import dev.shunt.sources.sink.Target;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 
 /**
  * How far a PostgreSQL source has got. An LSN is a place in the server's log.
  *
  * @param lsn every transaction that committed before it has been applied, or is part of a copy
  * @param tables those whose rows are this source's own, by {@link Target#id}
+ * @param timeline the history that the places belong to
+ * @param last the last transaction that the server sent before {@code lsn}
  */
-record Position(String slot, long lsn, Map<Integer, Copy> tables) {
+record Position(
+        String slot,
+        long lsn,
+        Map<Integer, Copy> tables,
+        Optional<Timeline> timeline,
+        Optional<PgOutputMessage.Begin> last) {
     private static final int NAME_IN_SLOT = 40;
 
     /**
@@ -30,8 +39,34 @@ record Position(String slot, long lsn, Map<Integer, Copy> tables) {
             return new Copy(oid, columns, lsn, next, gap);
         }
 
-        Copy after(Coverage.Reading reading) {
-            return new Copy(oid, columns, lsn, reading.coverage(), coverage.gapBefore(reading));
+        Copy withColumns(List<String> next) {
+            return new Copy(oid, next, lsn, coverage, gap);
+        }
+
+        /** It is unfinished again if the server's rows have changed unannounced, as another copy mends that. */
+        Copy after(Coverage.Reading reading, Target target) {
+            Optional<String> found = coverage.gapBefore(reading);
+            List<String> shared = target.columnNames().stream()
+                    .filter(reading.coverage().columns()::containsKey)
+                    .toList();
+            if (found.isEmpty()
+                    && (!coverage.hasSameRowsAs(reading)
+                            || !shared.stream().allMatch(column -> hasValuesOf(column, reading, target)))) {
+                return UNFINISHED;
+            }
+            List<String> all =
+                    Stream.concat(columns.stream(), shared.stream()).distinct().toList();
+            return new Copy(oid, all, lsn, reading.coverage(), found);
+        }
+
+        /** A column that the server has just gained needs no copy if it begins as NULL on both sides. */
+        private boolean hasValuesOf(String column, Coverage.Reading reading, Target target) {
+            int number = reading.coverage().columns().get(column);
+            return columns.contains(column)
+                    ? Objects.equals(coverage.columns().get(column), number)
+                    : coverage.columns().values().stream().allMatch(earlier -> earlier < number)
+                            && !reading.defaulted().contains(column)
+                            && target.newRow()[target.columnNames().indexOf(column)] == null;
         }
     }
 
@@ -42,20 +77,19 @@ record Position(String slot, long lsn, Map<Integer, Copy> tables) {
                 .formatted(
                         name.substring(0, Math.min(name.length(), NAME_IN_SLOT)),
                         ThreadLocalRandom.current().nextInt());
-        return new Position(slot, 0, Map.of());
+        return new Position(slot, 0, Map.of(), Optional.empty(), Optional.empty());
     }
 
-    Position at(long next) {
-        return new Position(slot, next, tables);
+    Position at(long next, Optional<PgOutputMessage.Begin> lastBefore) {
+        return new Position(slot, next, tables, timeline, lastBefore);
+    }
+
+    Position on(Timeline next) {
+        return new Position(slot, lsn, tables, Optional.of(next), last);
     }
 
     Position withTables(Map<Integer, Copy> next) {
-        return new Position(slot, lsn, next);
-    }
-
-    /** The stream need not begin before the first copy. */
-    Position copied(Target table, Copy copy) {
-        return with(table, copy).at(hasCopies() ? lsn : copy.lsn.orElseThrow());
+        return new Position(slot, lsn, next, timeline, last);
     }
 
     Position with(Target table, Copy copy) {
@@ -68,8 +102,14 @@ record Position(String slot, long lsn, Map<Integer, Copy> tables) {
         return tables.get(table.id());
     }
 
-    boolean hasGaps() {
-        return tables.values().stream().anyMatch(copy -> copy.gap.isPresent());
+    /** Whether some table has a gap, or must be copied again. */
+    boolean isBroken() {
+        return tables.values().stream().anyMatch(copy -> copy.gap.isPresent() || copy.lsn.isEmpty());
+    }
+
+    /** A copy may be ahead of the stream. */
+    long furthestLsn() {
+        return tables.values().stream().mapToLong(copy -> copy.lsn.orElse(0L)).reduce(lsn, Math::max);
     }
 
     boolean hasCopies() {

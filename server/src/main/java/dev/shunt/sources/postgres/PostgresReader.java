@@ -24,6 +24,7 @@ public final class PostgresReader {
     public static void run(SourceSpec.Postgres spec, Sink sink) {
         Position position = sink.record().positionAs(Position.class).orElseGet(() -> Position.first(sink.name()));
         try (var server = new Server(spec)) {
+            position = position.on(Timeline.continuing(position, server));
             var origins = new ArrayList<Origin>();
             for (Map.Entry<String, String> table :
                     new TreeMap<>(sink.record().spec().tables()).entrySet()) {
@@ -33,9 +34,13 @@ public final class PostgresReader {
             GapWatch.requireNone(position, origins);
             // The slot's name is in the log before the slot exists, so that no crash can leave one behind unknown.
             sink.commit(position);
-            new Slot(server, position.slot()).takeOver(position);
-            position = new Copier(server, sink, position).copyUnfinished(origins);
-            new ChangeStream(server, sink, position, origins).follow();
+            long confirmed = new Slot(server, position.slot()).takeOver(position);
+            var copier = new Copier(
+                    server, sink, position.hasCopies() ? position : position.at(confirmed, Optional.empty()));
+            position = copier.copyUnfinished(origins);
+            var changes =
+                    new Changes(sink, position, origins, confirmed, copier.replaces() ? position.furthestLsn() : 0);
+            new ChangeStream(server, sink, position, origins, changes).follow(confirmed);
         } catch (SQLException e) {
             String why = "PostgreSQL: " + e.getMessage();
             throw PASSING.matcher(String.valueOf(e.getSQLState())).matches() ? Halt.retrying(why) : Halt.stopped(why);
@@ -64,8 +69,19 @@ public final class PostgresReader {
                 throw Halt.stopped("table %s already holds rows; delete them, or run shunt reset-source to replace them"
                         .formatted(origin.target().name()));
             }
-            tables.put(origin.target().id(), copy != null && copy.oid() == origin.oid() ? copy : Copy.UNFINISHED);
+            tables.put(origin.target().id(), copy == null ? Copy.UNFINISHED : keep(copy, origin, sink));
         }
         return position.withTables(tables);
+    }
+
+    /** The stream brings only rows that change, so a column that has been added here needs another copy if the server has it. */
+    private static Copy keep(Copy copy, Origin origin, Sink sink) {
+        List<String> added = sink.addedColumns(origin.target());
+        List<String> copied = copy.columns().stream()
+                .filter(column -> origin.target().columnNames().contains(column) && !added.contains(column))
+                .toList();
+        return copy.oid() == origin.oid() && (copy.gap().isPresent() || copied.containsAll(origin.columns()))
+                ? copy.withColumns(copied)
+                : Copy.UNFINISHED;
     }
 }

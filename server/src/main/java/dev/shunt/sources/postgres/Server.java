@@ -90,6 +90,17 @@ final class Server implements AutoCloseable {
         return texts;
     }
 
+    /** The one row that a command of the replication protocol gives. */
+    static String[] ask(Connection replication, String command) throws SQLException {
+        try (Statement statement = replication.createStatement();
+                ResultSet result = statement.executeQuery(command)) {
+            if (!result.next()) {
+                throw new SQLException(command + " gave no row");
+            }
+            return texts(result, result.getMetaData().getColumnCount());
+        }
+    }
+
     static String quote(String identifier) {
         return '"' + identifier.replace("\"", "\"\"") + '"';
     }

@@ -4,8 +4,9 @@ import dev.shunt.sources.sink.Halt;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.postgresql.PGConnection;
 import org.postgresql.replication.LogSequenceNumber;
 
@@ -16,14 +17,15 @@ record Slot(Server server, String name) {
     private static final int EVICTION_TRIES = 50;
     private static final Duration EVICTION_PAUSE = Duration.ofMillis(50);
 
-    /** Makes the slot if nothing depends on it yet, and otherwise checks that it still has all after the position. */
-    void takeOver(Position position) throws SQLException {
+    /**
+     * Makes the slot if nothing depends on it yet, and otherwise checks that it still has all after the position.
+     * Gives the place that it has confirmed.
+     */
+    long takeOver(Position position) throws SQLException {
         evict();
-        List<String[]> found =
-                server.query("SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = ?", name);
+        Optional<Long> found = confirmed();
         if (position.hasCopies()) {
-            if (found.isEmpty()
-                    || LogSequenceNumber.valueOf(found.getFirst()[0]).asLong() > position.lsn()) {
+            if (found.isEmpty() || found.get() > position.lsn()) {
                 throw Halt.stopped(("slot %s is gone or has been moved on, so the changes after %s are lost;"
                                 + " shunt reset-source copies the tables again")
                         .formatted(name, Server.show(position.lsn())));
@@ -40,6 +42,14 @@ record Slot(Server server, String name) {
                         .make();
             }
         }
+        return confirmed().orElseThrow(() -> Halt.retrying("slot " + name + " is not ready"));
+    }
+
+    private Optional<Long> confirmed() throws SQLException {
+        return server.query("SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = ?", name).stream()
+                .flatMap(row -> Stream.ofNullable(row[0]))
+                .map(lsn -> LogSequenceNumber.valueOf(lsn).asLong())
+                .findFirst();
     }
 
     /** The copy has the place that this slot has been confirmed up to. False if there is nothing to copy. */

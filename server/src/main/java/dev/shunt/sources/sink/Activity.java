@@ -1,7 +1,23 @@
 package dev.shunt.sources.sink;
 
 import dev.shunt.admin.SourceStatus;
+import dev.shunt.dataflow.Catalog;
+import java.util.List;
 import java.util.Optional;
 
-/** The part of a source's status that only its reader knows. */
-public record Activity(SourceStatus.State state, String detail, Optional<Long> lag) {}
+/**
+ * The part of a source's status that only its reader knows.
+ *
+ * @param currentAtMillis see {@link SourceRecord#currentAtMillis}; 0 if the reader knows no later time than that
+ * @param tables the definitions that it is true of
+ */
+public record Activity(
+        SourceStatus.State state,
+        String detail,
+        Optional<Long> lag,
+        long currentAtMillis,
+        List<Catalog.Writable> tables) {
+    public static Activity of(SourceStatus.State state, String detail) {
+        return new Activity(state, detail, Optional.empty(), 0, List.of());
+    }
+}

@@ -22,6 +22,11 @@ public final class Halt extends RuntimeException {
         return new Halt(State.RETRYING, why);
     }
 
+    /** The next run begins at once. */
+    public static Halt restarting(String why) {
+        return new Halt(State.STARTING, why);
+    }
+
     static Halt superseded() {
         return new Halt(State.STARTING, "the source or its tables were redefined, or another node has taken over");
     }

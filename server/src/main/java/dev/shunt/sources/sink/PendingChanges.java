@@ -1,57 +1,54 @@
 package dev.shunt.sources.sink;
 
+import dev.shunt.database.Database;
+import dev.shunt.database.SourceOffset;
+import dev.shunt.database.Write;
+import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
-import java.nio.ByteBuffer;
+import dev.shunt.session.transaction.WriteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
-/** The changes since the last commit: whole transactions of the other system, and then perhaps part of one. */
-final class PendingChanges {
+/**
+ * The changes since the last commit: whole transactions of the other system, and then perhaps part of one. One that is
+ * large goes to files as it comes, so its size is not limited by memory.
+ */
+final class PendingChanges implements AutoCloseable {
     private static final int DUE_AT_BYTES = 2 << 20;
+    private static final int LOAD_BYTES = 2 * DUE_AT_BYTES;
     private static final Duration DUE_AFTER = Duration.ofMillis(100);
-
     /** What a change takes in the heap beyond its bytes. For narrow rows it is most of the total. */
     private static final int OVERHEAD_BYTES = 64;
 
-    private record Key(StoreId table, ByteBuffer key) {
-        static Key of(RowChange change) {
-            return new Key(change.table(), ByteBuffer.wrap(change.key()));
-        }
-    }
+    private record Count(long rows, long rejects, long bytes) {}
 
-    private record Count(int rows, int rejects, long bytes) {}
+    private final Database database;
+    private final WriteBuffer all;
+    /** A load cannot give up its last rows, so these are kept to commit the whole transactions without a partial one. */
+    private final List<RowChange> first = new ArrayList<>();
 
-    private final long maxTransactionBytes;
-    private final List<RowChange> changes = new ArrayList<>();
-    /** Most batches are never read, so this is built on demand. */
-    private final Map<Key, RowChange> latest = new HashMap<>();
-
-    private int indexed;
-    private int rejects;
+    private long rejects;
     private long bytes;
     private long firstChangeAt;
     private Count whole = new Count(0, 0, 0);
 
-    PendingChanges(long maxTransactionBytes) {
-        this.maxTransactionBytes = maxTransactionBytes;
+    PendingChanges(Database database) {
+        this.database = database;
+        all = new WriteBuffer(database, _ -> {}, LOAD_BYTES);
     }
 
     void add(RowChange change) {
-        bytes += change.key().length + change.row().length + OVERHEAD_BYTES;
-        if (bytes - whole.bytes > maxTransactionBytes) {
-            throw Halt.stopped(("the next transaction takes over %d bytes, which is the most that commits as one;"
-                            + " give the nodes more memory, or run shunt reset-source")
-                    .formatted(maxTransactionBytes));
-        }
-        if (changes.isEmpty()) {
+        if (isEmpty()) {
             firstChangeAt = System.nanoTime();
         }
-        changes.add(change);
+        if (bytes < LOAD_BYTES) {
+            first.add(change);
+        }
+        bytes += change.key().length + change.row().length + OVERHEAD_BYTES;
+        all.add(change);
     }
 
     void addReject(RowChange change) {
@@ -60,11 +57,11 @@ final class PendingChanges {
     }
 
     void endTransaction() {
-        whole = new Count(changes.size(), rejects, bytes);
+        whole = new Count(all.size(), rejects, bytes);
     }
 
     boolean isEmpty() {
-        return changes.isEmpty();
+        return all.size() == 0;
     }
 
     boolean isDue() {
@@ -72,25 +69,38 @@ final class PendingChanges {
                 || (whole.rows > 0 && System.nanoTime() - firstChangeAt > DUE_AFTER.toNanos());
     }
 
-    List<RowChange> wholeTransactions() {
-        return changes.subList(0, whole.rows);
+    long wholeChanges() {
+        return whole.rows - whole.rejects;
     }
 
-    int wholeRejects() {
+    long wholeRejects() {
         return whole.rejects;
     }
 
-    List<RowChange> upsertsOf(StoreId table) {
-        return changes.stream()
-                .filter(change -> change.table().equals(table) && !change.deletes())
-                .toList();
+    /** Leaves out a transaction that has not ended. Another must not have begun while this {@link #isDue}. */
+    Database.Outcome commit(List<Catalog.Writable> tables, SourceOffset offset) {
+        return whole.rows == all.size()
+                ? all.commit(tables, Optional.of(offset))
+                : database.commit(new Write(
+                        tables, first.subList(0, Math.toIntExact(whole.rows)), List.of(), Optional.of(offset)));
+    }
+
+    /** Deletes the rows that these changes have written to the table. */
+    void deleteOwnRows(StoreId table) {
+        all.changesOf(table)
+                .ifPresent(own ->
+                        own.rows(new byte[0], all.size()).forEach(row -> add(RowChange.delete(table, row.getKey()))));
     }
 
     /** The last change of the same key as this one. */
     Optional<RowChange> latestLike(RowChange change) {
-        for (; indexed < changes.size(); indexed++) {
-            latest.put(Key.of(changes.get(indexed)), changes.get(indexed));
-        }
-        return Optional.ofNullable(latest.get(Key.of(change)));
+        return all.changesOf(change.table())
+                .map(own -> own.latest(change.key(), all.size()))
+                .map(row -> new RowChange(change.table(), change.key(), row));
+    }
+
+    @Override
+    public void close() {
+        all.close();
     }
 }

@@ -5,8 +5,6 @@ import dev.shunt.database.Database;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.SourceOffset;
 import dev.shunt.database.Write;
-import dev.shunt.dataflow.Catalog;
-import dev.shunt.dataflow.RowChange;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.List;
@@ -14,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -65,7 +64,7 @@ public final class Register {
         return inTurn(name, () -> {
             Entry entry = read(name);
             Optional<SourceRecord> changed = change.apply(entry.record);
-            if (!changed.equals(entry.record) && !write(entry.next(changed), List.of(), List.of())) {
+            if (!changed.equals(entry.record) && !write(entry.next(changed), this::commitAlone)) {
                 throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "another node has changed source " + name);
             }
             return entry.record;
@@ -73,11 +72,14 @@ public final class Register {
     }
 
     /** False, with nothing written, if the entry is not the next one or a table has been redefined. */
-    boolean write(Entry entry, List<Catalog.Writable> tables, List<RowChange> changes) {
+    boolean write(Entry entry, Function<SourceOffset, Outcome> commit) {
         var sourceOffset = new SourceOffset(
                 entry.name, entry.version, entry.record.map(Json::write).orElse(""));
-        var write = new Write(tables, changes, List.of(), Optional.of(sourceOffset));
-        return inTurn(entry.name, () -> database.commit(write)) instanceof Outcome.Committed;
+        return inTurn(entry.name, () -> commit.apply(sourceOffset)) instanceof Outcome.Committed;
+    }
+
+    private Outcome commitAlone(SourceOffset sourceOffset) {
+        return database.commit(new Write(List.of(), List.of(), List.of(), Optional.of(sourceOffset)));
     }
 
     private SourceOffset sourceOffset(String name) {

@@ -6,12 +6,13 @@ import dev.shunt.database.Database;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
-import dev.shunt.dataflow.StoreId;
 import dev.shunt.value.RowCursor;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -19,12 +20,16 @@ import java.util.function.Consumer;
  * before it was this sink's own. So a change lands once, however many nodes believe that they run the source.
  */
 public final class Sink implements AutoCloseable {
+    /** A quiet source still commits this often, so that the next coordinator knows how far behind it is. */
+    private static final Duration NOTE_TIME_EVERY = Duration.ofSeconds(5);
+
     private final Database database;
     private final Register register;
     private final Consumer<Activity> observer;
     private final Catalog catalog;
     private final Map<String, Target> targets = new LinkedHashMap<>();
     private final Optional<Rejects> rejects;
+    private final LagClock clock;
     private Register.Entry entry;
     private PendingChanges batch;
     /** The tables as of the last commit, or null until they are needed. */
@@ -35,7 +40,8 @@ public final class Sink implements AutoCloseable {
         this.register = register;
         this.entry = entry;
         this.observer = observer;
-        batch = new PendingChanges(database.maxWriteBytes());
+        batch = new PendingChanges(database);
+        clock = new LagClock(record().currentAtMillis());
         try (Snapshot snapshot = database.snapshot(CommitPoint.START)) {
             catalog = snapshot.catalog();
         }
@@ -44,7 +50,7 @@ public final class Sink implements AutoCloseable {
 
     /** Fences every earlier run. After this, the position is known to be the newest. */
     public void claim() {
-        write(record(), List.of());
+        write(record());
     }
 
     /** The most that a reader may take in as one record. It is copied a few times before it is found to be too large a row. */
@@ -80,6 +86,16 @@ public final class Sink implements AutoCloseable {
             }
         });
         return target;
+    }
+
+    /** The columns that the table has gained since the last commit, even under the name of one that it has lost. */
+    public List<String> addedColumns(Target target) {
+        Map<Integer, String> now = target.table().namesByFirstSlot();
+        Map<Integer, String> before = record().columnNames().getOrDefault(target.id(), now);
+        return now.keySet().stream()
+                .filter(slot -> !before.containsKey(slot))
+                .map(now::get)
+                .toList();
     }
 
     public void add(RowChange change) {
@@ -118,22 +134,14 @@ public final class Sink implements AutoCloseable {
 
     /** Deletes all rows as part of the open transaction. */
     public void truncate(Target target) {
-        StoreId table = target.table().store().id();
-        batch.upsertsOf(table).forEach(pending -> add(RowChange.delete(table, pending.key())));
-        forEachRow(committed(), target, row -> add(target.delete(row)));
-    }
-
-    /** Deletes all rows, in as many commits as it takes. */
-    public void empty(Target target, Object position) {
-        try (Snapshot snapshot = database.flushedSnapshot()) {
-            forEachRow(snapshot, target, row -> {
+        batch.deleteOwnRows(target.table().store().id());
+        try (RowCursor rows = target.scanAll(committed())) {
+            for (Object[] row = rows.next(); row != null; row = rows.next()) {
                 add(target.delete(row));
-                endTransaction();
-                if (isDue()) {
-                    commit(position);
-                }
-            });
+            }
         }
+        // A long copy may follow, and the shards should not have to keep this point for it.
+        releaseSnapshot();
     }
 
     /** What has been added so far may be committed without what follows. */
@@ -150,18 +158,26 @@ public final class Sink implements AutoCloseable {
         return batch.isDue();
     }
 
+    /** Says where the origin ended at this time. {@code isCommitted} tells when all up to there has been committed. */
+    public void noteEnd(long atMillis, BooleanSupplier isCommitted) {
+        clock.mark(atMillis, isCommitted);
+    }
+
+    /** See {@link SourceRecord#currentAtMillis}. */
+    public long currentAtMillis() {
+        return clock.currentAtMillis();
+    }
+
+    /** Whether a commit is worth making only to note the time. */
+    public boolean isTimeDue() {
+        return currentAtMillis() - record().currentAtMillis() > NOTE_TIME_EVERY.toMillis();
+    }
+
     /** Commits the transactions that have ended, which must be all those before {@code position}, and drops the rest. */
     public void commit(Object position) {
-        List<RowChange> changes = batch.wholeTransactions();
-        write(
-                record().advance(
-                                position,
-                                changes.size() - batch.wholeRejects(),
-                                batch.wholeRejects(),
-                                targets.values()),
-                changes);
-        batch = new PendingChanges(database.maxWriteBytes());
+        write(record().advance(position, batch.wholeChanges(), batch.wholeRejects(), targets.values()));
         close();
+        batch = new PendingChanges(database);
     }
 
     /** Also ends a run that has been superseded, which an idle one would not otherwise notice. */
@@ -172,25 +188,32 @@ public final class Sink implements AutoCloseable {
                 || !targets.values().stream().allMatch(target -> target.table().equals(live.get(target.name())))) {
             throw Halt.superseded();
         }
-        observer.accept(new Activity(state, detail, lag));
+        observer.accept(new Activity(state, detail, lag, currentAtMillis(), tables()));
     }
 
     @Override
     public void close() {
+        batch.close();
+        releaseSnapshot();
+    }
+
+    private void releaseSnapshot() {
         if (committed != null) {
             committed.close();
             committed = null;
         }
     }
 
-    private void write(SourceRecord record, List<RowChange> changes) {
-        Register.Entry next = entry.next(Optional.of(record));
-        if (Thread.currentThread().isInterrupted()
-                || !register.write(
-                        next, targets.values().stream().map(Target::table).toList(), changes)) {
+    private void write(SourceRecord record) {
+        Register.Entry next = entry.next(Optional.of(record.currentAt(currentAtMillis())));
+        if (Thread.currentThread().isInterrupted() || !register.write(next, offset -> batch.commit(tables(), offset))) {
             throw Halt.superseded();
         }
         entry = next;
+    }
+
+    private List<Catalog.Writable> tables() {
+        return targets.values().stream().map(Target::table).toList();
     }
 
     private Snapshot committed() {
@@ -198,13 +221,5 @@ public final class Sink implements AutoCloseable {
             committed = database.flushedSnapshot();
         }
         return committed;
-    }
-
-    private static void forEachRow(Snapshot snapshot, Target target, Consumer<Object[]> action) {
-        try (RowCursor rows = target.scanAll(snapshot)) {
-            for (Object[] row = rows.next(); row != null; row = rows.next()) {
-                action.accept(row);
-            }
-        }
     }
 }

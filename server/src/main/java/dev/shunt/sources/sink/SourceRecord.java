@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
  * @param position the reader's own JSON
  * @param wasReset until there is a position again: the rows in its tables are its own, and may be replaced
  * @param columnNames for each table's {@link Target#id}, what its columns were called at the last commit
+ * @param currentAtMillis its tables have all that the origin had at this time, by the coordinator's clock; at first, when it was declared
  */
 public record SourceRecord(
         long revision,
@@ -26,13 +27,14 @@ public record SourceRecord(
         boolean wasReset,
         long changes,
         long rejected,
-        Map<Integer, Map<Integer, String>> columnNames) {
+        Map<Integer, Map<Integer, String>> columnNames,
+        long currentAtMillis) {
     public SourceRecord {
         columnNames = Objects.requireNonNullElse(columnNames, Map.of());
     }
 
     public static SourceRecord of(SourceSpec spec) {
-        return new SourceRecord(0, spec, false, Optional.empty(), false, 0, 0, Map.of());
+        return new SourceRecord(0, spec, false, Optional.empty(), false, 0, 0, Map.of(), System.currentTimeMillis());
     }
 
     public <P> Optional<P> positionAs(Class<P> type) {
@@ -40,15 +42,17 @@ public record SourceRecord(
     }
 
     public SourceRecord declare(SourceSpec next) {
-        return new SourceRecord(revision + 1, next, false, position, wasReset, changes, rejected, columnNames);
+        return new SourceRecord(
+                revision + 1, next, false, position, wasReset, changes, rejected, columnNames, currentAtMillis);
     }
 
     public SourceRecord remove() {
-        return new SourceRecord(revision + 1, spec, true, position, wasReset, changes, rejected, columnNames);
+        return new SourceRecord(
+                revision + 1, spec, true, position, wasReset, changes, rejected, columnNames, currentAtMillis);
     }
 
     public SourceRecord reset() {
-        return new SourceRecord(revision + 1, spec, removed, Optional.empty(), true, 0, 0, Map.of());
+        return new SourceRecord(revision + 1, spec, removed, Optional.empty(), true, 0, 0, Map.of(), currentAtMillis);
     }
 
     /** The same, with its position put in the terms of another cluster's tables. */
@@ -61,7 +65,12 @@ public record SourceRecord(
                 wasReset,
                 changes,
                 rejected,
-                Map.of());
+                Map.of(),
+                currentAtMillis);
+    }
+
+    SourceRecord currentAt(long millis) {
+        return new SourceRecord(revision, spec, removed, position, wasReset, changes, rejected, columnNames, millis);
     }
 
     SourceRecord advance(Object next, long moreChanges, long moreRejected, Collection<Target> targets) {
@@ -75,6 +84,7 @@ public record SourceRecord(
                 rejected + moreRejected,
                 targets.stream()
                         .collect(Collectors.toMap(
-                                Target::id, target -> target.table().namesByFirstSlot())));
+                                Target::id, target -> target.table().namesByFirstSlot())),
+                currentAtMillis);
     }
 }

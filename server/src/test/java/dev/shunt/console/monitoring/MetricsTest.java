@@ -30,7 +30,7 @@ class MetricsTest {
                "migration": {
                  "phase": "filling", "elapsed_millis": 40000, "estimate": {"upper_seconds": 30, "rows_read": 100},
                  "work": [{"name": "stopped", "rows_read": 20}], "unsaved_work": [{"name": "stopped", "rows_written": 5}]},
-               "sources": [{"name": "shop", "kind": "kafka", "state": "retrying", "lag": 7}], "set_aside": []}}
+               "sources": [{"name": "shop", "kind": "kafka", "state": "retrying", "lag": 7, "feeds": []}], "set_aside": []}}
             """;
 
     private final String text = Metrics.of(

@@ -75,7 +75,9 @@ export class Cluster {
   lagOf(name) {
     const { catching_up, migration, lag_seconds } = this.status;
     const stopped = Boolean(catching_up?.views.includes(name));
-    return { stopped, seconds: stopped ? (migration?.elapsed_millis ?? 0) / 1000 : lag_seconds };
+    const sources = this.status.sources.filter(source => source.feeds.includes(name));
+    const sourceLag = Math.max(0, ...sources.map(source => source.lag_seconds));
+    return { stopped, seconds: sourceLag + (stopped ? (migration?.elapsed_millis ?? 0) / 1000 : lag_seconds) };
   }
 
   /** Undefined until it has been fetched. Sampling every store is work, so it waits until somebody wants a size. */

@@ -1,0 +1,61 @@
+package dev.shunt.cli.change;
+
+import dev.shunt.admin.SourceStatus;
+import dev.shunt.admin.SourceStatus.State;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.TableChange;
+import dev.shunt.cli.common.ClusterOptions;
+import dev.shunt.client.AdminClient;
+import dev.shunt.client.Unreachable;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.locks.LockSupport;
+
+/** What {@code apply} does for the sources once the new graph is live. */
+final class SourceFollowUp {
+    private static final Duration POLL = Duration.ofMillis(50);
+
+    private SourceFollowUp() {}
+
+    static void run(MigrationReport migration, ShuntToml settings, AdminClient client, ClusterOptions cluster) {
+        try {
+            awaitAlteredTables(migration, client, cluster);
+            settings.declareSources(client).forEach(cluster::say);
+        } catch (RuntimeException failure) {
+            // Any other exit would say that nothing has changed.
+            throw new Unreachable(
+                    "The new graph is live, but its sources may not be as declared: %s%nRun the same command again."
+                            .formatted(failure.getMessage()));
+        }
+    }
+
+    /** A column that has been added to a source's table is not fresh until the source has brought its values. */
+    private static void awaitAlteredTables(MigrationReport migration, AdminClient client, ClusterOptions cluster) {
+        List<String> altered = migration.tables().stream()
+                .filter(change -> change.action() == TableChange.Action.ALTER)
+                .map(TableChange::name)
+                .toList();
+        var announced = new HashSet<String>();
+        for (boolean waiting = !altered.isEmpty(); waiting; ) {
+            waiting = false;
+            for (SourceStatus source : client.status().sources()) {
+                if (!Collections.disjoint(source.tables(), altered)
+                        && source.staleness().isPresent()
+                        && source.state() != State.STREAMING) {
+                    waiting |= !source.hasFailed();
+                    if (source.state() != State.STARTING && announced.add(source.name() + source.state())) {
+                        cluster.say("Source %s is %s: %s"
+                                .formatted(
+                                        source.name(),
+                                        source.state().name().toLowerCase(Locale.ROOT),
+                                        source.detail()));
+                    }
+                }
+            }
+            LockSupport.parkNanos(waiting ? POLL.toNanos() : 0);
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package dev.shunt.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunt.testing.LocalCluster;
+import dev.shunt.testing.Postgres;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+
+/** UPDATEs and DELETEs of more rows than a node could hold in memory, or list in a commit. */
+class LargeTransactionIT {
+    private static final int ROWS = 300_000;
+
+    @TempDir
+    static Path folder;
+
+    private static LocalCluster cluster;
+
+    private Connection large;
+    private Connection other;
+
+    @BeforeAll
+    static void start() {
+        cluster = LocalCluster.start(folder, 1, "--memory", "1g");
+        cluster.apply("""
+                CREATE TABLE items (id BIGINT PRIMARY KEY, n BIGINT NOT NULL);
+                CREATE TABLE notes (id BIGINT PRIMARY KEY);
+                CREATE MATERIALIZED VIEW total AS SELECT count(*) AS items, sum(n) AS n FROM items;
+                """);
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    /** The table has even keys, so that others can write between them. */
+    @BeforeEach
+    void fill() throws Exception {
+        large = cluster.connect(0);
+        other = cluster.connect(0);
+        Postgres.execute(large, "DELETE FROM items");
+        copy(large, 0, ROWS);
+    }
+
+    @AfterEach
+    void disconnect() throws SQLException {
+        large.close();
+        other.close();
+    }
+
+    @Test
+    void writesAndLoadsOfTheKeysInBetweenDoNotConflictWithAPurge() throws Exception {
+        Postgres.execute(large, "BEGIN; DELETE FROM items WHERE id >= 20");
+        Postgres.execute(other, "INSERT INTO items VALUES (2, 5), (200001, 1)");
+        copy(other, 1, 60_000);
+        Postgres.execute(large, "COMMIT");
+        assertTotal(10 + 1 + 60_000, 14 + 1 + 60_000);
+    }
+
+    @Test
+    void aWriteOrALoadOfOneOfItsKeysFailsALargeUpdate() throws Exception {
+        Postgres.execute(large, "BEGIN; UPDATE items SET n = n + 1");
+        Postgres.execute(other, "INSERT INTO items VALUES (500000, 7)");
+        assertThatThrownBy(() -> Postgres.execute(large, "COMMIT")).hasFieldOrPropertyWithValue("SQLState", "40001");
+
+        Postgres.execute(large, "BEGIN; UPDATE items SET n = n + 1");
+        copy(other, 2 * ROWS - 2, 60_000);
+        assertThatThrownBy(() -> Postgres.execute(large, "COMMIT")).hasFieldOrPropertyWithValue("SQLState", "40001");
+        assertTotal(ROWS + 59_999, ROWS + 59_999 + 6);
+    }
+
+    @Test
+    void everyKeyCanMoveAndLaterStatementsReadTheResult() throws Exception {
+        Postgres.execute(large, "BEGIN; UPDATE items SET id = id + 2, n = id; DELETE FROM items WHERE id > 6");
+        assertThat(Postgres.query(large, "SELECT count(*), sum(id), sum(n) FROM items"))
+                .containsExactly(List.of("3", "12", "6"));
+        Postgres.execute(large, "COMMIT");
+        assertTotal(3, 6);
+    }
+
+    @Test
+    void deleteByKeyCountsTheRowsThatThereAre() throws SQLException {
+        try (Statement statement = large.createStatement()) {
+            statement.execute("INSERT INTO items VALUES (1, 1)");
+            assertThat(statement.executeUpdate("DELETE FROM items WHERE id IN (1, 2, 3, 4, 400000, 400001)"))
+                    .isEqualTo(4);
+            assertThat(statement.executeUpdate("DELETE FROM items WHERE id IN (1, 2)"))
+                    .isZero();
+        }
+    }
+
+    private void assertTotal(long items, long n) throws SQLException {
+        Postgres.execute(other, "FLUSH");
+        assertThat(Postgres.query(other, "TABLE total")).containsExactly(List.of("" + items, "" + n));
+    }
+
+    /** Every second key from the first on, with n = 1. */
+    private static void copy(Connection connection, long first, int rows) throws SQLException, IOException {
+        String text = LongStream.range(0, rows)
+                .mapToObj(i -> (first + 2 * i) + "\t1\n")
+                .collect(Collectors.joining());
+        connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY items FROM STDIN", new StringReader(text));
+    }
+}

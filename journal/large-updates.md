@@ -1,0 +1,25 @@
+# Updates and deletions of any size
+
+**Problem.** A transaction that read stayed in memory and listed every key in its commit, so a purge of 2M rows was refused, and
+stopped a source. And since the log did not see a load's keys, any `COPY` made every open purge of that table fail.
+
+**Rows** were the easy part: they go into a [load](loads-as-files.md). What a statement must remember by key, and the index by which a
+transaction reads its own writes, move into a RocksDB instance of their own beyond 10 MB. A plain `UPDATE` or `DELETE` needs neither.
+
+**Conflicts** were the question. The options were reasoned, and only the last two built.
+- *Compare and set on the shards:* skip a row that is no longer as it was read. It never conflicts, but loses an update if the other
+  writer read too, and the count is wrong.
+- *A Bloom filter in the commit.* With 10M keys, 8 MB give 4% false matches, and 60,000 keys are tested each second.
+- *Locks* would have to survive a failover, and ingest would have to wait for them.
+- *The least and greatest key.* A few bytes, and they can be kept for long. They are enough for a purge of old ids beside new ones,
+  and useless for random keys.
+- *Hashes.* Exact, but 8 bytes a key.
+
+So the ledger has hashes for the last million keys, and bounds for far longer. A load sends hashes if it has at most 400,000 rows and
+somebody has read in order to write lately, so a first bulk load pays nothing. A transaction that read more than 200,000 keys turns the
+comparison round: it fetches the hashes of what others write, and compares on its own disk. Each round of that leaves a shorter stretch
+unchecked, but never none, so for the last the coordinator pauses the writers. The pause is only in its memory. Safety rests on
+the ledger, which refuses the commit if anything within the bounds came after the stretch that was checked.
+
+**What is left.** Two transactions of over 400,000 rows each conflict if their bounds overlap. And a purge still fails if a row that it
+deletes is really written meanwhile, where PostgreSQL would make that writer wait.

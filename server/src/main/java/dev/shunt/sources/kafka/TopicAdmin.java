@@ -1,0 +1,88 @@
+package dev.shunt.sources.kafka;
+
+import dev.shunt.sources.sink.Halt;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
+/** Asks the brokers what a consumer does not tell: which topic has a name now, and what they remove from it. */
+final class TopicAdmin implements AutoCloseable {
+    private static final int PATIENCE_MILLIS = 5_000;
+
+    private static final Duration KAFKAS_TOMBSTONE_LIFE = Duration.ofDays(1);
+
+    /**
+     * @param keepsEveryKey whether the newest record of each key stays for ever, so that the topic is a whole table
+     * @param tombstoneLife how long a tombstone surely stays, if compaction removes them
+     */
+    record Cleanup(boolean keepsEveryKey, Optional<Duration> tombstoneLife) {}
+
+    private final Admin admin;
+
+    TopicAdmin(Admin admin) {
+        this.admin = admin;
+    }
+
+    String idOf(String topic) {
+        var options = new DescribeTopicsOptions().timeoutMs(PATIENCE_MILLIS);
+        return await(admin.describeTopics(List.of(topic), options).allTopicNames(), topic)
+                .get(topic)
+                .topicId()
+                .toString();
+    }
+
+    /** A user who may not read the settings is given the worst case for each, with Kafka's default time. */
+    Cleanup cleanupOf(String topic) {
+        var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+        var options = new DescribeConfigsOptions().timeoutMs(PATIENCE_MILLIS);
+        try {
+            Config settings = await(
+                            admin.describeConfigs(List.of(resource), options).all(), topic)
+                    .get(resource);
+            String policy = settings.get("cleanup.policy").value();
+            Duration life = Duration.ofMillis(
+                    Long.parseLong(settings.get("delete.retention.ms").value()));
+            return new Cleanup(policy.equals("compact"), Optional.of(life).filter(_ -> policy.contains("compact")));
+        } catch (AuthorizationException _) {
+            return new Cleanup(false, Optional.of(KAFKAS_TOMBSTONE_LIFE));
+        }
+    }
+
+    private static <T> T await(KafkaFuture<T> answer, String topic) {
+        try {
+            return answer.get();
+        } catch (InterruptedException e) {
+            throw new InterruptException(e);
+        } catch (ExecutionException failure) {
+            if (failure.getCause() instanceof UnknownTopicOrPartitionException) {
+                throw Halt.retrying("Kafka has no topic " + topic);
+            }
+            throw failure.getCause() instanceof KafkaException cause ? cause : new KafkaException(failure.getCause());
+        }
+    }
+
+    /** Offsets mean nothing in another topic of the same name. */
+    void require(String topic, String id) {
+        if (!idOf(topic).equals(id)) {
+            throw Halt.stopped(("topic %s was deleted and created again, so records may be lost;"
+                            + " shunt reset-source reads the new one from its beginning")
+                    .formatted(topic));
+        }
+    }
+
+    @Override
+    public void close() {
+        admin.close(Duration.ZERO);
+    }
+}

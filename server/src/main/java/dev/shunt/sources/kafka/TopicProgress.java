@@ -1,0 +1,107 @@
+package dev.shunt.sources.kafka;
+
+import dev.shunt.sources.sink.Halt;
+import dev.shunt.sources.sink.Sink;
+import dev.shunt.sources.sink.Target;
+import dev.shunt.sources.sink.Unreadable;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+
+/** One topic on its way into its table, and how far each partition has been given to the sink. */
+final class TopicProgress {
+    private final Target target;
+    private final RecordDecoder decoder;
+    private final TopicAdmin.Cleanup cleanup;
+    private final Offsets.Topic start;
+    private final Map<Integer, Long> next;
+    private final Map<Integer, Integer> leaderEpochs;
+
+    TopicProgress(Target target, RecordDecoder decoder, TopicAdmin.Cleanup cleanup, Offsets.Topic start) {
+        this.target = target;
+        this.decoder = decoder;
+        this.cleanup = cleanup;
+        this.start = start;
+        next = new TreeMap<>(start.next());
+        leaderEpochs = new TreeMap<>(start.leaderEpochs());
+    }
+
+    Target target() {
+        return target;
+    }
+
+    Offsets.Topic offsets() {
+        return new Offsets.Topic(
+                start.name(), start.id(), new TreeMap<>(next), new TreeMap<>(leaderEpochs), start.begunAtMillis());
+    }
+
+    boolean isUnread() {
+        return next.isEmpty();
+    }
+
+    void beginAt(int partition, long offset) {
+        next.put(partition, offset);
+    }
+
+    /** All of a partition that was added later is owed, from offset 0. */
+    OffsetAndMetadata placeIn(int partition) {
+        return new OffsetAndMetadata(
+                next.computeIfAbsent(partition, _ -> 0L), Optional.ofNullable(leaderEpochs.get(partition)), "");
+    }
+
+    void take(ConsumerRecord<byte[], byte[]> record, Sink sink) {
+        skipTo(record.partition(), record.offset(), sink);
+        try {
+            apply(decoder.decode(record.key(), record.value()), sink);
+        } catch (Unreadable why) {
+            byte[] shown = record.value() != null ? record.value() : record.key();
+            sink.reject(
+                    "%s, partition %d, offset %d".formatted(record.topic(), record.partition(), record.offset()),
+                    shown == null ? "" : new String(shown, StandardCharsets.UTF_8),
+                    why);
+        }
+        next.put(record.partition(), record.offset() + 1);
+        record.leaderEpoch().ifPresent(epoch -> leaderEpochs.put(record.partition(), epoch));
+    }
+
+    /**
+     * Passes over offsets that have no record. They held the markers of Kafka's transactions, aborted records, or records
+     * that compaction has removed. Only a removed tombstone is a loss, and an unread one is younger than the time at which
+     * the source was last up to date.
+     */
+    void skipTo(int partition, long offset, Sink sink) {
+        long from = next.get(partition);
+        if (offset > from && cleanup.tombstoneLife().isPresent()) {
+            long behindMillis = System.currentTimeMillis() - Math.max(start.begunAtMillis(), sink.currentAtMillis());
+            if (behindMillis > cleanup.tombstoneLife().get().toMillis()) {
+                throw Halt.stopped(("topic %s, partition %d has nothing at offsets %d to %d, and the source is further"
+                                + " behind than delete.retention.ms, so compaction may have removed deletions;"
+                                + " shunt reset-source reads the topic again")
+                        .formatted(start.name(), partition, from, offset - 1));
+            }
+        }
+        next.put(partition, offset);
+    }
+
+    private void apply(Effect effect, Sink sink) {
+        switch (effect) {
+            case Effect.Upsert upsert -> {
+                if (!upsert.unchanged().isEmpty()) {
+                    Object[] old = sink.current(target, upsert.row());
+                    upsert.unchanged().forEach(column -> upsert.row()[column] = old[column]);
+                }
+                sink.add(target.upsert(upsert.row()));
+            }
+            case Effect.Delete delete -> sink.add(target.delete(delete.key()));
+            case Effect.Truncate _ -> {
+                if (next.size() > 1) {
+                    throw new Unreadable("a truncation has no place in the order of the topic's other partitions");
+                }
+                sink.truncate(target);
+            }
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package dev.shunt.sources.sink;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.BooleanSupplier;
+
+/** Finds the time up to which a source has all of its origin's changes, by noting now and then where the origin ends. */
+final class LagClock {
+    /** With more, a source that is far behind would only learn of its progress a little sooner. */
+    private static final int MOST_MARKS = 1_000;
+
+    private record Mark(long atMillis, BooleanSupplier isReached) {}
+
+    private final Deque<Mark> marks = new ArrayDeque<>();
+    private long currentAtMillis;
+
+    LagClock(long currentAtMillis) {
+        this.currentAtMillis = currentAtMillis;
+    }
+
+    void mark(long atMillis, BooleanSupplier isReached) {
+        if (marks.size() == MOST_MARKS) {
+            marks.removeLast();
+        }
+        marks.add(new Mark(atMillis, isReached));
+    }
+
+    long currentAtMillis() {
+        while (!marks.isEmpty() && marks.getFirst().isReached.getAsBoolean()) {
+            currentAtMillis = marks.removeFirst().atMillis;
+        }
+        return currentAtMillis;
+    }
+}
