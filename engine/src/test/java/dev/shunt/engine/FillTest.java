@@ -30,6 +30,7 @@ import dev.shunt.dataflow.StoreInput;
 import dev.shunt.engine.table.TableSpaces;
 import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.Function;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.testing.MemoryState;
 import java.util.List;
@@ -228,7 +229,8 @@ class FillTest {
     @Test
     void aRowTakenBackBeforeItIsGivenNeverReachesAReader() {
         Flow all = flow(stored(FACTS), columns(1, 0, 2));
-        Flow some = new Flow(all.source(), Calls.operator("<", column(0), constant(5)), all.columns(), constant(-1));
+        Flow some =
+                new Flow(all.source(), Calls.of(Function.LESS, column(0), constant(5)), all.columns(), constant(-1));
         StoreInput takes = new StoreInput(some, List.of(), OptionalInt.of(10));
         StoreInput gives = new StoreInput(all, List.of(), OptionalInt.of(11));
         Store owing = new Store.Index(new StoreId(4), 1, 1, List.of(takes), Optional.empty());

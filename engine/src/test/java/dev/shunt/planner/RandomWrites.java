@@ -62,6 +62,9 @@ final class RandomWrites {
             case TEXT, VARCHAR, UNKNOWN -> "'%c'".formatted('a' + random.nextInt(4));
             case DATE, TIMESTAMP ->
                 "'2026-%d-%d %d:30'".formatted(random.nextInt(2, 5), random.nextInt(1, 4), random.nextInt(24));
+            default ->
+                throw new IllegalArgumentException(
+                        "No values of " + column.type().sqlName());
             case INTERVAL ->
                 "'%d months %d days %d minutes'".formatted(random.nextInt(9), random.nextInt(20), random.nextInt(900));
         };

@@ -13,6 +13,7 @@ import dev.shunt.testing.Postgres;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
+import dev.shunt.value.Zone;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -139,8 +140,8 @@ class StatementBinderTest {
         assertThat(sample.bind("SELECT now()").needsValues()).isTrue();
         assertThat(sample.bind("SELECT id FROM t WHERE id = $1 LIMIT 1").needsValues())
                 .isFalse();
-        var query = (BoundStatement.Query)
-                StatementBinder.bind(sql, sample.memory().catalog(), List.of(Type.INT, Type.BIGINT), List.of(2L, 3L));
+        var query = (BoundStatement.Query) StatementBinder.bind(
+                sql, sample.memory().catalog(), Zone.UTC, List.of(Type.INT, Type.BIGINT), List.of(2L, 3L));
         assertThat(sample.memory().query(query.rows())).containsExactly(List.of("4"), List.of("5"));
     }
 

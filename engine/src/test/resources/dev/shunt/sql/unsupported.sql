@@ -15,12 +15,6 @@ SELECT a »INTO copy FROM t -- SELECT INTO
 SELECT a FROM t »TABLESAMPLE SYSTEM (1) -- TABLESAMPLE
 SELECT * FROM »generate_series(1, 2) -- generate_series()
 DELETE FROM »pg_catalog.pg_class -- schema "pg_catalog"
-SELECT »ARRAY[1] -- ARRAY
-SELECT 1 »= ANY ('{1}') -- array
-SELECT '{}'::»jsonb -- type "jsonb"
-SELECT d::»timestamp with time zone FROM t -- type "timestamptz"
-SELECT s »SIMILAR TO 'a' FROM t -- SIMILAR TO
-SELECT ts »AT TIME ZONE 'UTC' FROM u -- AT TIME ZONE
 SELECT s COLLATE »"default" FROM t -- collation
 SELECT »INTERVAL '1-2' YEAR TO MONTH -- INTERVAL with fields
 SELECT »random() -- random()
@@ -29,3 +23,7 @@ SELECT 1 FROM t LEFT JOIN u ON »EXISTS (SELECT 1 FROM w WHERE k = t.id AND j = 
 DELETE FROM e RETURNING »(SELECT 1) -- a subquery in RETURNING
 »TRUNCATE e -- TRUNCATE
 »CREATE TABLE x (id INT) -- shunt apply
+SELECT »ARRAY(SELECT 1) -- ARRAY of a subquery
+SELECT »ARRAY[[1]] -- more than one dimension
+SELECT '10:00'::»time with time zone -- type "timetz"
+SELECT ''::»bytea -- type "bytea"

@@ -118,7 +118,8 @@ final class ClientConnection implements Client {
             if (result instanceof Result.Rows rows) {
                 replies.rowDescription(rows.fields(), Formats.TEXT);
             }
-            Optional<String> tag = replies.content(result, Formats.TEXT);
+            Optional<String> tag =
+                    replies.content(result, Formats.TEXT, session.settings().timeZone());
             if (waiting.isEmpty()) {
                 // The last tag tells the client that all went well, so it must follow the commit.
                 session.endBatch();

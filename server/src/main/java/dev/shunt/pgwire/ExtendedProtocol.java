@@ -10,6 +10,7 @@ import dev.shunt.session.Prepared;
 import dev.shunt.session.Session;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Zone;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -122,14 +123,14 @@ final class ExtendedProtocol {
                             .formatted(count, types.size()));
         }
         formats.requireFor(count);
-        String timeZone = session.settings().timeZone();
+        Zone zone = session.settings().timeZone();
         var values = new Object[count];
         for (int i = 0; i < count; i++) {
             byte[] bytes = message.readValue();
             if (bytes != null) {
                 values[i] = formats.isBinary(i)
-                        ? WireValues.fromBinary(bytes, types.get(i), timeZone)
-                        : WireValues.fromText(bytes, types.get(i), timeZone);
+                        ? WireValues.fromBinary(bytes, types.get(i))
+                        : WireValues.fromText(bytes, types.get(i), zone);
             }
         }
         return Arrays.asList(values);

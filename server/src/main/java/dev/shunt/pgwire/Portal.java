@@ -42,7 +42,8 @@ final class Portal implements AutoCloseable {
         start(endsBatch);
         Optional<String> tag;
         if (result instanceof Result.Rows rows) {
-            long count = replies.dataRows(rows, formats, rowLimit > 0 ? rowLimit : Long.MAX_VALUE);
+            long count = replies.dataRows(
+                    rows, formats, session.settings().timeZone(), rowLimit > 0 ? rowLimit : Long.MAX_VALUE);
             if (rowLimit > 0 && count == rowLimit) {
                 return false;
             }
@@ -50,7 +51,7 @@ final class Portal implements AutoCloseable {
             tag = Optional.of(rows.tag().apply(count));
             result = new Result.Done(rows.tag().apply(0));
         } else {
-            tag = replies.content(result, formats);
+            tag = replies.content(result, formats, session.settings().timeZone());
         }
         if (endsBatch) {
             session.endBatch();

@@ -15,6 +15,7 @@ import dev.shunt.sql.LocatedException;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Zone;
 import java.util.List;
 import java.util.Optional;
 
@@ -62,13 +63,13 @@ final class Replies {
     }
 
     /** Sends all of a result but its end, closes it, and gives its tag for {@link #complete}. */
-    Optional<String> content(Result result, Formats formats) {
+    Optional<String> content(Result result, Formats formats, Zone zone) {
         return switch (result) {
             case Result.Empty _ -> Optional.empty();
             case Result.Done(String tag) -> Optional.of(tag);
             case Result.Rows rows -> {
                 try (RowCursor _ = rows.rows()) {
-                    yield Optional.of(rows.tag().apply(dataRows(rows, formats, Long.MAX_VALUE)));
+                    yield Optional.of(rows.tag().apply(dataRows(rows, formats, zone, Long.MAX_VALUE)));
                 }
             }
             case Result.CopyOut copy -> Optional.of("COPY " + copyOut(copy));
@@ -83,7 +84,7 @@ final class Replies {
     }
 
     /** Gives the number sent. */
-    long dataRows(Result.Rows result, Formats formats, long limit) {
+    long dataRows(Result.Rows result, Formats formats, Zone zone, long limit) {
         formats.requireFor(result.fields().size());
         List<WireType> types =
                 result.fields().stream().map(field -> WireType.of(field.type())).toList();
@@ -93,7 +94,7 @@ final class Replies {
             if (row == null) {
                 break;
             }
-            dataRow(row, types, formats);
+            dataRow(row, types, formats, zone);
         }
         return count;
     }
@@ -138,15 +139,16 @@ final class Replies {
         return backend.letter('C').string(state.code()).letter('M').string(String.valueOf(message));
     }
 
-    private void dataRow(Object[] row, List<WireType> types, Formats formats) {
+    private void dataRow(Object[] row, List<WireType> types, Formats formats, Zone zone) {
         MemoryAllowance.reserveToSend(row);
         backend.begin('D').int16(types.size());
         for (int i = 0; i < types.size(); i++) {
             if (row[i] == null) {
                 backend.int32(-1);
             } else {
-                byte[] value =
-                        formats.isBinary(i) ? WireValues.toBinary(row[i], types.get(i)) : WireValues.toText(row[i]);
+                byte[] value = formats.isBinary(i)
+                        ? WireValues.toBinary(row[i], types.get(i))
+                        : WireValues.toText(row[i], zone);
                 backend.int32(value.length).bytes(value);
             }
         }

@@ -46,24 +46,27 @@ final class DataStatements {
     private final Database database;
     private final QueryRunner runner;
     private final Transaction transaction;
+    private final Settings settings;
     private final Client client;
 
-    DataStatements(Database database, QueryRunner runner, Transaction transaction, Client client) {
+    DataStatements(Database database, QueryRunner runner, Transaction transaction, Settings settings, Client client) {
         this.database = database;
         this.runner = runner;
         this.transaction = transaction;
+        this.settings = settings;
         this.client = client;
     }
 
     BoundStatement bindRecent(Prepared statement) {
-        return statement.bind(catalogFor(statement));
+        return statement.bind(catalogFor(statement), settings.timeZone());
     }
 
     Result.Rows query(Prepared statement, List<Object> parameters) {
         Snapshot snapshot = transaction.snapshotForQuery();
         boolean kept = false;
         try {
-            if (!(statement.bind(snapshot.catalog(), parameters) instanceof BoundStatement.Query query)) {
+            if (!(statement.bind(snapshot.catalog(), settings.timeZone(), parameters)
+                    instanceof BoundStatement.Query query)) {
                 throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "only a SELECT can be used here");
             }
             Snapshot tables = admit(namesIn(query.rows()), snapshot);
@@ -82,7 +85,7 @@ final class DataStatements {
         transaction.requireWritable();
         Catalog catalog = catalogFor(statement);
         Affected affected = new BlindWrites(transaction, catalog, parameters)
-                .attempt(statement.bind(catalog, parameters))
+                .attempt(statement.bind(catalog, settings.timeZone(), parameters))
                 .orElseGet(() -> readAndModify(statement, parameters));
         if (!affected.isExact()) {
             client.warn(
@@ -111,7 +114,7 @@ final class DataStatements {
     Result copyFrom(Command.CopyFrom copy) {
         transaction.requireWritable();
         // The data cannot be asked for twice, so a stale catalog would cost more than the round trip does.
-        var loader = new CopyLoader(copy, transaction.currentCatalog());
+        var loader = new CopyLoader(copy, transaction.currentCatalog(), settings.timeZone());
         try {
             return new Result.Done("COPY " + loader.load(client.requestCopyData(loader.columnCount()), transaction));
         } catch (IOException e) {
@@ -121,7 +124,7 @@ final class DataStatements {
 
     Result copyTo(Prepared statement, CopyFormat format, List<Object> parameters) {
         Result.Rows result = query(statement, parameters);
-        return new Result.CopyOut(new CopyFormatter(format, result.fields()), result.rows());
+        return new Result.CopyOut(new CopyFormatter(format, result.fields(), settings.timeZone()), result.rows());
     }
 
     /** Waits for a while for views that a heavy write has set aside, and warns of those that are still behind. */
@@ -154,7 +157,7 @@ final class DataStatements {
 
     private Affected readAndModify(Prepared statement, List<Object> parameters) {
         try (Snapshot snapshot = transaction.snapshotForWrite()) {
-            BoundStatement bound = statement.bind(snapshot.catalog(), parameters);
+            BoundStatement bound = statement.bind(snapshot.catalog(), settings.timeZone(), parameters);
             return new ReadingWrites(transaction, runner, admit(namesReadBy(bound), snapshot), parameters).run(bound);
         }
     }
@@ -167,7 +170,7 @@ final class DataStatements {
         }
         Catalog recent = transaction.recentCatalog();
         try {
-            statement.bind(recent);
+            statement.bind(recent, settings.timeZone());
             return recent;
         } catch (SqlException e) {
             Catalog current = transaction.currentCatalog();

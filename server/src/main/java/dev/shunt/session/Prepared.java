@@ -13,6 +13,7 @@ import dev.shunt.system.dialect.CatalogDialect;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
+import dev.shunt.value.Zone;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -26,6 +27,7 @@ public final class Prepared {
 
     private List<Type> parameterTypes;
     private Catalog boundAgainst;
+    private Zone boundIn;
     private BoundStatement bound;
 
     /** The columns that the client has been told of, and may rely on from then on. */
@@ -77,24 +79,25 @@ public final class Prepared {
         return command;
     }
 
-    BoundStatement bind(Catalog catalog) {
-        if (!catalog.equals(boundAgainst)) {
-            bound = bindBy((sql, schema) -> Binder.bind(sql, schema, parameterTypes), catalog);
+    BoundStatement bind(Catalog catalog, Zone zone) {
+        if (!catalog.equals(boundAgainst) || !zone.equals(boundIn)) {
+            bound = bindBy((sql, schema) -> Binder.bind(sql, schema, zone, parameterTypes), catalog);
             parameterTypes = bound.parameterTypes();
             boundAgainst = catalog;
+            boundIn = zone;
         }
         return bound;
     }
 
     /** Binds it for running with these values. */
-    BoundStatement bind(Catalog catalog, List<Object> values) {
-        BoundStatement general = bind(catalog);
+    BoundStatement bind(Catalog catalog, Zone zone, List<Object> values) {
+        BoundStatement general = bind(catalog, zone);
         if (values.size() < parameterTypes.size()) {
             throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + parameterTypes.size());
         }
         promise(general);
         return general.needsValues()
-                ? bindBy((sql, schema) -> Binder.bindValues(sql, schema, parameterTypes, values), catalog)
+                ? bindBy((sql, schema) -> Binder.bindValues(sql, schema, zone, parameterTypes, values), catalog)
                 : general;
     }
 

@@ -32,7 +32,7 @@ public final class Sessions {
                 guarded,
                 client,
                 new TransactionBlock(transaction, settings, client),
-                new DataStatements(guarded, runner, transaction, client),
+                new DataStatements(guarded, runner, transaction, settings, client),
                 settings,
                 cancellation);
     }

@@ -6,6 +6,7 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
 import dev.shunt.value.ValueText;
+import dev.shunt.value.Zone;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +40,7 @@ enum Setting {
             value -> Isolation.named(value).sqlName()),
     DEFAULT_READ_ONLY("default_transaction_read_only", "off", value -> isOn(value) ? "on" : "off"),
     STATEMENT_TIMEOUT("statement_timeout", "0", Setting::inMilliseconds),
-    TIME_ZONE("TimeZone", "UTC", UnaryOperator.identity()),
+    TIME_ZONE("TimeZone", "UTC", Setting::timeZone),
     APPLICATION_NAME("application_name", "", UnaryOperator.identity()),
     SEARCH_PATH("search_path", "public", UnaryOperator.identity()),
     EXTRA_FLOAT_DIGITS("extra_float_digits", "1", UnaryOperator.identity()),
@@ -120,6 +121,12 @@ enum Setting {
             }
             return supported;
         };
+    }
+
+    /** A number of hours is shown in POSIX's form, which is how drivers expect to hear of it. */
+    private static String timeZone(String value) {
+        Zone zone = Zone.ofSetting(value);
+        return value.matches("[-+.0-9]+") ? zone.name() : value;
     }
 
     private static String commandFormat(String value) {

@@ -1,6 +1,7 @@
 package dev.shunt.session;
 
 import dev.shunt.session.transaction.Isolation;
+import dev.shunt.value.Zone;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
@@ -52,8 +53,8 @@ public final class Settings {
         return commandLine;
     }
 
-    public String timeZone() {
-        return get(Setting.TIME_ZONE);
+    public Zone timeZone() {
+        return Zone.ofSetting(get(Setting.TIME_ZONE));
     }
 
     /** How long the client may be silent while it has a transaction open. It can shorten that, but not lengthen it. */

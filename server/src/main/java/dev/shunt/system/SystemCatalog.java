@@ -12,6 +12,8 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.sql.GraphReader;
+import dev.shunt.value.Type;
+import dev.shunt.value.TypeDescriptor;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -22,15 +24,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The system relations' names and definitions. They are read when a query first needs one. */
 public final class SystemCatalog {
     private static final String SEARCHED_SCHEMA = "pg_catalog.";
     private static final Graph GRAPH = new GraphReader()
-            .read(Stream.of("shunt.sql", "pg_catalog.sql", "information_schema.sql")
-                    .map(SystemCatalog::resource)
-                    .toList());
+            .read(List.of(
+                    resource("shunt.sql"), types(), resource("pg_catalog.sql"), resource("information_schema.sql")));
     private static final Map<String, List<Field>> FIELDS = fields(GRAPH);
     private static final List<String> NAMES = List.copyOf(FIELDS.keySet());
 
@@ -78,6 +80,41 @@ public final class SystemCatalog {
         graph.tables().forEach(table -> fields.put(table.name(), table.fields()));
         graph.views().forEach(view -> fields.put(view.name(), view.fields()));
         return Collections.unmodifiableMap(fields);
+    }
+
+    /** {@code header} is what a type's modifier counts besides its precision. */
+    private static SourceFile types() {
+        String rows = Stream.of(Type.Kind.values())
+                .filter(kind -> kind != Type.Kind.RECORD && kind != Type.Kind.UNKNOWN)
+                .map(kind -> "(%d, '%s', '%s', %d, '%s', %d, %d, %d)"
+                        .formatted(
+                                kind.descriptor().oid(),
+                                kind.descriptor().catalogName(),
+                                Type.of(kind).sqlName(),
+                                kind.descriptor().bytes(),
+                                category(kind),
+                                kind.isArray() ? kind.element().descriptor().oid() : 0,
+                                kind.array()
+                                        .map(array -> array.descriptor().oid())
+                                        .orElse(0),
+                                kind.descriptor().modifier() == TypeDescriptor.Modifier.DECIMALS ? 0 : Integer.BYTES))
+                .collect(Collectors.joining(", "));
+        return new SourceFile(
+                "types.sql",
+                "CREATE MATERIALIZED VIEW \"shunt.types\" (oid, name, sql_name, length, category, element, array_type, header) AS VALUES "
+                        + rows);
+    }
+
+    private static String category(Type.Kind kind) {
+        return switch (kind.descriptor().category()) {
+            case NUMBER -> "N";
+            case STRING -> "S";
+            case MOMENT -> "D";
+            case ARRAY -> "A";
+            case ALONE ->
+                Map.of(Type.Kind.BOOLEAN, "B", Type.Kind.TIME, "D", Type.Kind.INTERVAL, "T")
+                        .getOrDefault(kind, "U");
+        };
     }
 
     private static SourceFile resource(String name) {

@@ -16,13 +16,14 @@ CREATE MATERIALIZED VIEW "information_schema.views" AS
 CREATE MATERIALIZED VIEW "information_schema.columns" AS
   SELECT 'shunt' AS table_catalog, schema AS table_schema, r.name AS table_name, c.name AS column_name,
     ordinal AS ordinal_position, default_value AS column_default,
-    CASE WHEN not_null THEN 'NO' ELSE 'YES' END AS is_nullable, base_type AS data_type,
-    CASE t.name WHEN 'varchar' THEN type_precision END AS character_maximum_length,
-    CASE WHEN t.name = 'numeric' THEN type_precision WHEN t.name = 'float8' THEN 53 WHEN category = 'N' THEN 8 * length END
+    CASE WHEN not_null THEN 'NO' ELSE 'YES' END AS is_nullable, CASE category WHEN 'A' THEN 'ARRAY' ELSE base_type END AS data_type,
+    CASE category WHEN 'S' THEN type_precision END AS character_maximum_length,
+    CASE WHEN t.name = 'numeric' THEN type_precision WHEN t.name = 'float8' THEN 53 WHEN t.name = 'float4' THEN 24
+      WHEN category = 'N' THEN 8 * length END
       AS numeric_precision,
     CASE WHEN t.name = 'numeric' THEN 10 WHEN category = 'N' THEN 2 END AS numeric_precision_radix,
     CASE WHEN t.name IN ('int2', 'int4', 'int8') THEN 0 ELSE type_scale END AS numeric_scale,
-    CASE WHEN t.name = 'date' THEN 0 WHEN category IN ('D', 'T') THEN 6 END AS datetime_precision,
+    CASE WHEN t.name = 'date' THEN 0 WHEN category IN ('D', 'T') THEN coalesce(type_precision, 6) END AS datetime_precision,
     'shunt' AS udt_catalog, 'pg_catalog' AS udt_schema, t.name AS udt_name, 'NO' AS is_identity, 'NEVER' AS is_generated
   FROM shunt.relations r JOIN shunt.columns c ON relation = r.oid JOIN shunt.types t ON sql_name = base_type;
 

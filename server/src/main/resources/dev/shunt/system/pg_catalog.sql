@@ -29,22 +29,19 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_class" AS
     AS r (oid, schema, relname, relkind)
   JOIN pg_catalog.pg_namespace n ON nspname = schema;
 
-CREATE MATERIALIZED VIEW "shunt.types" (oid, name, sql_name, length, category) AS VALUES
-  (16, 'bool', 'boolean', 1, 'B'), (21, 'int2', 'smallint', 2, 'N'), (23, 'int4', 'integer', 4, 'N'),
-  (20, 'int8', 'bigint', 8, 'N'), (1700, 'numeric', 'numeric', -1, 'N'), (701, 'float8', 'double precision', 8, 'N'),
-  (25, 'text', 'text', -1, 'S'), (1043, 'varchar', 'character varying', -1, 'S'), (1082, 'date', 'date', 4, 'D'),
-  (1114, 'timestamp', 'timestamp without time zone', 8, 'D'), (1186, 'interval', 'interval', 16, 'T');
+-- SystemCatalog writes "shunt.types" from the descriptors of the types.
 
 CREATE MATERIALIZED VIEW "pg_catalog.pg_type" AS
   SELECT oid::bigint, name AS typname, 11 AS typnamespace, 10 AS typowner, length AS typlen, 'b' AS typtype,
-    category AS typcategory, ',' AS typdelim, 0 AS typrelid, 0 AS typelem, 0 AS typarray, name || 'in' AS typinput,
+    category AS typcategory, ',' AS typdelim, 0 AS typrelid, element AS typelem, array_type AS typarray,
+    CASE category WHEN 'A' THEN 'array_in' ELSE name || 'in' END AS typinput,
     false AS typnotnull, 0 AS typbasetype, -1 AS typtypmod, 0 AS typcollation, NULL AS typdefault, NULL AS typacl
   FROM shunt.types;
 
 CREATE MATERIALIZED VIEW "pg_catalog.pg_attribute" AS
   SELECT relation AS attrelid, c.name AS attname, t.oid::bigint AS atttypid, -1 AS attstattarget, length AS attlen,
     ordinal AS attnum, 0 AS attndims,
-    coalesce(4 + coalesce(type_precision * 65536 + type_scale, type_precision), -1) AS atttypmod, 'p' AS attstorage,
+    coalesce(header + coalesce(type_precision * 65536 + type_scale, type_precision), -1) AS atttypmod, 'p' AS attstorage,
     '' AS attcompression, not_null AS attnotnull, default_value IS NOT NULL AS atthasdef, '' AS attidentity,
     '' AS attgenerated, false AS attisdropped, true AS attislocal, 0 AS attinhcount, 0 AS attcollation, NULL AS attacl
   FROM (SELECT * FROM shunt.columns

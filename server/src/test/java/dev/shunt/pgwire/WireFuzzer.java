@@ -9,6 +9,7 @@ import dev.shunt.security.UserChange;
 import dev.shunt.security.Users;
 import dev.shunt.security.scram.ScramVerifier;
 import dev.shunt.session.FakeDatabase;
+import dev.shunt.value.Type;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -81,7 +82,8 @@ public final class WireFuzzer {
                         message('C', 'P', "p"),
                         message('C', 'S', "s"),
                         message('S'))));
-        for (WireType type : WireType.values()) {
+        for (Type.Kind kind : Type.Kind.values()) {
+            WireType type = WireType.of(Type.of(kind));
             for (int length : List.of(1, 2, 4, 8, 10, 16)) {
                 seeds.add(echo(type, ONE, new byte[length]));
             }

@@ -5,15 +5,12 @@ import dev.shunt.expression.Expression.Column;
 import dev.shunt.expression.Expression.Constant;
 import dev.shunt.expression.Expression.Parameter;
 import dev.shunt.expression.Operands.Fixed;
-import dev.shunt.expression.builtin.Casts;
-import dev.shunt.expression.builtin.Integers;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Supervision;
 import dev.shunt.value.Type;
-import dev.shunt.value.Values;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Optional;
@@ -38,40 +35,18 @@ record ClosureCompiler(boolean lenient, SharedCalls shared) {
     }
 
     private Evaluator compile(Call call) {
-        if (call.function() == Function.FAILURE_OF) {
-            return failureOf(STRICT.compile(call.argument(0)));
+        if (lenient && call.function() == Function.FAILURE_OF) {
+            return STRICT.compile(call);
         }
+        FunctionDescriptor descriptor = call.function().descriptor();
         Optional<FusedCall> fused = FusedCall.of(call);
         List<Expression> arguments = fused.map(FusedCall::arguments).orElse(call.arguments());
         var operands = new Operands(call, arguments.stream().map(this::compile).toList());
-        Evaluator plain = fused.isPresent() ? fused.get().compile(operands) : operation(operands);
-        Evaluator evaluator = lenient && !LogicOperations.covers(call.function()) ? orNull(plain) : plain;
+        Evaluator plain = fused.isPresent()
+                ? fused.get().compile(operands)
+                : descriptor.implementationOf(call).compile(operands);
+        Evaluator evaluator = lenient && !descriptor.isLogic() ? orNull(plain) : plain;
         return operands.evaluators().stream().allMatch(Fixed.class::isInstance) ? fold(evaluator) : evaluator;
-    }
-
-    private static Evaluator operation(Operands operands) {
-        Function function = operands.call().function();
-        if (LogicOperations.covers(function)) {
-            return LogicOperations.compile(operands);
-        }
-        Type type = operands.call().type();
-        return switch (function) {
-            case CAST -> operands.unary(value -> Casts.cast(value, type));
-            case EXACT_NUMERIC -> operands.unary(Casts::exactly);
-            case CLAMP -> operands.binary(Integers::clamp);
-            case ASSIGN -> operands.unary(value -> Values.fit(Casts.toText(value), type));
-            case SINGLE_VALUE -> singleValue(operands.get(0), operands.get(1));
-            case HASH -> hash(operands.evaluators());
-            case CONCAT, CONCAT_WS, CHR -> TextOperations.compile(operands);
-            case DATE_TRUNC, EXTRACT, DATE_PART, MAKE_DATE, AGE, TO_CHAR -> TimeOperations.compile(operands);
-            default -> {
-                if (operands.kind(0).textual()) {
-                    yield TextOperations.compile(operands);
-                }
-                boolean numbers = operands.kind(0).number() && type.kind().number();
-                yield numbers ? NumberOperations.compile(operands) : TimeOperations.compile(operands);
-            }
-        };
     }
 
     /** A constant that fails is left to fail when, and if, it is reached. A huge one is not kept, as there may be many. */
@@ -104,7 +79,8 @@ record ClosureCompiler(boolean lenient, SharedCalls shared) {
         };
     }
 
-    private static Evaluator failureOf(Evaluator argument) {
+    static Evaluator failureOf(Operands operands) {
+        Evaluator argument = operands.get(0);
         return row -> {
             try {
                 argument.evaluate(row);
@@ -115,7 +91,8 @@ record ClosureCompiler(boolean lenient, SharedCalls shared) {
         };
     }
 
-    private static Evaluator hash(List<Evaluator> values) {
+    static Evaluator hash(Operands operands) {
+        List<Evaluator> values = operands.evaluators();
         return row -> {
             var key = new ByteWriter();
             values.forEach(value -> KeyCodec.write(key, value.evaluate(row)));
@@ -128,7 +105,9 @@ record ClosureCompiler(boolean lenient, SharedCalls shared) {
         };
     }
 
-    private static Evaluator singleValue(Evaluator count, Evaluator value) {
+    static Evaluator singleValue(Operands operands) {
+        Evaluator count = operands.get(0);
+        Evaluator value = operands.get(1);
         return row -> {
             if (count.evaluate(row) instanceof Long rows && rows > 1) {
                 throw new SqlException(

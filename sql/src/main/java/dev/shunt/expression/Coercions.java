@@ -8,12 +8,16 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
 import dev.shunt.value.Type.Kind;
+import dev.shunt.value.TypeDescriptor;
+import dev.shunt.value.TypeDescriptor.Category;
 import dev.shunt.value.ValueText;
+import dev.shunt.value.Zone;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Which types convert to which, and when. */
-final class Coercions {
+record Coercions(Zone zone, Context context) {
     /** Each context allows all that those before it allow. */
     enum Context {
         IMPLICIT,
@@ -21,26 +25,47 @@ final class Coercions {
         EXPLICIT
     }
 
-    private Coercions() {}
+    /** The casts between categories that go neither from text nor to it, with the least context that allows each. */
+    private static final Map<List<Kind>, Context> OTHER_CASTS = Map.of(
+            List.of(Kind.INT, Kind.BOOLEAN), Context.EXPLICIT,
+            List.of(Kind.BOOLEAN, Kind.INT), Context.EXPLICIT,
+            List.of(Kind.TIMESTAMP, Kind.TIME), Context.ASSIGNMENT,
+            List.of(Kind.TIMESTAMPTZ, Kind.TIME), Context.ASSIGNMENT,
+            List.of(Kind.TIME, Kind.INTERVAL), Context.IMPLICIT,
+            List.of(Kind.INTERVAL, Kind.TIME), Context.ASSIGNMENT,
+            List.of(Kind.JSON, Kind.JSONB), Context.ASSIGNMENT,
+            List.of(Kind.JSONB, Kind.JSON), Context.ASSIGNMENT,
+            List.of(Kind.JSONB, Kind.BOOLEAN), Context.EXPLICIT);
 
     static boolean allows(Kind from, Kind to, Context context) {
         if (from == to || from == Kind.UNKNOWN) {
             return true;
         }
-        if (category(from) == category(to)) {
-            // Within a category, kinds are declared from narrow to wide.
-            return context != Context.IMPLICIT || from.compareTo(to) < 0 || from.textual();
+        if (from.isArray() && to.isArray()) {
+            return allows(from.element(), to.element(), context);
         }
-        if (to.textual()) {
+        if (preferred(from) == preferred(to)) {
+            // Within a category, kinds are declared from narrow to wide.
+            return context != Context.IMPLICIT || from.compareTo(to) < 0 || isString(from);
+        }
+        if (isString(to)) {
             return context != Context.IMPLICIT;
         }
-        boolean flag = (from == Kind.INT && to == Kind.BOOLEAN) || (from == Kind.BOOLEAN && to == Kind.INT);
-        return context == Context.EXPLICIT && (from.textual() || flag);
+        Context least = isString(from) || (from == Kind.JSONB && to.number())
+                ? Context.EXPLICIT
+                : OTHER_CASTS.get(List.of(from, to));
+        return least != null && context.compareTo(least) >= 0;
     }
 
-    /** The kind that stands for a family of related ones. Overloads that take it are preferred. */
-    static Kind category(Kind kind) {
-        return kind.number() ? Kind.DOUBLE : kind.textual() ? Kind.TEXT : kind == Kind.DATE ? Kind.TIMESTAMP : kind;
+    /** The kind that stands for its category. Overloads that take it are preferred. */
+    static Kind preferred(Kind kind) {
+        return switch (kind.descriptor().category()) {
+            case NUMBER -> Kind.DOUBLE;
+            case STRING -> Kind.TEXT;
+            case MOMENT -> Kind.TIMESTAMPTZ;
+            case ARRAY -> preferred(kind.element()).array().orElseThrow();
+            case ALONE -> kind;
+        };
     }
 
     static Type commonType(List<Type> types) {
@@ -52,51 +77,95 @@ final class Coercions {
         Kind common = Kind.UNKNOWN;
         for (Type type : types) {
             Kind kind = type.kind();
-            if (common != Kind.UNKNOWN && kind != Kind.UNKNOWN && category(kind) != category(common)) {
+            if (common != Kind.UNKNOWN && kind != Kind.UNKNOWN && preferred(kind) != preferred(common)) {
                 throw new SqlException(
                         SqlState.DATATYPE_MISMATCH,
                         "types " + Type.of(common).sqlName() + " and "
                                 + Type.of(kind).sqlName() + " cannot be matched");
             }
-            if (!allows(kind, common, Context.IMPLICIT)) {
+            if (kind != Kind.UNKNOWN && (common == Kind.UNKNOWN || !allows(kind, common, Context.IMPLICIT))) {
                 common = kind;
             }
         }
         return common == Kind.UNKNOWN ? Type.TEXT : Type.of(common);
     }
 
-    /** Converts an argument, but leaves out a cast that would change nothing, so that a column stays a column. */
-    static Expression argument(Expression value, Type type) {
-        boolean asItIs = !(value instanceof Constant) && type.includes(value.type());
-        return asItIs ? value : coerce(value, type, Context.IMPLICIT);
-    }
-
-    static Expression coerce(Expression value, Type type, Context context) {
+    Expression coerce(Expression value, Type type) {
         Type from = value.type();
         if (from.equals(type)) {
             return value;
         }
         if (!allows(from.kind(), type.kind(), context)) {
-            throw refusal(from.unconstrained(), type.unconstrained(), context);
+            throw refusal(from.unconstrained(), type.unconstrained());
         }
         if (from.kind() == Kind.UNKNOWN) {
-            return coerce(typed(value, type.unconstrained()), type, context);
+            return coerce(typed(value, type.unconstrained()), type);
         }
-        boolean checksLength =
-                context != Context.EXPLICIT && type.kind() == Kind.VARCHAR && type.precision() != Type.UNCONSTRAINED;
-        var call = new Call(checksLength ? Function.ASSIGN : Function.CAST, List.of(value), type);
-        return value instanceof Constant ? Expressions.fold(call) : call;
+        return (from.kind().element() == Kind.TIMESTAMPTZ) == (type.kind().element() == Kind.TIMESTAMPTZ)
+                ? convert(value, type)
+                : acrossZone(value, type);
     }
 
-    private static Expression typed(Expression unknown, Type type) {
+    private static boolean isString(Kind kind) {
+        return kind.descriptor().category() == Category.STRING;
+    }
+
+    /** Between an instant and a date or time, the way leads through the local timestamp. */
+    private Expression acrossZone(Expression value, Type type) {
+        Kind other = value.type().kind() == Kind.TIMESTAMPTZ
+                ? type.kind()
+                : value.type().kind();
+        if (other == Kind.DATE || other == Kind.TIME) {
+            return value.type().kind() == Kind.TIMESTAMPTZ
+                    ? convert(inZone(value, Type.TIMESTAMP), type)
+                    : convert(inZone(convert(value, Type.TIMESTAMP), Type.TIMESTAMPTZ), type);
+        }
+        return convert(inZone(value, type.unconstrained()), type);
+    }
+
+    /** Where clocks never change, the way back to a local time ends where it began. */
+    private Expression inZone(Expression value, Type type) {
+        if (zone.isFixed()
+                && type.equals(Type.TIMESTAMP)
+                && value instanceof Call inner
+                && inner.argument(0).type().kind() == Kind.TIMESTAMP
+                && inner.equals(zoneCall(inner.argument(0), Type.TIMESTAMPTZ))) {
+            return convert(inner.argument(0), type);
+        }
+        return folded(zoneCall(value, type));
+    }
+
+    private Call zoneCall(Expression value, Type type) {
+        return zone.isUtc()
+                ? new Call(Function.CAST, List.of(value), type)
+                : new Call(Function.CAST_IN_ZONE, List.of(value, new Constant(zone.name(), Type.TEXT)), type);
+    }
+
+    private Expression convert(Expression value, Type type) {
+        boolean checksLength = context != Context.EXPLICIT
+                && type.kind().descriptor().modifier() == TypeDescriptor.Modifier.LENGTH
+                && type.precision() != Type.UNCONSTRAINED;
+        return value.type().equals(type)
+                ? value
+                : folded(new Call(checksLength ? Function.ASSIGN : Function.CAST, List.of(value), type));
+    }
+
+    private static Expression folded(Call cast) {
+        return cast.argument(0) instanceof Constant ? Expressions.fold(cast) : cast;
+    }
+
+    private Expression typed(Expression unknown, Type type) {
         return switch (unknown) {
-            case Constant literal -> new Constant(ValueText.parse((String) literal.value(), type), type);
+            case Constant literal -> new Constant(ValueText.parse((String) literal.value(), type, zone), type);
             case Parameter parameter -> new Parameter(parameter.index(), type);
-            case Column _, Call _ -> new Call(Function.CAST, List.of(unknown), type);
+            case Column _, Call _ ->
+                type.kind().element() == Kind.TIMESTAMPTZ
+                        ? zoneCall(unknown, type)
+                        : new Call(Function.CAST, List.of(unknown), type);
         };
     }
 
-    private static SqlException refusal(Type from, Type to, Context context) {
+    private SqlException refusal(Type from, Type to) {
         return context == Context.EXPLICIT
                 ? new SqlException(SqlState.CANNOT_COERCE, "cannot cast type " + from.sqlName() + " to " + to.sqlName())
                 : new SqlException(

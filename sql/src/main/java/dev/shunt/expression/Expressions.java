@@ -6,6 +6,7 @@ import dev.shunt.expression.Expression.Constant;
 import dev.shunt.expression.Expression.Parameter;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.Type;
+import dev.shunt.value.ValueText;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -98,6 +99,11 @@ public final class Expressions {
     public static Expression foldUnlessHuge(Expression constant) {
         Expression folded = fold(constant);
         return folded instanceof Constant(Object value, var _) && isHuge(value) ? constant : folded;
+    }
+
+    /** Some value of the type, and for a number, zero. */
+    public static Constant sample(Type type) {
+        return new Constant(ValueText.parse(type.kind().descriptor().zero(), type), type);
     }
 
     static boolean isHuge(Object value) {

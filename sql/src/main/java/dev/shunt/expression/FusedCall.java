@@ -32,6 +32,7 @@ sealed interface FusedCall {
         if (call.function() == Function.CAST
                 && call.type().kind() == Kind.DATE
                 && inner.function() == Function.DATE_TRUNC
+                && inner.type().kind() == Kind.TIMESTAMP
                 && inner.argument(0) instanceof Constant(String name, Type _)) {
             Expression source = inner.argument(1) instanceof Call cast
                             && cast.function() == Function.CAST

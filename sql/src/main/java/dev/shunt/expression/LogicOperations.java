@@ -3,47 +3,41 @@ package dev.shunt.expression;
 import dev.shunt.expression.Operands.Fixed;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.SqlException;
+import dev.shunt.value.Type.Kind;
 import dev.shunt.value.Values;
 import java.util.HashSet;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Three-valued logic, comparisons and conditionals. None of these fails unless an argument does. */
 final class LogicOperations {
     private LogicOperations() {}
 
-    static boolean covers(Function function) {
-        return switch (function) {
-            case AND, OR, NOT, IS_NULL, NOT_DISTINCT, IN, CASE, COALESCE, NULLIF, GREATEST, LEAST -> true;
-            default -> function.comparison();
-        };
+    /** Values of any type but JSON can be compared. */
+    static FunctionDescriptor comparison(String symbol, FunctionDescriptor.Implementation implementation) {
+        Kind[] ordered = Stream.of(Kind.values())
+                .filter(kind -> !List.of(Kind.VARCHAR, Kind.UNKNOWN).contains(kind) && kind.element() != Kind.JSON)
+                .toArray(Kind[]::new);
+        return FunctionDescriptor.operator(symbol)
+                .takes("T, T -> bool", ordered)
+                .by(implementation)
+                .takes("real, float8 -> bool; float8, real -> bool")
+                .as(NumberFunctions.inDoubles(symbol))
+                .logic();
     }
 
-    static Evaluator compile(Operands operands) {
-        Evaluator first = operands.get(0);
-        return switch (operands.call().function()) {
-            case AND -> connective(operands.all(), false);
-            case OR -> connective(operands.all(), true);
-            case NOT -> row -> Evaluator.valueOf(first, row) instanceof Boolean truth ? !truth : null;
-            case IS_NULL -> row -> Evaluator.valueOf(first, row) == null;
-            case EQUAL -> equality(first, operands.get(1), true);
-            case NOT_EQUAL -> equality(first, operands.get(1), false);
-            case LESS -> ordering(first, operands.get(1), 0, true);
-            case LESS_OR_EQUAL -> ordering(first, operands.get(1), 1, true);
-            case GREATER -> ordering(first, operands.get(1), 1, false);
-            case GREATER_OR_EQUAL -> ordering(first, operands.get(1), 0, false);
-            case NOT_DISTINCT -> notDistinct(first, operands.get(1));
-            case IN -> in(first, operands.evaluators().subList(1, operands.count()));
-            case CASE -> choice(operands.all());
-            case COALESCE -> coalesce(operands.all());
-            case NULLIF -> nullIf(first, operands.get(1));
-            case GREATEST -> extreme(operands.all(), 1);
-            case LEAST -> extreme(operands.all(), -1);
-            default -> throw new IllegalArgumentException("Not logic: " + operands.call());
-        };
+    static Evaluator not(Operands operands) {
+        Evaluator operand = operands.get(0);
+        return row -> Evaluator.valueOf(operand, row) instanceof Boolean truth ? !truth : null;
+    }
+
+    static Evaluator isNull(Operands operands) {
+        Evaluator operand = operands.get(0);
+        return row -> Evaluator.valueOf(operand, row) == null;
     }
 
     /** A failure counts only if no operand decides, so the order of operands never matters. */
-    private static Evaluator connective(Evaluator[] operands, boolean deciding) {
+    static Evaluator connective(Evaluator[] operands, boolean deciding) {
         return row -> {
             Boolean result = !deciding;
             SqlException failure = null;
@@ -66,7 +60,7 @@ final class LogicOperations {
         };
     }
 
-    private static Evaluator equality(Evaluator left, Evaluator right, boolean wanted) {
+    static Evaluator equality(Evaluator left, Evaluator right, boolean wanted) {
         if (right instanceof Fixed(String constant)) {
             return row -> Evaluator.valueOf(left, row) instanceof String text ? text.equals(constant) == wanted : null;
         }
@@ -78,7 +72,7 @@ final class LogicOperations {
     }
 
     /** Tests whether the sign of the comparison is below the limit, or whether it is not. */
-    private static Evaluator ordering(Evaluator left, Evaluator right, int limit, boolean below) {
+    static Evaluator ordering(Evaluator left, Evaluator right, int limit, boolean below) {
         if (left instanceof Fixed && !(right instanceof Fixed)) {
             return ordering(/* left= */ right, /* right= */ left, 1 - limit, !below);
         }
@@ -95,7 +89,7 @@ final class LogicOperations {
         };
     }
 
-    private static Evaluator notDistinct(Evaluator left, Evaluator right) {
+    static Evaluator notDistinct(Evaluator left, Evaluator right) {
         return row -> {
             Object a = Evaluator.valueOf(left, row);
             Object b = Evaluator.valueOf(right, row);
@@ -103,7 +97,7 @@ final class LogicOperations {
         };
     }
 
-    private static Evaluator in(Evaluator value, List<Evaluator> items) {
+    static Evaluator in(Evaluator value, List<Evaluator> items) {
         if (!items.stream().allMatch(Fixed.class::isInstance)) {
             return connective(
                     items.stream().map(item -> equality(value, item, true)).toArray(Evaluator[]::new), true);
@@ -117,7 +111,7 @@ final class LogicOperations {
         };
     }
 
-    private static Evaluator choice(Evaluator[] arguments) {
+    static Evaluator choice(Evaluator[] arguments) {
         int otherwise = arguments.length - 1;
         return row -> {
             for (int i = 0; i < otherwise; i += 2) {
@@ -129,7 +123,7 @@ final class LogicOperations {
         };
     }
 
-    private static Evaluator coalesce(Evaluator[] arguments) {
+    static Evaluator coalesce(Evaluator[] arguments) {
         return row -> {
             for (Evaluator argument : arguments) {
                 Object value = Evaluator.valueOf(argument, row);
@@ -141,7 +135,7 @@ final class LogicOperations {
         };
     }
 
-    private static Evaluator nullIf(Evaluator left, Evaluator right) {
+    static Evaluator nullIf(Evaluator left, Evaluator right) {
         return row -> {
             Object a = Evaluator.valueOf(left, row);
             Object b = Evaluator.valueOf(right, row);
@@ -150,7 +144,7 @@ final class LogicOperations {
     }
 
     /** Of equal values the first wins, which shows in a numeric's scale. */
-    private static Evaluator extreme(Evaluator[] arguments, int direction) {
+    static Evaluator extreme(Evaluator[] arguments, int direction) {
         return row -> {
             Object best = null;
             for (Evaluator argument : arguments) {

@@ -3,7 +3,10 @@ package dev.shunt.expression;
 import dev.shunt.expression.Expression.Call;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.Supervision;
+import dev.shunt.value.Type;
 import dev.shunt.value.Type.Kind;
+import dev.shunt.value.Zone;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -95,6 +98,10 @@ record Operands(Call call, List<Evaluator> evaluators) {
         return evaluators.toArray(Evaluator[]::new);
     }
 
+    Type type() {
+        return call.type();
+    }
+
     Kind kind(int position) {
         return call.argument(position).type().kind();
     }
@@ -134,6 +141,35 @@ record Operands(Call call, List<Evaluator> evaluators) {
                     ? null
                     : function.apply((A) counted(a), (B) counted(b), (C) counted(c));
         };
+    }
+
+    /** For any number of arguments, which may be NULL. */
+    Evaluator withNulls(Unary<Object[]> function) {
+        Evaluator[] arguments = all();
+        return row -> {
+            var values = new Object[arguments.length];
+            for (int i = 0; i < values.length; i++) {
+                values[i] = counted(Evaluator.valueOf(arguments[i], row));
+            }
+            return function.apply(values);
+        };
+    }
+
+    Evaluator many(Unary<Object[]> function) {
+        return withNulls(values -> Arrays.asList(values).contains(null) ? null : function.apply(values));
+    }
+
+    /** For a call whose last argument names a time zone. If that is fixed and valid, it is looked up only once. */
+    Evaluator inZone(Binary<Object[], Zone> function) {
+        Evaluator eachTime = many(values -> function.apply(values, Zone.named((String) values[values.length - 1])));
+        try {
+            return fixed(count() - 1)
+                    .map(name -> Zone.named((String) name))
+                    .map(zone -> many(values -> function.apply(values, zone)))
+                    .orElse(eachTime);
+        } catch (SqlException invalid) {
+            return eachTime;
+        }
     }
 
     /** For two arguments of which one is a pattern or a unit. If that is fixed and valid, it is prepared only once. */

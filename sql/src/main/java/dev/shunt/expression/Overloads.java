@@ -1,11 +1,9 @@
 package dev.shunt.expression;
 
 import dev.shunt.expression.Coercions.Context;
-import dev.shunt.expression.Expression.Call;
-import dev.shunt.expression.Signatures.Signature;
+import dev.shunt.expression.FunctionDescriptor.Overload;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
-import dev.shunt.value.Type;
 import dev.shunt.value.Type.Kind;
 import java.util.List;
 
@@ -13,40 +11,32 @@ import java.util.List;
 final class Overloads {
     private Overloads() {}
 
-    static Call call(Function function, List<Expression> arguments) {
-        Signature signature = choose(function, arguments);
-        var converted = new Expression[arguments.size()];
-        for (int i = 0; i < converted.length; i++) {
-            converted[i] = Coercions.argument(
-                    arguments.get(i), Type.of(signature.parameters().get(i)));
-        }
-        return new Call(function, List.of(converted), Type.of(signature.result()));
-    }
-
-    static Signature choose(Function function, List<Expression> arguments) {
-        List<Kind> given = arguments.stream()
-                .map(argument -> argument.type().kind().textual()
-                        ? Kind.TEXT
-                        : argument.type().kind())
-                .toList();
+    static Overload choose(Function function, List<Expression> arguments) {
+        List<Kind> given = kinds(arguments);
         List<Kind> assumed = function.infix() ? likeTheOther(given) : given;
-        for (Signature signature : Signatures.of(function)) {
-            if (signature.parameters().equals(assumed)) {
-                return signature;
+        List<Overload> all = function.descriptor().overloads();
+        for (Overload overload : all) {
+            if (overload.signature().parameters().equals(assumed)) {
+                return overload;
             }
         }
-        List<Signature> candidates = Signatures.of(function).stream()
-                .filter(signature -> accepts(signature, given))
-                .toList();
+        List<Overload> candidates =
+                all.stream().filter(overload -> accepts(overload, given)).toList();
         if (candidates.isEmpty()) {
             throw undefined(function.sqlName(), function.infix(), arguments);
         }
         candidates = best(candidates, given, (parameter, argument) -> parameter == argument);
-        candidates = best(candidates, given, (parameter, argument) -> parameter == Coercions.category(argument));
+        candidates = best(
+                candidates,
+                given,
+                (parameter, argument) -> parameter == argument || parameter == Coercions.preferred(argument));
         candidates =
                 best(candidates, given, (parameter, argument) -> argument == Kind.UNKNOWN && parameter == Kind.TEXT);
         if (candidates.stream().map(Overloads::categories).distinct().count() == 1) {
-            candidates = best(candidates, given, (parameter, _) -> parameter == Kind.DOUBLE);
+            candidates = best(
+                    candidates,
+                    given,
+                    (parameter, argument) -> argument == Kind.UNKNOWN && parameter == Coercions.preferred(parameter));
         }
         if (candidates.size() > 1) {
             throw new SqlException(
@@ -54,6 +44,15 @@ final class Overloads {
                     describe(function.sqlName(), function.infix(), arguments) + " is not unique; add a cast");
         }
         return candidates.getFirst();
+    }
+
+    /** VARCHAR has no functions of its own. It uses those of TEXT, unless it stands beside a CHAR. */
+    private static List<Kind> kinds(List<Expression> arguments) {
+        List<Kind> kinds =
+                arguments.stream().map(argument -> argument.type().kind()).toList();
+        return kinds.contains(Kind.CHAR)
+                ? kinds
+                : kinds.stream().map(kind -> kind.textual() ? Kind.TEXT : kind).toList();
     }
 
     static SqlException undefined(String name, boolean operator, List<Expression> arguments) {
@@ -79,29 +78,31 @@ final class Overloads {
         return List.of(known, known);
     }
 
-    private static boolean accepts(Signature signature, List<Kind> given) {
-        return signature.parameters().size() == given.size()
-                && count(signature, given, (to, from) -> Coercions.allows(from, to, Context.IMPLICIT)) == given.size();
+    private static boolean accepts(Overload overload, List<Kind> given) {
+        return overload.signature().parameters().size() == given.size()
+                && count(overload, given, (to, from) -> Coercions.allows(from, to, Context.IMPLICIT)) == given.size();
     }
 
-    private static List<Kind> categories(Signature signature) {
-        return signature.parameters().stream().map(Coercions::category).toList();
-    }
-
-    private static List<Signature> best(List<Signature> candidates, List<Kind> given, Merit merit) {
-        int most = candidates.stream()
-                .mapToInt(signature -> count(signature, given, merit))
-                .max()
-                .orElseThrow();
-        return candidates.stream()
-                .filter(signature -> count(signature, given, merit) == most)
+    private static List<Kind> categories(Overload overload) {
+        return overload.signature().parameters().stream()
+                .map(Coercions::preferred)
                 .toList();
     }
 
-    private static int count(Signature signature, List<Kind> given, Merit merit) {
+    private static List<Overload> best(List<Overload> candidates, List<Kind> given, Merit merit) {
+        int most = candidates.stream()
+                .mapToInt(overload -> count(overload, given, merit))
+                .max()
+                .orElseThrow();
+        return candidates.stream()
+                .filter(overload -> count(overload, given, merit) == most)
+                .toList();
+    }
+
+    private static int count(Overload overload, List<Kind> given, Merit merit) {
         int count = 0;
         for (int i = 0; i < given.size(); i++) {
-            count += merit.holds(signature.parameters().get(i), given.get(i)) ? 1 : 0;
+            count += merit.holds(overload.signature().parameters().get(i), given.get(i)) ? 1 : 0;
         }
         return count;
     }

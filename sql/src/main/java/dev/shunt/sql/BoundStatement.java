@@ -18,7 +18,7 @@ public sealed interface BoundStatement {
     List<Type> parameterTypes();
 
     /**
-     * Whether it reads the clock, or has a parameter in LIMIT or OFFSET. If so it is good only for describing its
+     * Whether it reads the clock, or has a parameter in LIMIT, OFFSET or the like. If so it is good only for describing its
      * parameters and columns, and must be bound again with the values each time that it is run.
      */
     boolean needsValues();

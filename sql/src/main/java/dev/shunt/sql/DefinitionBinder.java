@@ -5,7 +5,6 @@ import dev.shunt.algebra.Schema;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
 import dev.shunt.algebra.ViewDefinition;
-import dev.shunt.expression.Calls;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
 import dev.shunt.sql.bind.Binding;
@@ -24,6 +23,7 @@ import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
+import dev.shunt.value.Zone;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -33,8 +33,8 @@ import java.util.Optional;
 final class DefinitionBinder {
     private final Environment environment;
 
-    DefinitionBinder(Schema schema) {
-        this.environment = Environment.of(Binding.ofDefinition(schema));
+    DefinitionBinder(Schema schema, Zone zone) {
+        this.environment = Environment.of(Binding.ofDefinition(schema, zone));
     }
 
     ViewDefinition view(Definition.View view) {
@@ -103,7 +103,9 @@ final class DefinitionBinder {
     private Object evaluate(Expr term, Type type) {
         Expression value = new TermBinder(new SelectScope(environment, FromClause.NONE)).bind(term, Clause.DEFAULT);
         return SourceError.at(
-                term.offset(), () -> Evaluator.strict(Calls.assign(value, type)).evaluate(new Object[0]));
+                term.offset(),
+                () -> Evaluator.strict(environment.binding().typing().assign(value, type))
+                        .evaluate(new Object[0]));
     }
 
     private static void requireDistinct(List<Name> columns) {

@@ -9,6 +9,7 @@ import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.sql.parse.DefinitionParser;
 import dev.shunt.sql.syntax.Definition;
+import dev.shunt.value.Zone;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -37,7 +38,8 @@ public final class GraphReader {
         for (Declaration declaration : DependencyOrder.of(parse(files))) {
             switch (declaration.definition()) {
                 case Definition.Table table -> {
-                    tables.add(Declaration.within(declaration.file(), () -> new DefinitionBinder(schema).table(table)));
+                    tables.add(Declaration.within(
+                            declaration.file(), () -> new DefinitionBinder(schema, Zone.UTC).table(table)));
                     schema.add(tables.getLast());
                     renamings.addAll(DefinitionBinder.renamings(table));
                 }
@@ -47,7 +49,8 @@ public final class GraphReader {
                             boundViews.containsKey(context)
                                     ? boundViews.get(context)
                                     : Declaration.within(
-                                            declaration.file(), () -> new DefinitionBinder(schema).view(view)));
+                                            declaration.file(),
+                                            () -> new DefinitionBinder(schema, Zone.UTC).view(view)));
                     stillBound.put(context, views.getLast());
                     schema.add(views.getLast());
                 }

@@ -10,6 +10,7 @@ import dev.shunt.sql.syntax.Query;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.sql.syntax.Statement;
 import dev.shunt.value.Type;
+import dev.shunt.value.Zone;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -18,24 +19,31 @@ import java.util.Optional;
 public final class StatementBinder {
     private StatementBinder() {}
 
-    /** Parameters that are UNKNOWN, or beyond the end of the list, have their types inferred. */
+    /** As below, in UTC. */
     public static BoundStatement bind(String sql, Schema schema, List<Type> parameterTypes) {
-        return bind(sql, schema, parameterTypes, new Binding.Execution(Instant.now(), Optional.empty()));
+        return bind(sql, schema, Zone.UTC, parameterTypes);
+    }
+
+    /** Parameters that are UNKNOWN, or beyond the end of the list, have their types inferred. */
+    public static BoundStatement bind(String sql, Schema schema, Zone zone, List<Type> parameterTypes) {
+        return bind(sql, schema, zone, parameterTypes, new Binding.Execution(Instant.now(), Optional.empty()));
     }
 
     /** Binds a statement that {@linkplain BoundStatement#needsValues needs its values}, which are of the given types. */
-    public static BoundStatement bind(String sql, Schema schema, List<Type> parameterTypes, List<Object> values) {
-        return bind(sql, schema, parameterTypes, new Binding.Execution(Instant.now(), Optional.of(values)));
+    public static BoundStatement bind(
+            String sql, Schema schema, Zone zone, List<Type> parameterTypes, List<Object> values) {
+        return bind(sql, schema, zone, parameterTypes, new Binding.Execution(Instant.now(), Optional.of(values)));
     }
 
-    private static BoundStatement bind(String sql, Schema schema, List<Type> declared, Binding.Execution execution) {
+    private static BoundStatement bind(
+            String sql, Schema schema, Zone zone, List<Type> declared, Binding.Execution execution) {
         try {
             Statement statement = StatementParser.parse(sql);
-            BoundStatement bound = bind(statement, Binding.ofStatement(schema, declared, execution));
+            BoundStatement bound = bind(statement, Binding.ofStatement(schema, zone, declared, execution));
             // A parameter may have been met before the use that gave it a type.
             return bound.parameterTypes().equals(declared)
                     ? bound
-                    : bind(statement, Binding.ofStatement(schema, bound.parameterTypes(), execution));
+                    : bind(statement, Binding.ofStatement(schema, zone, bound.parameterTypes(), execution));
         } catch (SourceError error) {
             throw new LocatedException(error.state(), error.getMessage(), sql.codePointCount(0, error.offset()) + 1);
         }

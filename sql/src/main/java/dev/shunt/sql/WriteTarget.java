@@ -3,7 +3,6 @@ package dev.shunt.sql;
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
-import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.sql.bind.Binding;
@@ -90,7 +89,7 @@ record WriteTarget(Binding binding, TableDefinition table) {
     Expression assign(int position, Expression value, int offset) {
         ColumnDefinition column = table.columns().get(position);
         try {
-            return binding.typed(offset, () -> Calls.assign(value, column.type()));
+            return binding.typed(offset, () -> binding.typing().assign(value, column.type()));
         } catch (SqlException error) {
             throw new SourceError(offset, error.state(), "column \"" + column.name() + "\": " + error.getMessage());
         }

@@ -7,18 +7,24 @@ import static dev.shunt.value.Gregorian.MICROS_PER_SECOND;
 import java.time.Month;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Reads and prints dates and timestamps. It prints ISO, and reads ISO, month/day/year and the forms with a month's name.
- * A zone is ignored, as it is by PostgreSQL's types without one; JDBC always sends it.
+ * Reads and prints dates, times and timestamps. It prints ISO, and reads ISO, month/day/year and the forms with a month's name.
+ * A type without a zone ignores one, as in PostgreSQL; JDBC always sends it.
  */
 final class DateTimeText {
-    private static final String TIME_AND_ZONE = "(?:(?:t|\\s+)(?<hour>\\d{1,2}):(?<minute>\\d{1,2})"
-            + "(?::(?<second>\\d{1,2})(?<fraction>\\.\\d*)?)?(?:\\s*(?<half>am|pm))?)?(?<era>\\s+(?:bc|ad))?"
-            + "(?:\\s*(?:[+-]\\d{1,2}(?::?\\d{2}){0,2}|z|utc|gmt|[ecmp][sd]t|ces?t|[a-z]+/[a-z_/]+))?"
-            + "(?<lateEra>\\s+(?:bc|ad))?";
+    private static final String TIME = "(?<hour>\\d{1,2}):(?<minute>\\d{1,2})"
+            + "(?::(?<second>\\d{1,2})(?<fraction>\\.\\d*)?)?(?:\\s*(?<half>am|pm))?";
+    private static final String ZONE =
+            "(?:\\s*(?:(?<sign>[+-])(?<hours>\\d{1,2}?)(?::?(?<minutes>\\d{2}))?(?::(?<seconds>\\d{2}))?"
+                    + "|(?<zone>(?!bc|ad\\b)[a-z][a-z0-9_/+-]*)))?";
+    private static final String TIME_AND_ZONE =
+            "(?:(?:t|\\s+)" + TIME + ")?(?<era>\\s+(?:bc|ad))?" + ZONE + "(?<lateEra>\\s+(?:bc|ad))?";
+    private static final Pattern TIME_ALONE = Pattern.compile("(?:\\d{4}-\\d\\d-\\d\\d\\s+)?" + TIME + ZONE);
+    private static final int MOST_OFFSET_HOURS = 15;
     private static final List<Pattern> FORMS = List.of(
             form("(?<year>\\d{3,9})[-/.](?<month>\\d{1,2}|[a-z]{3,9})[-/.](?<day>\\d{1,2})"),
             form("(?<year>\\d{4})(?<month>\\d{2})(?<day>\\d{2})"),
@@ -30,7 +36,7 @@ final class DateTimeText {
     private static final int SECONDS_END = "2000-01-01 00:00:00".length();
     private static final int FRACTION_DIGITS = 6;
 
-    private record Moment(long days, long micros) {}
+    private record Moment(long days, long micros, Optional<Zone> zone) {}
 
     private DateTimeText() {}
 
@@ -49,16 +55,56 @@ final class DateTimeText {
         return Gregorian.timestamp(moment.days(), moment.micros());
     }
 
+    /** {@code usual} is the zone of a text that names none. */
+    static ZonedTimestamp parseZoned(String text, Zone usual) {
+        int end = endOfTime(text);
+        if (plainTime(text) != NOT_PLAIN && plainDays(text) != NOT_PLAIN) {
+            Timestamp local = parseTimestamp(text);
+            if (end == text.length()) {
+                return usual.toInstant(local);
+            }
+            int hours = Integer.parseInt(text, end, text.length(), 10);
+            if (Math.abs(hours) <= MOST_OFFSET_HOURS) {
+                return new ZonedTimestamp(local.micros() - hours * MICROS_PER_HOUR);
+            }
+        }
+        Moment moment = parse(text, "timestamp with time zone");
+        return moment.zone().orElse(usual).toInstant(Gregorian.timestamp(moment.days(), moment.micros()));
+    }
+
+    static Time parseTime(String text) {
+        Matcher fields = TIME_ALONE.matcher(text.trim().toLowerCase(Locale.ROOT));
+        if (!fields.matches() || !knowsZone(fields)) {
+            throw ValueText.invalid(SqlState.INVALID_DATETIME_FORMAT, "time", text);
+        }
+        return new Time(time(fields, text));
+    }
+
     static String format(Date date) {
         Gregorian.Day day = Gregorian.day(date.days());
         return withEra(appendDay(new StringBuilder(), day), day);
     }
 
+    static String format(ZonedTimestamp instant, Zone zone) {
+        return format(zone.toLocal(instant), offset(zone.offsetAt(instant)));
+    }
+
     static String format(Timestamp timestamp) {
+        return format(timestamp, "");
+    }
+
+    /** Such as +00 or -03:30. */
+    static String offset(int seconds) {
+        var out = new StringBuilder(seconds < 0 ? "-" : "+");
+        appendTime(out, seconds * MICROS_PER_SECOND);
+        return out.substring(0, out.length() - ":00".length() * (seconds % 60 != 0 ? 0 : seconds % 3600 != 0 ? 1 : 2));
+    }
+
+    private static String format(Timestamp timestamp, String offset) {
         Gregorian.Day day = Gregorian.day(Gregorian.daysOf(timestamp));
         StringBuilder out = appendDay(new StringBuilder(32), day).append(' ');
         appendTime(out, Gregorian.timeOf(timestamp));
-        return withEra(out, day);
+        return withEra(out.append(offset), day);
     }
 
     /** Appends hours, minutes and seconds, without a sign. */
@@ -154,17 +200,35 @@ final class DateTimeText {
         String lower = text.trim().toLowerCase(Locale.ROOT);
         for (Pattern form : FORMS) {
             Matcher fields = form.matcher(lower);
-            if (fields.matches() && month(fields.group("month")) >= 0) {
-                return new Moment(days(fields, text), time(fields, text));
+            if (fields.matches() && month(fields.group("month")) >= 0 && knowsZone(fields)) {
+                return new Moment(days(fields, text), time(fields, text), zone(fields, text));
             }
         }
         return switch (lower) {
-            case "epoch" -> new Moment(0, 0);
+            case "epoch" -> new Moment(0, 0, Optional.of(Zone.UTC));
             case "infinity", "-infinity", "now", "today", "tomorrow", "yesterday" ->
                 throw new SqlException(
                         SqlState.FEATURE_NOT_SUPPORTED, "the " + typeName + " \"" + lower + "\" is not supported");
             default -> throw ValueText.invalid(SqlState.INVALID_DATETIME_FORMAT, typeName, text);
         };
+    }
+
+    private static boolean knowsZone(Matcher fields) {
+        return fields.group("zone") == null || Zone.find(fields.group("zone")).isPresent();
+    }
+
+    private static Optional<Zone> zone(Matcher fields, String text) {
+        if (fields.group("sign") == null) {
+            return Optional.ofNullable(fields.group("zone")).map(Zone::named);
+        }
+        if (number(fields, "hours") > MOST_OFFSET_HOURS
+                || number(fields, "minutes") > 59
+                || number(fields, "seconds") > 59) {
+            throw new SqlException(
+                    SqlState.INVALID_TIME_ZONE_OFFSET, "time zone displacement out of range: \"" + text + "\"");
+        }
+        int seconds = (number(fields, "hours") * 60 + number(fields, "minutes")) * 60 + number(fields, "seconds");
+        return Optional.of(Zone.ofOffset(fields.group("sign").equals("-") ? -seconds : seconds));
     }
 
     private static long days(Matcher fields, String text) {

@@ -31,6 +31,9 @@ public final class KeyCodec {
     private static final int TIMESTAMP = 0x68;
     private static final int INTERVAL = 0x69;
 
+    /** The first of the tags of {@link Datum}s, whose bytes are escaped and ended as those of a text are. */
+    private static final int DATUM = 0x6A;
+
     private static final int END_OF_TEXT = 0;
     private static final int ESCAPE = 1;
 
@@ -70,6 +73,10 @@ public final class KeyCodec {
             long bits = Double.doubleToLongBits(real + 0.0);
             out.writeByte(DOUBLE);
             out.writeLong(bits < 0 ? ~bits : bits ^ Long.MIN_VALUE);
+        } else if (value instanceof Datum datum) {
+            out.writeByte(DATUM + datum.codec().number());
+            writeEscaped(out, datum.key());
+            out.writeByte(END_OF_TEXT);
         } else {
             var interval = (Interval) value;
             out.writeByte(INTERVAL);
@@ -121,7 +128,10 @@ public final class KeyCodec {
                 long bits = mask == 0 ? in.readLong() : ~in.readLong();
                 yield Double.longBitsToDouble(bits < 0 ? bits ^ Long.MIN_VALUE : ~bits);
             }
-            default -> readInteger(in, tag, mask);
+            default ->
+                tag < DATUM
+                        ? (Object) readInteger(in, tag, mask)
+                        : DatumCodec.numbered(tag - DATUM).readKey(readEscaped(in, mask));
         };
     }
 
@@ -152,7 +162,7 @@ public final class KeyCodec {
             case POSITIVE_NUMERIC -> skipMagnitude(in, mask);
             case NEGATIVE_NUMERIC -> skipMagnitude(in, mask ^ INVERTED);
             case DOUBLE -> in.skip(Long.BYTES);
-            default -> in.skip(integerLength(tag));
+            default -> in.skip(tag < DATUM ? integerLength(tag) : in.distanceTo(END_OF_TEXT ^ mask) + 1);
         }
     }
 
@@ -167,7 +177,7 @@ public final class KeyCodec {
         if (value instanceof Interval interval) {
             return Interval.ofLength(interval.wholeDays(), interval.microsOfDay());
         }
-        return value;
+        return value instanceof Datum datum ? datum.canonical() : value;
     }
 
     private static void writeInteger(ByteWriter out, long value) {
@@ -207,16 +217,28 @@ public final class KeyCodec {
     private static void writeText(ByteWriter out, String text) {
         out.writeByte(TEXT);
         if (!out.tryWriteAscii(text, ESCAPE + 1)) {
-            for (byte next : text.getBytes(StandardCharsets.UTF_8)) {
-                if (next == END_OF_TEXT || next == ESCAPE) {
-                    out.writeByte(ESCAPE);
-                    out.writeByte(next + 1);
-                } else {
-                    out.writeByte(next);
-                }
-            }
+            writeEscaped(out, text.getBytes(StandardCharsets.UTF_8));
         }
         out.writeByte(END_OF_TEXT);
+    }
+
+    private static void writeEscaped(ByteWriter out, byte[] bytes) {
+        for (byte next : bytes) {
+            if (next == END_OF_TEXT || next == ESCAPE) {
+                out.writeByte(ESCAPE);
+                out.writeByte(next + 1);
+            } else {
+                out.writeByte(next);
+            }
+        }
+    }
+
+    private static ByteReader readEscaped(ByteReader in, int mask) {
+        var bytes = new ByteWriter();
+        for (int next = in.readByte() ^ mask; next != END_OF_TEXT; next = in.readByte() ^ mask) {
+            bytes.writeByte(next == ESCAPE ? (in.readByte() ^ mask) - 1 : next);
+        }
+        return new ByteReader(bytes.array(), 0, bytes.size());
     }
 
     private static String readText(ByteReader in, int mask) {

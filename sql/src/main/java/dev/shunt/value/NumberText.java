@@ -15,6 +15,7 @@ final class NumberText {
     private static final Pattern DECIMAL = Pattern.compile("[+-]?([0-9]+\\.?[0-9]*|\\.[0-9]+)(?:[eE][+-]?[0-9]+)?");
     private static final Pattern SPECIAL = Pattern.compile("[+-]?(?:nan|inf|infinity)", Pattern.CASE_INSENSITIVE);
     private static final int LONGEST_FIXED_EXPONENT = 14;
+    private static final int LONGEST_FIXED_EXPONENT_OF_REAL = 5;
     private static final int SHORTEST_FIXED_EXPONENT = -4;
 
     private NumberText() {}
@@ -64,17 +65,25 @@ final class NumberText {
     }
 
     static double parseDouble(String text) {
+        return parseFloating(text, Type.DOUBLE);
+    }
+
+    static Real parseReal(String text) {
+        return new Real((float) parseFloating(text, Type.REAL));
+    }
+
+    private static double parseFloating(String text, Type type) {
         String trimmed = text.trim();
         Matcher decimal = DECIMAL.matcher(trimmed);
         if (decimal.matches()) {
-            double value = Double.parseDouble(trimmed);
+            double value = type.equals(Type.REAL) ? Float.parseFloat(trimmed) : Double.parseDouble(trimmed);
             if (Double.isInfinite(value) || (value == 0 && new BigDecimal(decimal.group(1)).signum() != 0)) {
-                throw outOfRange(text, Type.DOUBLE);
+                throw outOfRange(text, type);
             }
             return value;
         }
         if (!SPECIAL.matcher(trimmed).matches()) {
-            throw invalid(text, Type.DOUBLE);
+            throw invalid(text, type);
         }
         if (trimmed.toLowerCase(Locale.ROOT).endsWith("nan")) {
             return Double.NaN;
@@ -83,13 +92,27 @@ final class NumberText {
     }
 
     static String format(double value) {
-        if (!Double.isFinite(value)) {
-            return Double.toString(value);
+        return Double.isFinite(value)
+                ? format(value, shortest(Math.abs(value)), LONGEST_FIXED_EXPONENT)
+                : Double.toString(value);
+    }
+
+    static String format(float value) {
+        if (!Float.isFinite(value) || value == 0) {
+            return format((double) value);
         }
+        float magnitude = Math.abs(value);
+        return format(
+                value,
+                shortest(magnitude, magnitude - Math.nextDown(magnitude), Math.ulp(magnitude)),
+                LONGEST_FIXED_EXPONENT_OF_REAL);
+    }
+
+    private static String format(double value, BigDecimal digits, int longestFixedExponent) {
         String sign = Double.doubleToRawLongBits(value) < 0 ? "-" : "";
-        BigDecimal shortest = shortest(Math.abs(value)).stripTrailingZeros();
+        BigDecimal shortest = digits.stripTrailingZeros();
         int exponent = shortest.precision() - shortest.scale() - 1;
-        if (exponent >= SHORTEST_FIXED_EXPONENT && exponent <= LONGEST_FIXED_EXPONENT) {
+        if (exponent >= SHORTEST_FIXED_EXPONENT && exponent <= longestFixedExponent) {
             return sign + shortest.toPlainString();
         }
         return sign + shortest.scaleByPowerOfTen(-exponent) + String.format(Locale.ROOT, "e%+03d", exponent);
@@ -103,11 +126,15 @@ final class NumberText {
         if (value == 0 || (value >= Double.MIN_NORMAL && value < 0x1p53)) {
             return BigDecimal.valueOf(value);
         }
+        return shortest(value, value - Math.nextDown(value), Math.ulp(value));
+    }
+
+    private static BigDecimal shortest(double value, double gapBelow, double gapAbove) {
         var exact = new BigDecimal(value);
         for (int digits = 1; ; digits++) {
             BigDecimal candidate = exact.round(new MathContext(digits, RoundingMode.HALF_EVEN));
             BigDecimal error = candidate.subtract(exact);
-            double gap = error.signum() < 0 ? value - Math.nextDown(value) : Math.ulp(value);
+            double gap = error.signum() < 0 ? gapBelow : gapAbove;
             if (error.abs().multiply(BigDecimal.TWO).compareTo(new BigDecimal(gap)) < 0) {
                 return candidate;
             }

@@ -22,6 +22,7 @@ public final class RowCodec {
     private static final int NUMERIC = 9;
 
     // Each of these starts a range of tags, which ends at the next.
+    private static final int DATUM = 10;
     private static final int NUMERIC_OF_SCALE = 32;
     private static final int TEXT_OF_LENGTH = NUMERIC_OF_SCALE + LongForm.SCALES;
     private static final int SMALL_INTEGER = 128;
@@ -78,6 +79,12 @@ public final class RowCodec {
         } else if (value instanceof Double real) {
             out.writeByte(DOUBLE);
             out.writeLong(Double.doubleToLongBits(real));
+        } else if (value instanceof Datum datum) {
+            var bytes = new ByteWriter();
+            datum.write(bytes);
+            out.writeByte(DATUM + datum.codec().number());
+            out.writeVarLong(bytes.size());
+            out.writeBytes(bytes.array(), 0, bytes.size());
         } else {
             var interval = (Interval) value;
             out.writeByte(INTERVAL);
@@ -143,7 +150,7 @@ public final class RowCodec {
                 new Interval((int) in.readSignedVarLong(), (int) in.readSignedVarLong(), in.readSignedVarLong());
             case TEXT -> in.readUtf8(in.readVarInt());
             case NUMERIC -> new BigDecimal(new BigInteger(in.readBytes(in.readVarInt())), (int) in.readSignedVarLong());
-            default -> throw unknown(tag);
+            default -> DatumCodec.numbered(tag - DATUM).read(new ByteReader(in.readBytes(in.readVarInt())));
         };
     }
 
@@ -160,7 +167,7 @@ public final class RowCodec {
             case NULL, FALSE, TRUE -> {}
             case INTEGER, DATE -> in.readVarLong();
             case DOUBLE, TIMESTAMP -> in.skip(Long.BYTES);
-            case TEXT -> in.skip(in.readVarInt());
+
             case INTERVAL -> {
                 in.readVarLong();
                 in.readVarLong();
@@ -170,7 +177,7 @@ public final class RowCodec {
                 in.skip(in.readVarInt());
                 in.readVarLong();
             }
-            default -> throw unknown(tag);
+            default -> in.skip(in.readVarInt());
         }
     }
 
@@ -215,9 +222,5 @@ public final class RowCodec {
             out.writeBytes(digits);
             out.writeSignedVarLong(scale);
         }
-    }
-
-    private static IllegalArgumentException unknown(int tag) {
-        return new IllegalArgumentException("No value has the tag " + tag);
     }
 }

@@ -7,24 +7,22 @@ import java.util.Locale;
 public final class ValueText {
     private ValueText() {}
 
-    /** Applies the type's precision or length as an assignment would. */
+    /** As below, in UTC. */
     public static Object parse(String text, Type type) {
-        if (text == null) {
-            return null;
-        }
-        return switch (type.kind()) {
-            case BOOLEAN -> parseBoolean(text);
-            case SMALLINT, INT, BIGINT -> NumberText.parseInteger(text, type);
-            case NUMERIC -> Numerics.fit(NumberText.parseNumeric(text), type);
-            case DOUBLE -> NumberText.parseDouble(text);
-            case TEXT, VARCHAR, UNKNOWN -> Values.fit(withoutZeroByte(text), type);
-            case DATE -> DateTimeText.parseDate(text);
-            case TIMESTAMP -> DateTimeText.parseTimestamp(text);
-            case INTERVAL -> IntervalText.parse(text);
-        };
+        return parse(text, type, Zone.UTC);
     }
 
+    /** Applies the type's precision or length as an assignment would. The zone is that of an instant which names none. */
+    public static Object parse(String text, Type type, Zone zone) {
+        return text == null ? null : type.kind().descriptor().read(text, type, zone);
+    }
+
+    /** As below, in UTC. */
     public static String format(Object value) {
+        return format(value, Zone.UTC);
+    }
+
+    public static String format(Object value, Zone zone) {
         return switch (value) {
             case null -> null;
             case String text -> text;
@@ -34,7 +32,8 @@ public final class ValueText {
             case Timestamp timestamp -> DateTimeText.format(timestamp);
             case Boolean truth -> truth ? "t" : "f";
             case Double real -> NumberText.format(real);
-            default -> IntervalText.format((Interval) value);
+            case Interval interval -> IntervalText.format(interval);
+            case Object datum -> ((Datum) datum).text(zone);
         };
     }
 
@@ -42,14 +41,14 @@ public final class ValueText {
         return new SqlException(state, "invalid input syntax for type " + typeName + ": \"" + text + "\"");
     }
 
-    private static String withoutZeroByte(String text) {
+    static String parseText(String text, Type type) {
         if (text.indexOf(0) >= 0) {
             throw new SqlException(SqlState.INVALID_ENCODING, "invalid byte sequence for encoding \"UTF8\": 0x00");
         }
-        return text;
+        return Values.fit(text, type);
     }
 
-    private static boolean parseBoolean(String text) {
+    static boolean parseBoolean(String text) {
         return switch (text.trim().toLowerCase(Locale.ROOT)) {
             case "t", "tr", "tru", "true", "y", "ye", "yes", "on", "1" -> true;
             case "f", "fa", "fal", "fals", "false", "n", "no", "of", "off", "0" -> false;

@@ -24,7 +24,9 @@ public final class Values {
             // Adding zero turns -0 into 0.
             return Double.compare(real + 0.0, (Double) right + 0.0);
         }
-        return compareIntervals((Interval) left, (Interval) right);
+        return left instanceof Datum datum
+                ? datum.compareWith((Datum) right)
+                : compareIntervals((Interval) left, (Interval) right);
     }
 
     /** Fails if an integer type cannot hold the value. */

@@ -7,6 +7,7 @@ import dev.shunt.testing.Postgres;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.ValueText;
+import dev.shunt.value.Zone;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -20,7 +21,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares each expression's type, and for each row its text or its error's code, with a real PostgreSQL. */
 class AgreementWithPostgresTest {
@@ -63,11 +66,13 @@ class AgreementWithPostgresTest {
         postgres.close();
     }
 
-    @Test
-    void listedCases() throws SQLException {
+    @ParameterizedTest
+    @ValueSource(strings = {"UTC", "America/New_York"})
+    void listedCases(String name) throws SQLException {
+        Zone zone = use(name);
         var differences = new ArrayList<String>();
         for (String sql : RandomExpressions.lines("cases.txt")) {
-            compare(sql, _ -> true).ifPresent(differences::add);
+            compare(sql, zone, _ -> true).ifPresent(differences::add);
         }
         assertThat(differences).isEmpty();
     }
@@ -76,18 +81,25 @@ class AgreementWithPostgresTest {
      * Which of two failures is reported, and whether one in an unneeded operand is, depends on PostgreSQL's plan. So a
      * row counts only if no operand fails for it, and if it needs no numeric NaN or infinity, which are refused.
      */
-    @Test
-    void randomExpressions() throws SQLException {
+    @ParameterizedTest
+    @CsvSource({"UTC, any, 6000", "America/New_York, zoned, 1500", "-3.5, zoned, 500"})
+    void randomExpressions(String name, String sort, int count) throws SQLException {
+        Zone zone = use(name);
         var differences = new ArrayList<String>();
-        for (String sql : new RandomExpressions().take(4000, "any", 3)) {
-            Expression expression = SampleTable.parse(sql);
+        for (String sql : new RandomExpressions().take(count, sort, 3)) {
+            Expression expression = SampleTable.parse(sql, zone);
             Evaluator whole = Evaluator.strict(expression);
             List<Evaluator> parts = parts(expression).map(Evaluator::strict).toList();
             Predicate<Object[]> counts = row -> parts.stream().noneMatch(part -> SampleTable.fails(part, row))
                     && !SampleTable.outcome(whole, row).equals("ERROR " + SqlState.FEATURE_NOT_SUPPORTED.code());
-            compare(sql, counts).ifPresent(differences::add);
+            compare(sql, zone, counts).ifPresent(differences::add);
         }
         assertThat(differences).as("seed %d", RandomExpressions.SEED).isEmpty();
+    }
+
+    private static Zone use(String zone) throws SQLException {
+        Postgres.execute(postgres, "SET TIME ZONE '" + zone + "'");
+        return Zone.ofSetting(zone);
     }
 
     private static Stream<Expression> parts(Expression expression) {
@@ -96,8 +108,8 @@ class AgreementWithPostgresTest {
                 : Stream.empty();
     }
 
-    private static Optional<String> compare(String sql, Predicate<Object[]> counts) throws SQLException {
-        List<String> ours = ours(sql);
+    private static Optional<String> compare(String sql, Zone zone, Predicate<Object[]> counts) throws SQLException {
+        List<String> ours = ours(sql, zone);
         try (PreparedStatement query = postgres.prepareStatement("SELECT outcomes(?, ?)")) {
             query.setString(1, sql);
             query.setInt(2, ROWS.size());
@@ -112,13 +124,14 @@ class AgreementWithPostgresTest {
         return Optional.empty();
     }
 
-    private static List<String> ours(String sql) {
+    private static List<String> ours(String sql, Zone zone) {
         try {
-            Expression expression = SampleTable.parse(sql);
+            Expression expression = SampleTable.parse(sql, zone);
             Evaluator evaluator = Evaluator.strict(expression);
             String type = expression.type().unconstrained().sqlName() + " ";
             return ROWS.stream()
-                    .map(row -> (SampleTable.fails(evaluator, row) ? "" : type) + SampleTable.outcome(evaluator, row))
+                    .map(row ->
+                            (SampleTable.fails(evaluator, row) ? "" : type) + SampleTable.outcome(evaluator, row, zone))
                     .toList();
         } catch (SqlException refused) {
             return Collections.nCopies(ROWS.size(), "ERROR " + refused.state().code());

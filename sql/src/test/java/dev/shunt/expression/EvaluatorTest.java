@@ -1,15 +1,14 @@
 package dev.shunt.expression;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.expression.Expression.Call;
 import dev.shunt.expression.Expression.Column;
 import dev.shunt.expression.Expression.Parameter;
 import dev.shunt.value.Type;
 import dev.shunt.value.Type.Kind;
+import dev.shunt.value.Zone;
 import java.math.BigDecimal;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,6 +16,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What PostgreSQL cannot referee: leniency, the internal functions, and what is refused. */
 class EvaluatorTest {
+    private static final Typing TYPING = new Typing(Zone.UTC);
+
     private static final Object[] NO_ROW = {};
 
     @ParameterizedTest
@@ -38,7 +39,7 @@ class EvaluatorTest {
 
     @Test
     void failureOfIsStrictInsideALenientEvaluator() {
-        Expression quotient = Calls.operator("/", Expression.ONE, new Column(0, Type.INT));
+        Expression quotient = TYPING.operator("/", Expression.ONE, new Column(0, Type.INT));
         Evaluator failure = Evaluator.lenient(Calls.of(Function.FAILURE_OF, quotient));
         assertThat(failure.evaluate(new Object[] {0L})).isEqualTo("DIVISION_BY_ZERO:division by zero");
         assertThat(failure.evaluate(new Object[] {1L})).isNull();
@@ -69,27 +70,21 @@ class EvaluatorTest {
 
     @Test
     void assignmentCutsOffOnlySpaces() {
-        Evaluator assign =
-                Evaluator.strict(Calls.assign(new Column(0, Type.TEXT), new Type(Kind.VARCHAR, 2, Type.UNCONSTRAINED)));
+        Evaluator assign = Evaluator.strict(
+                TYPING.assign(new Column(0, Type.TEXT), new Type(Kind.VARCHAR, 2, Type.UNCONSTRAINED)));
         assertThat(SampleTable.outcome(assign, new Object[] {"ab  "})).isEqualTo("=ab");
         assertThat(SampleTable.outcome(assign, new Object[] {"abc"})).isEqualTo("ERROR 22001");
     }
 
     @Test
     void aParameterTakesTheTypeOfTheOtherOperand() {
-        var equal = (Call) Calls.operator("=", new Column(0, Type.DATE), new Parameter(0, Type.UNKNOWN));
+        var equal = (Call) TYPING.operator("=", new Column(0, Type.DATE), new Parameter(0, Type.UNKNOWN));
         assertThat(equal.argument(1)).isEqualTo(new Parameter(0, Type.DATE));
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"now", "random", "current_date"})
-    void refusesWhatIsNotDeterministic(String name) {
-        assertThatThrownBy(() -> Calls.function(name, List.of())).hasMessageContaining(name, "not deterministic");
-    }
-
-    @ParameterizedTest
     @ValueSource(
-            strings = {"'a' ~ '\\ya'", "'a' ~ '(?=a)'", "to_char(date '2024-01-01', 'RM')", "'NaN'::float8::numeric"})
+            strings = {"'a' ~ '\\ma'", "'a' ~ '(?=a)'", "to_char(date '2024-01-01', 'RM')", "'NaN'::float8::numeric"})
     void refusesWhatItWouldGetWrong(String sql) {
         assertThat(SampleTable.outcome(Evaluator.strict(SampleTable.parse(sql)), NO_ROW))
                 .isEqualTo("ERROR 0A000");

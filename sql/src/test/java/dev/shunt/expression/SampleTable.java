@@ -10,6 +10,7 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.Type;
 import dev.shunt.value.Type.Kind;
 import dev.shunt.value.ValueText;
+import dev.shunt.value.Zone;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -40,7 +41,28 @@ public final class SampleTable {
                     "ts",
                     Type.TIMESTAMP,
                     "2024-02-29;2024-01-31 12:30:45.678901;1969-12-31 23:59:59.5;2000-10-01 00:00:01;0001-01-01 06:00 BC"),
-            new Pool("p", Type.INTERVAL, "0;1 mon;30 days;24:00;1 day;-1 year 2 days;14 mons -3 days 04:05:06.789"));
+            new Pool("p", Type.INTERVAL, "0;1 mon;30 days;24:00;1 day;-1 year 2 days;14 mons -3 days 04:05:06.789"),
+            new Pool(
+                    "z",
+                    Type.TIMESTAMPTZ,
+                    "2024-03-10 07:00+00;2024-11-03 05:30+00;2024-11-03 06:30:00.5+00;2024-03-09 07:30+00;1999-12-31 23:59:59.5+00;1960-06-01 12:00+00"),
+            new Pool("h", Type.TIME, "00:00;24:00;12:30:45.678901;23:59:59.5"),
+            new Pool("r", Type.REAL, "0;-0;1;0.1;2.5;16777216;1234567;3e38;1e-38;NaN;-Infinity"),
+            new Pool("k", new Type(Kind.CHAR, 3, Type.UNCONSTRAINED), ";a;ab;a b;é;12"),
+            new Pool(
+                    "u",
+                    Type.of(Kind.UUID),
+                    "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11;00000000-0000-0001-8000-000000000001"),
+            new Pool(
+                    "o",
+                    Type.JSONB,
+                    "null;1.0;1;\"a\";true;[];{};[1, \"a\", null, [2], {\"a\": 1}];{\"b\": [1, 2], \"a\": {\"b\": null}, \"ab\": \"x\\n\"}"),
+            new Pool(
+                    "w",
+                    Type.of(Kind.JSON),
+                    "null; 1.0e1;\"a\";[ 1,\"a\" , null,[2 ],{\"a\":1}];{\"b\":[1,2],\"a\":true, \"a\" : {\"b\":null}}"),
+            new Pool("ia", Type.INT.array(), "{};{1};{1,2,3};{2,NULL,1,2}"),
+            new Pool("ta", Type.TEXT.array(), "{};{a};{a,b};{b,0};{\"a b\",NULL,\"\",\"null\"}"));
 
     private static final Schema SCHEMA = new Schema() {
         @Override
@@ -59,7 +81,12 @@ public final class SampleTable {
     private SampleTable() {}
 
     public static Expression parse(String sql) {
-        var query = (BoundStatement.Query) StatementBinder.bind("SELECT " + sql + " FROM sample", SCHEMA, List.of());
+        return parse(sql, Zone.UTC);
+    }
+
+    public static Expression parse(String sql, Zone zone) {
+        var query =
+                (BoundStatement.Query) StatementBinder.bind("SELECT " + sql + " FROM sample", SCHEMA, zone, List.of());
         return ((Relation.Project) query.rows()).columns().getFirst();
     }
 
@@ -77,9 +104,13 @@ public final class SampleTable {
 
     /** The value as text, "NULL", or "ERROR" and the code. */
     public static String outcome(Evaluator evaluator, Object[] row) {
+        return outcome(evaluator, row, Zone.UTC);
+    }
+
+    public static String outcome(Evaluator evaluator, Object[] row, Zone zone) {
         try {
             Object value = evaluator.evaluate(row);
-            return value == null ? "NULL" : "=" + ValueText.format(value);
+            return value == null ? "NULL" : "=" + ValueText.format(value, zone);
         } catch (SqlException failure) {
             return "ERROR " + failure.state().code();
         }

@@ -7,6 +7,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +19,7 @@ class CodecsTest {
     private static final double[] SPECIAL_DOUBLES = {0.0, -0.0, Double.NaN, Double.NEGATIVE_INFINITY, Double.MIN_VALUE};
 
     private final Random random = new Random(1);
+    private int leastCharacter;
 
     static Stream<Kind> kinds() {
         return Stream.of(
@@ -28,7 +30,15 @@ class CodecsTest {
                 Kind.TEXT,
                 Kind.DATE,
                 Kind.TIMESTAMP,
-                Kind.INTERVAL);
+                Kind.INTERVAL,
+                Kind.TIMESTAMPTZ,
+                Kind.TIME,
+                Kind.REAL,
+                Kind.CHAR,
+                Kind.UUID,
+                Kind.JSONB,
+                Kind.NUMERIC_ARRAY,
+                Kind.TEXT_ARRAY);
     }
 
     @ParameterizedTest
@@ -91,8 +101,8 @@ class CodecsTest {
     @MethodSource("kinds")
     void textReadsBackAsTheSameValue(Kind kind) {
         for (int i = 0; i < 5000; i++) {
-            Object value = value(kind);
-            Object storable = value instanceof String text ? text.replace("\0", "") : value;
+            leastCharacter = 1; // No text may hold a zero.
+            Object storable = value(kind);
             assertThat(ValueText.parse(ValueText.format(storable), Type.of(kind)))
                     .isEqualTo(storable);
         }
@@ -120,14 +130,36 @@ class CodecsTest {
                         : Math.scalb((double) integer(), random.nextInt(-1100, 950));
             case TEXT -> {
                 var text = new StringBuilder(random.nextInt(4) == 0 ? "x".repeat(random.nextInt(55, 70)) : "");
-                random.ints(random.nextInt(4), 0, CHARACTERS.length)
+                random.ints(random.nextInt(4), leastCharacter, CHARACTERS.length)
                         .forEach(index -> text.appendCodePoint(CHARACTERS[index]));
                 yield text.toString();
             }
             case DATE -> new Date((int) (integer() % 2_000_000));
             case TIMESTAMP -> new Timestamp(integer() / 64);
             case INTERVAL -> new Interval((int) integer(), (int) integer(), integer());
+            case TIMESTAMPTZ -> new ZonedTimestamp(integer() / 64);
+            case TIME -> new Time(Math.floorMod(integer(), Gregorian.MICROS_PER_DAY));
+            case REAL -> new Real(((Double) value(Kind.DOUBLE)).floatValue());
+            case CHAR -> new PaddedText(value(Kind.TEXT) + " ".repeat(random.nextInt(3)));
+            case UUID -> new Uuid(integer(), integer());
+            case JSONB -> new Jsonb(node());
+            case NUMERIC_ARRAY, TEXT_ARRAY ->
+                ArrayValue.of(Stream.generate(() -> random.nextInt(5) == 0 ? null : value(kind.element()))
+                        .limit(random.nextInt(3)));
             default -> integer();
+        };
+    }
+
+    private Object node() {
+        return switch (random.nextInt(6)) {
+            case 0 -> null;
+            case 1 -> Stream.generate(this::node).limit(random.nextInt(3)).toList();
+            case 2 -> {
+                Map<String, Object> members = Jsonb.newObject();
+                members.put((String) value(Kind.TEXT), node());
+                yield members;
+            }
+            default -> value(List.of(Kind.BOOLEAN, Kind.NUMERIC, Kind.TEXT).get(random.nextInt(3)));
         };
     }
 

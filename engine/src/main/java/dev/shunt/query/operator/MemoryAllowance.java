@@ -1,5 +1,8 @@
 package dev.shunt.query.operator;
 
+import dev.shunt.value.ArrayValue;
+import dev.shunt.value.Jsonb;
+import dev.shunt.value.PaddedText;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Supervision;
@@ -111,6 +114,14 @@ public final class MemoryAllowance {
             case null -> 8;
             case String text -> 56 + 2L * text.length();
             case BigDecimal number -> number.precision() <= 18 ? 48 : 112 + number.precision();
+            case ArrayValue array ->
+                56
+                        + array.elements().stream()
+                                .mapToLong(MemoryAllowance::sizeOfValue)
+                                .sum();
+            case PaddedText text -> 16 + sizeOfValue(text.padded());
+            // Its nodes take several times what their text does.
+            case Jsonb json -> 4 * sizeOfValue(json.toString());
             default -> 32;
         };
     }

@@ -11,6 +11,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
+import dev.shunt.expression.Function;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Planner;
 import dev.shunt.value.Type;
@@ -50,7 +51,7 @@ class KeyPrefixesTest {
         Map<StoreId, Store> stores = version.dataflow().stores().stream().collect(toMap(Store::id, store -> store));
         Flow all = version.catalog().relations().get("v").flows().getFirst();
         Expression equality =
-                Calls.operator("=", all.columns().getFirst(), new Expression.Constant(value, Type.UNKNOWN));
+                Calls.of(Function.EQUAL, all.columns().getFirst(), new Expression.Constant(value, Type.UNKNOWN));
         var lookup =
                 new Flow(all.source(), Expressions.and(List.of(all.filter(), equality)), all.columns(), all.copies());
 

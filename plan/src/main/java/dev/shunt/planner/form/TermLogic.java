@@ -63,7 +63,7 @@ public final class TermLogic {
         Type.Kind kind = term.type().kind();
         return kind == Type.Kind.NUMERIC
                 ? scale(term).isPresent()
-                : kind != Type.Kind.DOUBLE && kind != Type.Kind.INTERVAL;
+                : !term.type().hasInexactEquality();
     }
 
     /** Whether every row that passes the first filter passes the second. */

@@ -8,11 +8,7 @@ public final class TypeFacts {
 
     /** The widest kind whose values are of the same Java class. */
     public static Type.Kind family(Type type) {
-        return switch (type.kind()) {
-            case SMALLINT, INT, BIGINT -> Type.Kind.BIGINT;
-            case TEXT, VARCHAR, UNKNOWN -> Type.Kind.TEXT;
-            case BOOLEAN, NUMERIC, DOUBLE, DATE, TIMESTAMP, INTERVAL -> type.kind();
-        };
+        return type.kind().family();
     }
 
     public static boolean fitsInt(Type type) {

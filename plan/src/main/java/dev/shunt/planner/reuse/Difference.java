@@ -12,7 +12,6 @@ import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * One new edge minus an old one that reads the same stores, or what they are forks of.
@@ -97,8 +96,7 @@ record Difference(Edge old, Edge moved, List<Edge> corrections, int distance) {
 
     /** Equal values that look different, as 1.0 and 1.00 do, are different rows to a store. */
     private static Expression differ(Expression before, Expression after) {
-        boolean asText = Set.of(Type.Kind.NUMERIC, Type.Kind.DOUBLE, Type.Kind.INTERVAL)
-                .contains(before.type().kind());
+        boolean asText = before.type().hasInexactEquality();
         List<Expression> both = List.of(before, after).stream()
                 .map(value -> asText ? new Expression.Call(Function.CAST, List.of(value), Type.TEXT) : value)
                 .toList();

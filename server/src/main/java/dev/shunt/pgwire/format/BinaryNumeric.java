@@ -2,6 +2,7 @@ package dev.shunt.pgwire.format;
 
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Type;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -64,7 +65,7 @@ final class BinaryNumeric {
 
     private static void require(boolean wellFormed) {
         if (!wellFormed) {
-            throw WireValues.malformed(WireType.NUMERIC);
+            throw WireValues.malformed(WireType.of(Type.NUMERIC));
         }
     }
 }

@@ -3,83 +3,52 @@ package dev.shunt.pgwire.format;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
-import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 
-/** The types that a client may name, each with the one of ours that holds its values. */
-public enum WireType {
-    BOOL(16, 1, Type.Kind.BOOLEAN),
-    INT2(21, 2, Type.Kind.SMALLINT),
-    INT4(23, 4, Type.Kind.INT),
-    INT8(20, 8, Type.Kind.BIGINT),
-    NUMERIC(1700, -1, Type.Kind.NUMERIC),
-    FLOAT8(701, 8, Type.Kind.DOUBLE),
-    TEXT(25, -1, Type.Kind.TEXT),
-    VARCHAR(1043, -1, Type.Kind.VARCHAR),
-    DATE(1082, 4, Type.Kind.DATE),
-    TIMESTAMP(1114, 8, Type.Kind.TIMESTAMP),
-    INTERVAL(1186, 16, Type.Kind.INTERVAL),
-    // The rest are only for parameters.
-    FLOAT4(700, 4, Type.Kind.DOUBLE),
-    BPCHAR(1042, -1, Type.Kind.TEXT),
-    NAME(19, -1, Type.Kind.TEXT),
-    JSON(114, -1, Type.Kind.TEXT),
-    TIMESTAMPTZ(1184, 8, Type.Kind.TIMESTAMP),
-    UNSPECIFIED(0, -1, Type.Kind.UNKNOWN),
-    UNKNOWN(705, -1, Type.Kind.UNKNOWN);
-
-    private static final List<WireType> ALL = List.of(values());
+/** A type as a client names it, with the one of ours that holds its values. */
+public record WireType(int oid, Type type) {
+    /** Types that only parameters may have: none at all, and {@code name}. */
+    private static final Map<Integer, Type> OTHERS = Map.of(0, Type.UNKNOWN, 19, Type.TEXT);
 
     /** PostgreSQL counts a value's length header into a type's modifier. */
     private static final int MODIFIER_OFFSET = 4;
 
-    private final int oid;
-    private final int size;
-    private final Type.Kind kind;
-
-    WireType(int oid, int size, Type.Kind kind) {
-        this.oid = oid;
-        this.size = size;
-        this.kind = kind;
-    }
+    /** An interval's modifier also says which fields it has. */
+    private static final int ALL_INTERVAL_FIELDS = 0x7FFF << 16;
 
     public static WireType withOid(int oid) {
-        return ALL.stream()
-                .filter(type -> type.oid == oid)
+        return Stream.of(Type.Kind.values())
+                .filter(kind -> kind.descriptor().oid() == oid && kind != Type.Kind.RECORD)
+                .map(Type::of)
                 .findFirst()
+                .or(() -> Optional.ofNullable(OTHERS.get(oid)))
+                .map(type -> new WireType(oid, type))
                 .orElseThrow(() -> new SqlException(
                         SqlState.FEATURE_NOT_SUPPORTED,
                         "parameters of the type with OID " + oid + " are not supported"));
     }
 
     public static WireType of(Type type) {
-        return type.kind() == Type.Kind.UNKNOWN
-                ? TEXT
-                : ALL.stream()
-                        .filter(wire -> wire.kind == type.kind())
-                        .findFirst()
-                        .orElseThrow();
+        Type sent = type.kind() == Type.Kind.UNKNOWN ? Type.TEXT : type.unconstrained();
+        return new WireType(sent.kind().descriptor().oid(), sent);
     }
 
     public static int modifierOf(Type type) {
         if (type.precision() == Type.UNCONSTRAINED) {
             return -1;
         }
-        return MODIFIER_OFFSET
-                + (type.kind() == Type.Kind.NUMERIC
-                        ? type.precision() << 16 | (type.scale() & 0x7ff)
-                        : type.precision());
-    }
-
-    public int oid() {
-        return oid;
+        return switch (type.kind().descriptor().modifier()) {
+            case NONE -> -1;
+            case DIGITS -> MODIFIER_OFFSET + (type.precision() << 16 | (type.scale() & 0x7ff));
+            case LENGTH -> MODIFIER_OFFSET + type.precision();
+            case DECIMALS -> type.precision() | (type.kind().element() == Type.Kind.INTERVAL ? ALL_INTERVAL_FIELDS : 0);
+        };
     }
 
     /** In bytes, or -1 if it varies. */
     public int size() {
-        return size;
-    }
-
-    public Type type() {
-        return Type.of(kind);
+        return type.kind().descriptor().bytes();
     }
 }

@@ -6,6 +6,7 @@ import dev.shunt.sql.BoundStatement;
 import dev.shunt.sql.LocatedException;
 import dev.shunt.sql.StatementBinder;
 import dev.shunt.value.Type;
+import dev.shunt.value.Zone;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -13,14 +14,15 @@ import java.util.function.Supplier;
 public final class Binder {
     private Binder() {}
 
-    public static BoundStatement bind(Span sql, Schema schema, List<Type> parameterTypes) {
-        return LiteralWriteBinder.bind(sql, schema, parameterTypes)
-                .orElseGet(() -> located(sql, () -> StatementBinder.bind(sql.text(), schema, parameterTypes)));
+    public static BoundStatement bind(Span sql, Schema schema, Zone zone, List<Type> parameterTypes) {
+        return LiteralWriteBinder.bind(sql, schema, zone, parameterTypes)
+                .orElseGet(() -> located(sql, () -> StatementBinder.bind(sql.text(), schema, zone, parameterTypes)));
     }
 
     /** For a statement that {@linkplain BoundStatement#needsValues needs its values}. */
-    public static BoundStatement bindValues(Span sql, Schema schema, List<Type> parameterTypes, List<Object> values) {
-        return located(sql, () -> StatementBinder.bind(sql.text(), schema, parameterTypes, values));
+    public static BoundStatement bindValues(
+            Span sql, Schema schema, Zone zone, List<Type> parameterTypes, List<Object> values) {
+        return located(sql, () -> StatementBinder.bind(sql.text(), schema, zone, parameterTypes, values));
     }
 
     private static BoundStatement located(Span sql, Supplier<BoundStatement> binding) {

@@ -2,6 +2,7 @@ package dev.shunt.session.bind;
 
 import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.Typing;
 import dev.shunt.session.syntax.Lexer;
 import dev.shunt.sql.scan.TokenKind;
 import dev.shunt.value.Type;
@@ -15,11 +16,13 @@ final class LiteralOperands {
     private static final int MAX_PARAMETERS = 65_535;
 
     private final Lexer lexer;
+    private final Typing typing;
     private final List<Type> declared;
     private final List<Type> parameterTypes;
 
-    LiteralOperands(Lexer lexer, List<Type> declared) {
+    LiteralOperands(Lexer lexer, Typing typing, List<Type> declared) {
         this.lexer = lexer;
+        this.typing = typing;
         this.declared = declared;
         this.parameterTypes = new ArrayList<>(declared);
     }
@@ -31,9 +34,9 @@ final class LiteralOperands {
 
     Expression assignedTo(Type column) {
         if (readsAsItsText(column) && !lexer.touches(':')) {
-            return new Expression.Constant(ValueText.parse(lexer.take(), column), column);
+            return new Expression.Constant(ValueText.parse(lexer.take(), column, typing.zone()), column);
         }
-        return Calls.assign(operand(Type.of(column.kind())), column);
+        return typing.assign(operand(Type.of(column.kind())), column);
     }
 
     Expression comparedTo(Type column) {
@@ -81,13 +84,13 @@ final class LiteralOperands {
         } else if (lexer.at("date") || lexer.at("timestamp")) {
             Type type = typeName();
             lexer.require(lexer.atString());
-            return Calls.cast(new Expression.Constant(lexer.take(), Type.UNKNOWN), type);
+            return typing.cast(new Expression.Constant(lexer.take(), Type.UNKNOWN), type);
         }
         return number();
     }
 
     private Expression withCast(Expression literal) {
-        return lexer.accept("::") ? Calls.cast(literal, typeName()) : literal;
+        return lexer.accept("::") ? typing.cast(literal, typeName()) : literal;
     }
 
     private Type typeName() {

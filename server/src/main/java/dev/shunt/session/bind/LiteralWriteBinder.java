@@ -4,16 +4,17 @@ import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.Schema;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
-import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
+import dev.shunt.expression.Typing;
 import dev.shunt.session.syntax.Lexer;
 import dev.shunt.session.syntax.Span;
 import dev.shunt.sql.BoundStatement;
 import dev.shunt.sql.BoundStatement.OnConflict;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.Type;
+import dev.shunt.value.Zone;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -35,24 +36,26 @@ import java.util.stream.IntStream;
  */
 final class LiteralWriteBinder {
     private final Lexer lexer;
+    private final Typing typing;
     private final LiteralOperands operands;
     private final TableDefinition table;
 
-    private LiteralWriteBinder(Lexer lexer, Schema schema, List<Type> parameterTypes) {
+    private LiteralWriteBinder(Lexer lexer, Schema schema, Zone zone, List<Type> parameterTypes) {
         this.lexer = lexer;
-        this.operands = new LiteralOperands(lexer, parameterTypes);
+        this.typing = new Typing(zone);
+        this.operands = new LiteralOperands(lexer, typing, parameterTypes);
         this.table = schema.table(lexer.tableName()).orElseThrow(lexer::unexpected);
     }
 
-    static Optional<BoundStatement> bind(Span sql, Schema schema, List<Type> parameterTypes) {
+    static Optional<BoundStatement> bind(Span sql, Schema schema, Zone zone, List<Type> parameterTypes) {
         try {
             var lexer = new Lexer(sql);
             if (lexer.accept("insert")) {
                 lexer.expect("into");
-                return Optional.of(new LiteralWriteBinder(lexer, schema, parameterTypes).insert());
+                return Optional.of(new LiteralWriteBinder(lexer, schema, zone, parameterTypes).insert());
             } else if (lexer.accept("delete")) {
                 lexer.expect("from");
-                return Optional.of(new LiteralWriteBinder(lexer, schema, parameterTypes).delete());
+                return Optional.of(new LiteralWriteBinder(lexer, schema, zone, parameterTypes).delete());
             }
             return Optional.empty();
         } catch (SqlException _) {
@@ -120,12 +123,12 @@ final class LiteralWriteBinder {
         int index = column();
         var column = new Expression.Column(index, typeOf(index));
         if (lexer.accept('=')) {
-            return Calls.of(Function.EQUAL, column, operands.comparedTo(column.type()));
+            return typing.call(Function.EQUAL, column, operands.comparedTo(column.type()));
         }
         lexer.expect("in");
         List<Expression> arguments = lexer.parenthesized(() -> operands.comparedTo(column.type()));
         arguments.addFirst(column);
-        return Calls.of(Function.IN, arguments.toArray(Expression[]::new));
+        return typing.call(Function.IN, arguments.toArray(Expression[]::new));
     }
 
     private int column() {

@@ -5,6 +5,7 @@ import dev.shunt.session.syntax.CopyFormat;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.ValueText;
+import dev.shunt.value.Zone;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -15,10 +16,12 @@ public final class CopyFormatter {
     private static final String CONTROL_LETTERS = "bfnrtv";
 
     private final CopyFormat format;
+    private final Zone zone;
     private final List<String> names;
     private final BitSet alwaysQuoted = new BitSet();
 
-    public CopyFormatter(CopyFormat format, List<Field> fields) {
+    public CopyFormatter(CopyFormat format, List<Field> fields, Zone zone) {
+        this.zone = zone;
         this.format = format;
         this.names = fields.stream().map(Field::name).toList();
         for (String name : format.forceQuote()) {
@@ -53,9 +56,9 @@ public final class CopyFormatter {
             if (row[i] == null) {
                 line.append(format.nullText());
             } else if (format.csv()) {
-                appendCsv(line, ValueText.format(row[i]), quoted.get(i));
+                appendCsv(line, ValueText.format(row[i], zone), quoted.get(i));
             } else {
-                appendEscaped(line, ValueText.format(row[i]));
+                appendEscaped(line, ValueText.format(row[i], zone));
             }
         }
         return line.append('\n').toString();

@@ -9,6 +9,7 @@ import dev.shunt.session.write.RowEncoder;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.ValueText;
+import dev.shunt.value.Zone;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashSet;
@@ -20,6 +21,7 @@ public final class CopyLoader {
 
     private final Catalog.Writable table;
     private final CopyFormat format;
+    private final Zone zone;
     private final Target[] targets;
     private final FieldReader fields;
 
@@ -29,7 +31,8 @@ public final class CopyLoader {
     /** The column whose field is being read, or null. */
     private Target current;
 
-    public CopyLoader(Command.CopyFrom copy, Catalog catalog) {
+    public CopyLoader(Command.CopyFrom copy, Catalog catalog, Zone zone) {
+        this.zone = zone;
         table = writable(copy.table(), catalog);
         format = copy.format();
         fields = new FieldReader(format);
@@ -87,7 +90,7 @@ public final class CopyLoader {
             }
             String text = forced(fields.next(), target);
             row[target.index()] =
-                    text == null ? null : ValueText.parse(text, target.column().type());
+                    text == null ? null : ValueText.parse(text, target.column().type(), zone);
         }
         current = null;
         if (fields.hasNext()) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
+import dev.shunt.value.ArrayValue;
 import dev.shunt.value.Interval;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.Type;
@@ -11,6 +12,7 @@ import dev.shunt.value.ValueText;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -20,6 +22,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.Base64;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
 /**
@@ -44,12 +47,19 @@ final class FieldDecoder {
         if (value.isNull() || value.isMissingNode()) {
             return null;
         }
-        Type type = target.columns().get(column).type();
         try {
-            return ValueText.parse(schema.isObject() ? described(value, schema, type) : undescribed(value, type), type);
+            return decode(value, schema, target.columns().get(column).type());
         } catch (SqlException | IllegalArgumentException | DateTimeException | ArithmeticException e) {
             throw new Unreadable(target.columns().get(column), e.getMessage());
         }
+    }
+
+    private Object decode(JsonNode value, JsonNode schema, Type type) {
+        if (type.kind().isArray() && value.isArray()) {
+            return ArrayValue.of(value.valueStream()
+                    .map(element -> element.isNull() ? null : decode(element, schema.path("items"), type.element())));
+        }
+        return ValueText.parse(schema.isObject() ? described(value, schema, type) : undescribed(value, type), type);
     }
 
     private static String described(JsonNode value, JsonNode schema, Type type) {
@@ -68,6 +78,9 @@ final class FieldDecoder {
             case "io.debezium.time.MicroTimestamp" -> timestamp(value, ChronoUnit.MICROS);
             case "io.debezium.time.NanoTimestamp" -> timestamp(value, ChronoUnit.NANOS);
             case "io.debezium.time.MicroDuration" -> interval(value);
+            case "io.debezium.time.Time", "org.apache.kafka.connect.data.Time" -> time(value, ChronoUnit.MILLIS);
+            case "io.debezium.time.MicroTime" -> time(value, ChronoUnit.MICROS);
+            case "io.debezium.time.NanoTime" -> time(value, ChronoUnit.NANOS);
             default -> plain(value, type);
         };
     }
@@ -83,13 +96,18 @@ final class FieldDecoder {
             return decimal(value, type.scale());
         } else if (kind == Type.Kind.DATE && value.isNumber()) {
             return date(value);
-        } else if (kind == Type.Kind.TIMESTAMP && value.isNumber()) {
+        } else if ((kind == Type.Kind.TIMESTAMP || kind == Type.Kind.TIMESTAMPTZ || kind == Type.Kind.TIME)
+                && value.isNumber()) {
             require(
                     spec.timestamps().isPresent(),
                     "it is a number with no schema; set timestamps to millis, micros or nanos");
-            return timestamp(value, ChronoUnit.valueOf(spec.timestamps().get().name()));
+            ChronoUnit unit = ChronoUnit.valueOf(spec.timestamps().get().name());
+            return kind == Type.Kind.TIME ? time(value, unit) : timestamp(value, unit);
         } else if (kind == Type.Kind.INTERVAL && value.isNumber() && spec.format() == SourceSpec.Format.DEBEZIUM) {
             return interval(value);
+        } else if ((kind == Type.Kind.JSONB || kind == Type.Kind.JSON) && spec.format() == SourceSpec.Format.JSON) {
+            // Debezium sends a document as a string. In plain JSON the field is the document.
+            return value.toString();
         }
         return plain(value, type);
     }
@@ -142,6 +160,10 @@ final class FieldDecoder {
 
     private static String era(LocalDate date) {
         return date.getYear() < 1 ? " BC" : "";
+    }
+
+    private static String time(JsonNode count, ChronoUnit unit) {
+        return ValueText.format(new Interval(0, 0, TimeUnit.MICROSECONDS.convert(Duration.of(count(count), unit))));
     }
 
     private static String interval(JsonNode micros) {

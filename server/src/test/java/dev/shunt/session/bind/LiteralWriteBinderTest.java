@@ -16,6 +16,7 @@ import dev.shunt.sql.BoundStatement;
 import dev.shunt.sql.StatementBinder;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.Type;
+import dev.shunt.value.Zone;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Arrays;
@@ -137,12 +138,13 @@ class LiteralWriteBinderTest {
                 "DELETE FROM item WHERE id => 1"
             })
     void leavesTheRestAlone(String sql) {
-        assertThat(LiteralWriteBinder.bind(Span.of(sql), catalog, List.of())).isEmpty();
+        assertThat(LiteralWriteBinder.bind(Span.of(sql), catalog, Zone.UTC, List.of()))
+                .isEmpty();
     }
 
     /** False if the statement was left to the general binder. */
     private boolean compare(String sql, List<Type> types, List<Object> values) {
-        Optional<BoundStatement> fast = LiteralWriteBinder.bind(Span.of(sql), catalog, types);
+        Optional<BoundStatement> fast = LiteralWriteBinder.bind(Span.of(sql), catalog, Zone.UTC, types);
         fast.ifPresent(bound -> assertThat(effect(() -> bound, values))
                 .as(sql)
                 .isEqualTo(effect(() -> StatementBinder.bind(sql, catalog, types), values)));

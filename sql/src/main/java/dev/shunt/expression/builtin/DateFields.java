@@ -10,6 +10,7 @@ import dev.shunt.value.Interval;
 import dev.shunt.value.Numerics;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Time;
 import dev.shunt.value.Timestamp;
 import dev.shunt.value.Type;
 import dev.shunt.value.Type.Kind;
@@ -19,12 +20,12 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 
-/** The fields that EXTRACT takes from dates, timestamps and intervals. */
+/** The fields that EXTRACT takes from dates, times, timestamps and intervals. */
 public final class DateFields {
     private static final int SECOND_SCALE = 6;
+    private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
     private static final long SECONDS_PER_DAY = 86_400;
     private static final long SECONDS_PER_YEAR = 31_557_600;
-    private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
 
     private DateFields() {}
 
@@ -40,11 +41,11 @@ public final class DateFields {
         if (field.equals("epoch")) {
             return DateFields::epoch;
         }
-        if (field.equals("julian") && kind != Kind.INTERVAL) {
+        if (field.equals("julian") && kind != Kind.INTERVAL && kind != Kind.TIME) {
             return DateFields::julian;
         }
         Optional<IntUnaryOperator> ofDay = weekOrYearField(field);
-        if (ofDay.isPresent() && kind != Kind.INTERVAL) {
+        if (ofDay.isPresent() && kind != Kind.INTERVAL && kind != Kind.TIME) {
             return ofDay(ofDay.get());
         }
         if (ofDay.isPresent() || field.equals("julian") || field.startsWith("timezone")) {
@@ -53,6 +54,12 @@ public final class DateFields {
         CalendarUnit unit = unit(field);
         if ((kind == Kind.DATE && unit.micros() > 0) || (kind == Kind.INTERVAL && unit == CalendarUnit.WEEK)) {
             throw unsupported(field, kind);
+        }
+        if (kind == Kind.TIME) {
+            if (unit.micros() == 0) {
+                throw unsupported(field, kind);
+            }
+            return value -> ofTime(((Time) value).micros(), unit);
         }
         if (kind == Kind.INTERVAL) {
             return value -> ofInterval((Interval) value, unit);
@@ -133,6 +140,9 @@ public final class DateFields {
             long wholeDays = days + months % 12L * Interval.DAYS_PER_MONTH;
             return BigDecimal.valueOf(months / 12 * SECONDS_PER_YEAR + wholeDays * SECONDS_PER_DAY)
                     .add(BigDecimal.valueOf(micros, SECOND_SCALE));
+        }
+        if (value instanceof Time time) {
+            return BigDecimal.valueOf(time.micros(), SECOND_SCALE);
         }
         return value instanceof Date date
                 ? BigDecimal.valueOf(date.days() * SECONDS_PER_DAY)

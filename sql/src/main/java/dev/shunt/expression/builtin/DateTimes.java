@@ -9,7 +9,9 @@ import dev.shunt.value.Gregorian.Day;
 import dev.shunt.value.Interval;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Time;
 import dev.shunt.value.Timestamp;
+import dev.shunt.value.ValueText;
 
 /** Arithmetic on dates and timestamps. */
 public final class DateTimes {
@@ -86,6 +88,49 @@ public final class DateTimes {
                     SqlState.DATETIME_OUT_OF_RANGE, "date field value out of range: " + year + "-" + month + "-" + day);
         }
         return Gregorian.date(Gregorian.days(proleptic, (int) month, (int) day));
+    }
+
+    public static Time makeTime(long hour, long minute, double second) {
+        double fraction = Math.rint(second * Gregorian.MICROS_PER_SECOND);
+        long micros = (hour * 60 + minute) * Gregorian.MICROS_PER_MINUTE + (long) fraction;
+        if (hour < 0
+                || hour > 24
+                || minute < 0
+                || minute > 59
+                || !(fraction >= 0 && fraction <= Gregorian.MICROS_PER_MINUTE)
+                || micros > MICROS_PER_DAY) {
+            throw new SqlException(
+                    SqlState.DATETIME_OUT_OF_RANGE,
+                    "time field value out of range: " + hour + ":" + minute + ":" + ValueText.format(second));
+        }
+        return new Time(micros);
+    }
+
+    /** Goes round the clock. */
+    public static Time later(Time start, long micros) {
+        return new Time(Math.floorMod(start.micros() + micros % MICROS_PER_DAY, MICROS_PER_DAY));
+    }
+
+    /** The start of the stride that holds the value, if one starts at the origin. */
+    public static Timestamp bin(Interval stride, Timestamp value, Timestamp origin) {
+        if (stride.months() != 0) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "timestamps cannot be binned into intervals containing months or years");
+        }
+        try {
+            long length = Math.addExact(Math.multiplyExact(MICROS_PER_DAY, stride.days()), stride.micros());
+            if (length <= 0) {
+                throw new SqlException(SqlState.DATETIME_OUT_OF_RANGE, "stride must be greater than zero");
+            }
+            return Gregorian.timestamp(
+                    0,
+                    Math.subtractExact(
+                            value.micros(),
+                            Math.floorMod(Math.subtractExact(value.micros(), origin.micros()), length)));
+        } catch (ArithmeticException overflow) {
+            throw Intervals.outOfRange();
+        }
     }
 
     static int dayOfYear(long days) {

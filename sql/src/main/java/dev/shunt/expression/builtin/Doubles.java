@@ -58,4 +58,12 @@ public final class Doubles {
         }
         return result;
     }
+
+    /** The result of a function that gives NaN outside its domain. */
+    public static double withinDomain(double argument, double result) {
+        if (Double.isNaN(result) && !Double.isNaN(argument)) {
+            throw new SqlException(SqlState.NUMERIC_OUT_OF_RANGE, "input is out of range");
+        }
+        return result;
+    }
 }

@@ -1,6 +1,7 @@
 package dev.shunt.expression.builtin;
 
 import dev.shunt.value.CalendarUnit;
+import dev.shunt.value.Gregorian;
 import dev.shunt.value.Interval;
 import dev.shunt.value.Numerics;
 import dev.shunt.value.SqlException;
@@ -12,6 +13,34 @@ public final class Intervals {
     private static final int SECONDS_PER_DAY = 86_400;
 
     private Intervals() {}
+
+    public static Interval of(long months, long days, long minutes, double seconds) {
+        double micros = Math.rint(seconds * Gregorian.MICROS_PER_SECOND);
+        if (months != (int) months || days != (int) days || !(Math.abs(micros) < 0x1p63)) {
+            throw outOfRange();
+        }
+        return add(
+                new Interval((int) months, (int) days, minutes * Gregorian.MICROS_PER_MINUTE),
+                new Interval(0, 0, (long) micros));
+    }
+
+    /** Turns each 30 days into a month, and leaves the two with one sign. */
+    public static Interval justifyDays(Interval span) {
+        long days = (long) span.months() * Interval.DAYS_PER_MONTH + span.days();
+        return add(
+                of(days / Interval.DAYS_PER_MONTH, days % Interval.DAYS_PER_MONTH, 0, 0),
+                new Interval(0, 0, span.micros()));
+    }
+
+    /** Turns each 24 hours into a day, and leaves the two with one sign. */
+    public static Interval justifyHours(Interval span) {
+        long days = span.days() + span.micros() / Gregorian.MICROS_PER_DAY;
+        long micros = span.micros() % Gregorian.MICROS_PER_DAY;
+        int borrowed = Long.signum(days) == -Long.signum(micros) ? Long.signum(days) : 0;
+        return add(
+                of(span.months(), days - borrowed, 0, 0),
+                new Interval(0, 0, micros + borrowed * Gregorian.MICROS_PER_DAY));
+    }
 
     public static Interval add(Interval left, Interval right) {
         try {
@@ -80,7 +109,7 @@ public final class Intervals {
         return Math.rint(value * 1e6) / 1e6;
     }
 
-    private static SqlException outOfRange() {
+    static SqlException outOfRange() {
         return new SqlException(SqlState.DATETIME_OUT_OF_RANGE, "interval out of range");
     }
 }

@@ -3,6 +3,7 @@ package dev.shunt.expression.builtin;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Supervision;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** A LIKE pattern whose escape character is the backslash. Matching needs no recursion and no memory. */
@@ -47,6 +48,11 @@ public final class LikePattern {
             escaped = escapes;
         }
         return out.toString();
+    }
+
+    public static Predicate<String> ignoringCase(String pattern) {
+        var lower = new LikePattern(Texts.lower(pattern));
+        return text -> lower.matches(Texts.lower(text));
     }
 
     /** After a mismatch only the latest % needs to take more, as it can absorb whatever an earlier one could. */

@@ -2,9 +2,14 @@ package dev.shunt.expression.builtin;
 
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import dev.shunt.value.ArrayValue;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Supervision;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * The part of PostgreSQL's regular expressions that means the same in RE2; the rest is refused. RE2 takes linear time
@@ -13,29 +18,70 @@ import dev.shunt.value.Supervision;
 public final class RegularExpression {
     /** Escapes, groups and bracket items that RE2 lacks or reads in another way. */
     private static final Pattern FOREIGN =
-            Pattern.compile("\\\\[^dDsSwWnrtf[:punct:] ]|\\(\\?[^:]|\\[[.=]|\\[:[<>]:\\]|^\\*\\*\\*");
+            Pattern.compile("\\\\[^dDsSwWnrtfy[:punct:] ]|\\(\\?[^:]|\\[[.=]|\\[:[<>]:\\]|^\\*\\*\\*");
 
+    /** A quantifier, with the question mark that makes it lazy, or something else to step over. */
+    private static final java.util.regex.Pattern TOKEN = java.util.regex.Pattern.compile(
+            "\\\\.|\\(\\?:|\\[\\^?+]?+(?:\\[:[a-z]+:]|\\\\.|[^]])*+]|(?<quantifier>[*+?|]|\\{\\d+,\\d*})(?<lazy>\\?)?|.",
+            java.util.regex.Pattern.DOTALL);
+
+    private final String source;
+    private final boolean global;
     private final Pattern pattern;
 
-    public RegularExpression(String source, boolean ignoreCase) {
+    /** Null where PostgreSQL would choose another match than RE2 can. */
+    private final Pattern forExtent;
+
+    /** The flags may be {@code i} or {@code c}, to ignore case or not, and {@code g}, for every match. */
+    public RegularExpression(String source, String flags) {
         RegularExpressionSize.check(source);
+        if (!flags.matches("[bceimnpqstwxg]*")) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE, "invalid regular expression option in \"" + flags + "\"");
+        }
+        this.source = source;
+        this.global = flags.contains("g");
+        boolean ignoreCase = flags.lastIndexOf('i') > flags.lastIndexOf('c');
         // RE2 knows the case of every letter, and the C locale only that of ASCII.
         boolean foldsTooMuch = ignoreCase && source.chars().anyMatch(character -> character > Byte.MAX_VALUE);
-        if (foldsTooMuch || FOREIGN.matcher(source.replace("\\\\", "_")).find()) {
-            throw new SqlException(
-                    SqlState.FEATURE_NOT_SUPPORTED, "the regular expression \"" + source + "\" is not supported");
+        if (foldsTooMuch
+                || !flags.matches("[cigst]*")
+                || FOREIGN.matcher(source.replace("\\\\", "_")).find()) {
+            throw unsupported();
         }
+        String spelled = TOKEN.matcher(source).replaceAll(token -> token.group().equals("\\y") ? "\\\\b" : "$0");
+        int options = Pattern.DOTALL | (ignoreCase ? Pattern.CASE_INSENSITIVE : 0);
         try {
-            pattern = Pattern.compile(source, Pattern.DOTALL | (ignoreCase ? Pattern.CASE_INSENSITIVE : 0));
+            pattern = Pattern.compile(spelled, options | Pattern.LONGEST_MATCH);
         } catch (PatternSyntaxException invalid) {
             throw new SqlException(
                     SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + invalid.getDescription());
         }
+        // In PostgreSQL the first quantifier decides whether the whole match is the longest or the shortest.
+        List<Boolean> lazy = TOKEN.matcher(source)
+                .results()
+                .filter(token -> token.group(1) != null)
+                .map(token -> token.group(2) != null)
+                .toList();
+        boolean longest = lazy.isEmpty() || !lazy.getFirst() || (source.endsWith("$") && !source.endsWith("\\$"));
+        forExtent = longest ? pattern : lazy.contains(false) ? null : Pattern.compile(spelled, options);
+    }
+
+    /** Fails if the flags ask for every match. */
+    public RegularExpression requireSingle() {
+        if (global) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE, "this function does not support the \"global\" option");
+        }
+        return this;
     }
 
     public boolean occursIn(String text) {
-        return pattern.matcher(text.length() < Supervision.LARGE_CHARACTERS ? text : new Cancellable(text))
-                .find();
+        return pattern.matcher(cancellable(text)).find();
+    }
+
+    private static CharSequence cancellable(String text) {
+        return text.length() < Supervision.LARGE_CHARACTERS ? text : new Cancellable(text);
     }
 
     /** Linear time is still long for a large text and a large pattern. */
@@ -59,6 +105,119 @@ public final class RegularExpression {
         @Override
         public String toString() {
             return text;
+        }
+    }
+
+    public long count(String text) {
+        long count = 0;
+        for (var matcher = matcher(text); matcher.find(); ) {
+            count++;
+        }
+        return count;
+    }
+
+    /** The first match, or if that is wanted and the pattern has one, its first group. */
+    public String extract(String text, boolean firstGroup) {
+        var matcher = matcher(text);
+        return matcher.find() ? matcher.group(firstGroup && matcher.groupCount() > 0 ? 1 : 0) : null;
+    }
+
+    /** For each match an array of its groups, or of the whole if there are none. */
+    public ArrayValue matches(String text) {
+        var matches = new ArrayList<>();
+        var matcher = matcher(text);
+        while ((global || matches.isEmpty()) && matcher.find()) {
+            matches.add(ArrayValue.of(IntStream.rangeClosed(Math.min(1, matcher.groupCount()), matcher.groupCount())
+                    .mapToObj(matcher::group)));
+        }
+        return new ArrayValue(matches);
+    }
+
+    /** In the replacement, {@code \1} to {@code \9} are groups and {@code \&} is the whole match. */
+    public String replace(String text, String replacement) {
+        var out = new StringBuilder();
+        var matcher = matcher(text);
+        int copied = 0;
+        for (boolean wanted = true; wanted && matcher.find(); wanted = global) {
+            out.append(text, copied, matcher.start());
+            copied = matcher.end();
+            for (int i = 0; i < replacement.length(); i++) {
+                int escape = replacement.charAt(i) == '\\' && i + 1 < replacement.length()
+                        ? "&123456789\\".indexOf(replacement.charAt(i + 1))
+                        : -1;
+                if (escape < 0 || escape > 9) {
+                    out.append(replacement.charAt(i));
+                } else if (escape <= matcher.groupCount()) {
+                    out.append(Objects.requireNonNullElse(matcher.group(escape), ""));
+                }
+                i += escape < 0 ? 0 : 1;
+            }
+            Texts.requireLength(out.length());
+        }
+        return out.append(text, copied, text.length()).toString();
+    }
+
+    /** An empty match splits nothing at either end of the text, or just after another match. */
+    public ArrayValue split(String text) {
+        var parts = new ArrayList<>();
+        int start = 0;
+        for (var matcher = matcher(text); matcher.find(); ) {
+            if (matcher.start() < text.length() && matcher.end() > start) {
+                parts.add(text.substring(start, matcher.start()));
+                start = matcher.end();
+            }
+        }
+        parts.add(text.substring(start));
+        return new ArrayValue(parts);
+    }
+
+    private Matches matcher(String text) {
+        if (forExtent == null) {
+            throw unsupported();
+        }
+        return new Matches(forExtent.matcher(cancellable(text)), text);
+    }
+
+    private SqlException unsupported() {
+        return new SqlException(
+                SqlState.FEATURE_NOT_SUPPORTED, "the regular expression \"" + source + "\" is not supported");
+    }
+
+    /** RE2/J would go on after an empty match in the middle of a character that takes two chars. */
+    private static final class Matches {
+        private final com.google.re2j.Matcher matcher;
+        private final String text;
+        private int next;
+
+        Matches(com.google.re2j.Matcher matcher, String text) {
+            this.matcher = matcher;
+            this.text = text;
+        }
+
+        boolean find() {
+            if (next > text.length() || !matcher.find(next)) {
+                return false;
+            }
+            next = end() > start()
+                    ? end()
+                    : end() + (end() < text.length() ? Character.charCount(text.codePointAt(end())) : 1);
+            return true;
+        }
+
+        int start() {
+            return matcher.start();
+        }
+
+        int end() {
+            return matcher.end();
+        }
+
+        int groupCount() {
+            return matcher.groupCount();
+        }
+
+        String group(int number) {
+            return matcher.group(number);
         }
     }
 }

@@ -28,6 +28,12 @@ public final class Transcendentals {
         return Numerics.round(value.sqrt(digits(magnitude, scale)), scale);
     }
 
+    /** The value must not be negative. */
+    public static BigDecimal squareRootAtScale(BigDecimal value) {
+        return Numerics.round(
+                value.abs().sqrt(new MathContext(value.precision() + value.scale() + GUARD_DIGITS)), value.scale());
+    }
+
     public static BigDecimal exp(BigDecimal value) {
         return exp(value, value.doubleValue(), value.scale());
     }

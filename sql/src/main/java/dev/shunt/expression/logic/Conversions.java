@@ -34,7 +34,11 @@ final class Conversions {
         if (!(value instanceof Call inner)) {
             return cast;
         }
-        if (isExactWidening(inner) && !type.kind().textual()) {
+        if (type.equals(Type.TIMESTAMP) && isInstantInUtc(inner)) {
+            return inner.argument(0);
+        }
+        if (isExactWidening(inner)
+                && (type.kind().number() || type.kind() == Kind.DATE || type.kind() == Kind.TIMESTAMP)) {
             return Normalizer.build(Function.CAST, inner.arguments(), type);
         }
         if (type.kind() == Kind.TIMESTAMP && isDateOfTimestamp(inner)) {
@@ -54,7 +58,7 @@ final class Conversions {
     /** A calendar field is the same for all moments within a unit that divides its own. */
     static Expression extract(Call call) {
         Optional<CalendarUnit> field = unitNamed(call.argument(0)).filter(unit -> unit.micros() == 0);
-        if (field.isEmpty()) {
+        if (field.isEmpty() || call.arguments().size() > 2) {
             return call;
         }
         Expression source = call.argument(1);
@@ -100,6 +104,12 @@ final class Conversions {
     private static boolean divides(CalendarUnit fine, CalendarUnit coarse) {
         return fine == coarse
                 || (fine.compareTo(coarse) < 0 && fine != CalendarUnit.WEEK && fine != CalendarUnit.DECADE);
+    }
+
+    private static boolean isInstantInUtc(Call call) {
+        return call.function() == Function.CAST
+                && call.type().equals(Type.TIMESTAMPTZ)
+                && call.argument(0).type().kind() == Kind.TIMESTAMP;
     }
 
     private static boolean isDateOfTimestamp(Call call) {

@@ -15,8 +15,8 @@ import java.util.Comparator;
 final class ExpressionOrder {
     private static final Comparator<Type> TYPES =
             Comparator.comparing(Type::kind).thenComparingInt(Type::precision).thenComparingInt(Type::scale);
-    private static final Comparator<Object> VALUES =
-            Comparator.nullsLast(((Comparator<Object>) Values::compare).thenComparing(ValueText::format));
+    private static final Comparator<Object> VALUES = Comparator.nullsLast(
+            ((Comparator<Object>) Values::compare).thenComparing((Object value) -> ValueText.format(value)));
 
     private ExpressionOrder() {}
 

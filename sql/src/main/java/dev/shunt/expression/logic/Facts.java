@@ -30,7 +30,8 @@ public final class Facts {
 
     /** Throws the SqlException that every row would get, if this call has a bad constant pattern or field name. */
     public static void checkPattern(Expression expression) {
-        if (expression instanceof Call call && call.function() == Function.NOT) {
+        if (expression instanceof Call call
+                && Set.of(Function.NOT, Function.CAST, Function.CAST_IN_ZONE).contains(call.function())) {
             checkPattern(call.argument(0));
         } else if (expression instanceof Call call) {
             Failures.tryPattern(call);
@@ -54,8 +55,8 @@ public final class Facts {
 
     /** False where equal values can be told apart: 1.0 and 1.00, 0 and -0, 1 day and 24 hours. */
     public static boolean equalMeansSame(Expression expression) {
-        Kind kind = expression.type().kind();
-        return kind == Kind.NUMERIC ? scale(expression).isPresent() : kind != Kind.DOUBLE && kind != Kind.INTERVAL;
+        Type type = expression.type();
+        return type.kind() == Kind.NUMERIC ? scale(expression).isPresent() : !type.hasInexactEquality();
     }
 
     /**
@@ -81,7 +82,7 @@ public final class Facts {
 
     /** Whether the call's lenient result is NULL exactly when one of its arguments is. */
     static boolean nullOnlyByArguments(Call call) {
-        boolean makesNull = call.function() == Function.EXACT_NUMERIC
+        boolean makesNull = call.function().descriptor().mayGiveNull()
                 || (call.function() == Function.TO_CHAR
                         && call.argument(1)
                                 .equals(new Constant("", call.argument(1).type())));

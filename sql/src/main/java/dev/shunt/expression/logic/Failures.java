@@ -6,9 +6,12 @@ import dev.shunt.expression.Expression.Call;
 import dev.shunt.expression.Expression.Constant;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
+import dev.shunt.expression.FunctionDescriptor;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
 import dev.shunt.value.Type.Kind;
-import dev.shunt.value.ValueText;
+import dev.shunt.value.TypeDescriptor;
 import dev.shunt.value.Values;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -17,12 +20,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** Finds the calls that may fail. A function that is not listed here as safe is taken to be able to. */
+/** Finds the calls that may fail. It goes by each function's descriptor, and knows more of those listed here. */
 final class Failures {
     /** Numbers with no more digits than this on either side of the point are well within the range of a double. */
     private static final int DOUBLE_DIGITS = 300;
 
     private static final int MODEST_WIDTH = 1 << 16;
+
+    /** Every cast among these succeeds. */
+    private static final Set<Kind> TIMES =
+            Set.of(Kind.DATE, Kind.TIMESTAMP, Kind.TIMESTAMPTZ, Kind.TIME, Kind.INTERVAL);
 
     /** What the conditions of the enclosing CASEs have shown to be either NULL or not zero. */
     private final Set<Expression> nonZero;
@@ -73,7 +80,7 @@ final class Failures {
                     && call.argument(0).type().kind().number()) {
                 int subject = call.argument(0) instanceof Constant ? 1 : 0;
                 var atZero = new ArrayList<>(call.arguments());
-                atZero.set(subject, sample(call.argument(subject).type()));
+                atZero.set(subject, Expressions.sample(call.argument(subject).type()));
                 if (atZero.get(1 - subject) instanceof Constant
                         && Expressions.fold(new Call(call.function(), atZero, Type.BOOLEAN))
                                 .equals(new Constant(!held, Type.BOOLEAN))) {
@@ -89,26 +96,32 @@ final class Failures {
             return Expressions.fold(call) instanceof Constant;
         }
         return switch (call.function()) {
-            case AND, OR, NOT, IS_NULL, NOT_DISTINCT, IN, CASE, COALESCE, NULLIF, GREATEST, LEAST, FAILURE_OF -> true;
-            case ROUND, TRUNC, CEIL, FLOOR, SIGN, SCALE, TRIM_SCALE, EXACT_NUMERIC, BIT_AND, BIT_OR, AGE -> true;
-            case CONCATENATE, CONCAT, CONCAT_WS, UPPER, LOWER, INITCAP, LENGTH, OCTET_LENGTH, STRPOS, ASCII -> true;
-            case LEFT, RIGHT, BTRIM, LTRIM, RTRIM, STARTS_WITH, REVERSE, TRANSLATE, MD5, HASH -> true;
-            case CLAMP -> true;
             case CAST -> isSafeCast(call);
+            case CAST_IN_ZONE -> isSafeCast(call) && passesTrial(call, 0);
+            case ANY_ELEMENT ->
+                call.argument(2) instanceof Constant(String test, Type _)
+                        && Function.valueOf(test).comparison();
             case ASSIGN -> call.type().includes(call.argument(0).type());
             case ADD, SUBTRACT, MULTIPLY, NEGATE, ABS -> cannotOverflow(call);
             case DIVIDE -> isNonZero(call.argument(1)) && (cannotOverflow(call) || isNeverMinusOne(call.argument(1)));
             case MODULO, DIV -> isNonZero(call.argument(1));
             case LIKE, ILIKE -> call.argument(1) instanceof Constant(String pattern, Type _) && !pattern.endsWith("\\");
-            case DATE_TRUNC, EXTRACT, DATE_PART -> passesTrial(call, 1);
-            case TO_CHAR, MATCHES, MATCHES_IGNORING_CASE, SPLIT_PART, LIKE_ESCAPE -> passesTrial(call, 0);
             case SUBSTR -> call.arguments().size() == 2 || liesWithin(call.argument(2), 0, Integer.MAX_VALUE);
             case LPAD, RPAD -> liesWithin(call.argument(1), 0, MODEST_WIDTH) && passesTrial(call, 0);
             case REPLACE ->
                 call.argument(1) instanceof Constant(String sought, Type _)
                         && call.argument(2) instanceof Constant(String replacement, Type _)
                         && replacement.length() <= sought.length();
-            default -> call.function().comparison();
+            default -> isSafeByDescriptor(call);
+        };
+    }
+
+    private static boolean isSafeByDescriptor(Call call) {
+        FunctionDescriptor descriptor = call.function().descriptor();
+        return switch (descriptor.failure()) {
+            case POSSIBLE -> false;
+            case NEVER -> true;
+            case BY_OTHER_ARGUMENTS -> passesTrial(call, descriptor.varying().orElseThrow());
         };
     }
 
@@ -116,11 +129,14 @@ final class Failures {
         Expression value = cast.argument(0);
         Kind from = value.type().kind();
         Type to = cast.type();
-        if (to.includes(value.type()) || to.kind().textual()) {
+        if (to.includes(value.type())
+                || to.kind().descriptor().category() == TypeDescriptor.Category.STRING
+                || (from == Kind.REAL && to.kind() == Kind.DOUBLE)) {
             return true;
         }
-        if (from.textual() || from == Kind.UNKNOWN || from == Kind.DOUBLE) {
-            return false;
+        boolean exact = from.integral() || from == Kind.NUMERIC || from == Kind.BOOLEAN;
+        if (!exact || to.kind() == Kind.REAL) {
+            return TIMES.contains(from) || (from.integral() && to.kind() == Kind.REAL);
         }
         if (to.kind() == Kind.DOUBLE) {
             return Facts.scale(value).orElse(Integer.MAX_VALUE) <= DOUBLE_DIGITS
@@ -192,7 +208,7 @@ final class Failures {
         return switch (call.function()) {
             case NULLIF ->
                 call.argument(1) instanceof Constant(Number excluded, Type type)
-                        && Values.compare(excluded, sample(type).value()) == 0;
+                        && Values.compare(excluded, Expressions.sample(type).value()) == 0;
             // Only a fraction could become zero, and an integer has none.
             case CAST ->
                 call.type().kind() == Kind.DOUBLE
@@ -230,26 +246,26 @@ final class Failures {
 
     /** Raises the error of a constant pattern or field name for which every row would fail. */
     static void tryPattern(Call call) {
-        Optional<Call> trial = switch (call.function()) {
-            case DATE_TRUNC, EXTRACT, DATE_PART -> trial(call, 1);
-            case TO_CHAR, MATCHES, MATCHES_IGNORING_CASE -> trial(call, 0);
-            default -> Optional.empty();
-        };
-        trial.ifPresent(constant -> Evaluator.strict(constant).evaluate(new Object[0]));
+        FunctionDescriptor descriptor = call.function().descriptor();
+        try {
+            descriptor
+                    .varying()
+                    .flatMap(position -> trial(call, position))
+                    .ifPresent(constant -> Evaluator.strict(constant).evaluate(new Object[0]));
+        } catch (SqlException failure) {
+            if (descriptor.failure() == FunctionDescriptor.Failure.BY_OTHER_ARGUMENTS
+                    || failure.state() == SqlState.FEATURE_NOT_SUPPORTED) {
+                throw failure;
+            }
+        }
     }
 
     /** The call for some value of one argument, if all the others are constants. */
     private static Optional<Call> trial(Call call, int varying) {
         var arguments = new ArrayList<>(call.arguments());
-        arguments.set(varying, sample(call.argument(varying).type()));
+        arguments.set(varying, Expressions.sample(call.argument(varying).type()));
         return arguments.stream().allMatch(Constant.class::isInstance)
                 ? Optional.of(new Call(call.function(), arguments, call.type()))
                 : Optional.empty();
-    }
-
-    /** Some value of the type, and for a number, zero. */
-    private static Constant sample(Type type) {
-        String text = type.kind() == Kind.DATE || type.kind() == Kind.TIMESTAMP ? "epoch" : "0";
-        return new Constant(ValueText.parse(text, type), type);
     }
 }

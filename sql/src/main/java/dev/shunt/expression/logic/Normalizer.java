@@ -10,7 +10,6 @@ import dev.shunt.expression.Function;
 import dev.shunt.value.Type;
 import dev.shunt.value.Type.Kind;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Gives one form to the many ways of wording an expression, so that {@code equals} can tell when a definition is unchanged.
@@ -72,8 +71,7 @@ public final class Normalizer {
             case TO_CHAR -> Conversions.format(call);
             case ADD, MULTIPLY, BIT_AND, BIT_OR -> sorted(call);
             // Of equal values the first wins, so order matters where equal values can look different.
-            case GREATEST, LEAST ->
-                Set.of(Kind.NUMERIC, Kind.DOUBLE, Kind.INTERVAL).contains(type.kind()) ? call : sorted(call);
+            case GREATEST, LEAST -> type.hasInexactEquality() ? call : sorted(call);
             case ROUND, TRUNC ->
                 type.kind() == Kind.NUMERIC && arguments.size() == 1
                         ? new Call(function, List.of(call.argument(0), new Constant(0L, Type.INT)), type)

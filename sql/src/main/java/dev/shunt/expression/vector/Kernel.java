@@ -40,7 +40,7 @@ interface Kernel {
                         ? unary((value, size) -> NumberKernels.cast(value, type, size))
                         : unary((value, size) -> TimeKernels.cast(value, type.kind(), size));
             case DATE_TRUNC ->
-                call.argument(0) instanceof Constant(String name, Type _)
+                call.arguments().size() == 2 && call.argument(0) instanceof Constant(String name, Type _)
                         ? CalendarUnit.named(name)
                                 .map(unit -> unary((value, size) -> TimeKernels.truncate(unit, value, size)))
                                 .orElse(null)

@@ -4,6 +4,7 @@ import dev.shunt.algebra.AggregateCall.Kind;
 import dev.shunt.value.Type;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** The names and types of the aggregate functions. */
 final class Aggregates {
@@ -35,7 +36,8 @@ final class Aggregates {
             case SUM -> sumType(argument, Type.BIGINT);
             case AVG -> sumType(argument, Type.NUMERIC);
             case MIN, MAX ->
-                argument.equals(Type.BOOLEAN)
+                Set.of(Type.Kind.BOOLEAN, Type.Kind.UUID, Type.Kind.JSON, Type.Kind.JSONB)
+                                .contains(argument.kind())
                         ? Optional.empty()
                         : Optional.of(argument.kind() == Type.Kind.VARCHAR ? Type.TEXT : Type.of(argument.kind()));
             case BOOL_AND, BOOL_OR -> Optional.of(argument).filter(Type.BOOLEAN::equals);
@@ -47,7 +49,7 @@ final class Aggregates {
             case SMALLINT, INT -> Optional.of(ofSmallIntegers);
             case BIGINT, NUMERIC -> Optional.of(Type.NUMERIC);
             case DOUBLE, INTERVAL -> Optional.of(argument);
-            case BOOLEAN, TEXT, VARCHAR, DATE, TIMESTAMP, UNKNOWN -> Optional.empty();
+            default -> Optional.empty();
         };
     }
 }

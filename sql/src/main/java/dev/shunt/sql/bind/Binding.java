@@ -1,13 +1,14 @@
 package dev.shunt.sql.bind;
 
 import dev.shunt.algebra.Schema;
-import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Parameter;
+import dev.shunt.expression.Typing;
 import dev.shunt.expression.logic.Facts;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
+import dev.shunt.value.Zone;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -19,28 +20,34 @@ public final class Binding {
     public record Execution(Instant now, Optional<List<Object>> values) {}
 
     private final Schema schema;
+    private final Typing typing;
     private final Parameters parameters;
     private final Optional<Execution> execution;
     private final Expansion expansion = new Expansion();
     private int outerReferences;
     private boolean usedExecution;
 
-    private Binding(Schema schema, Parameters parameters, Optional<Execution> execution) {
+    private Binding(Schema schema, Zone zone, Parameters parameters, Optional<Execution> execution) {
         this.schema = schema;
+        this.typing = new Typing(zone);
         this.parameters = parameters;
         this.execution = execution;
     }
 
-    public static Binding ofDefinition(Schema schema) {
-        return new Binding(schema, new Parameters(List.of()), Optional.empty());
+    public static Binding ofDefinition(Schema schema, Zone zone) {
+        return new Binding(schema, zone, new Parameters(List.of()), Optional.empty());
     }
 
-    public static Binding ofStatement(Schema schema, List<Type> parameterTypes, Execution execution) {
-        return new Binding(schema, new Parameters(parameterTypes), Optional.of(execution));
+    public static Binding ofStatement(Schema schema, Zone zone, List<Type> parameterTypes, Execution execution) {
+        return new Binding(schema, zone, new Parameters(parameterTypes), Optional.of(execution));
     }
 
     public Schema schema() {
         return schema;
+    }
+
+    public Typing typing() {
+        return typing;
     }
 
     public Parameters parameters() {
@@ -103,6 +110,6 @@ public final class Binding {
     }
 
     Expression converted(int offset, Expression value, Type type) {
-        return value.type().equals(type) ? value : typed(offset, () -> Calls.cast(value, type));
+        return value.type().equals(type) ? value : typed(offset, () -> typing.cast(value, type));
     }
 }

@@ -9,7 +9,7 @@ final class ColumnNames {
 
     static String of(Expr term, SubqueryBinder subqueries) {
         return ownName(term, subqueries).orElseGet(() -> switch (term) {
-            case Expr.Cast cast -> cast.type().name();
+            case Expr.Cast cast -> cast.type().name().replace("[]", "");
             case Expr.Case _ -> "case";
             default -> "?column?";
         });
@@ -21,6 +21,8 @@ final class ColumnNames {
             case Expr.Reference reference -> Optional.of(reference.column());
             case Expr.Invocation invocation -> Optional.of(invocation.name());
             case Expr.Exists _ -> Optional.of("exists");
+            case Expr.ArrayOf _ -> Optional.of("array");
+            case Expr.Subscript subscript -> ownName(subscript.array(), subqueries);
             case Expr.Scalar scalar -> Optional.of(subqueries.columnName(scalar));
             case Expr.Cast cast -> ownName(cast.operand(), subqueries);
             case Expr.Case conditional -> ownName(conditional.otherwise(), subqueries);

@@ -35,7 +35,7 @@ final class ComparisonBinder {
             return compareRows(operation.offset(), operation.symbol(), operands.getFirst(), operands.getLast());
         }
         Expression[] bound = terms.bind(operands).toArray(Expression[]::new);
-        return binding.typed(operation.offset(), () -> Calls.operator(operation.symbol(), bound));
+        return binding.typed(operation.offset(), () -> binding.typing().operator(operation.symbol(), bound));
     }
 
     Expression isNull(Expr.IsNull test) {
@@ -56,7 +56,7 @@ final class ComparisonBinder {
                 test.offset(),
                 test.left(),
                 test.right(),
-                (left, right) -> Calls.of(Function.NOT_DISTINCT, left, right)));
+                (left, right) -> binding.typing().call(Function.NOT_DISTINCT, left, right)));
     }
 
     Expression in(Expr.InList test) {
@@ -67,7 +67,22 @@ final class ComparisonBinder {
         }
         var arguments = new ArrayList<>(List.of(terms.bind(test.value())));
         arguments.addAll(terms.bind(test.list()));
-        return binding.typed(test.offset(), () -> Calls.of(Function.IN, arguments));
+        return binding.typed(test.offset(), () -> binding.typing().call(Function.IN, arguments));
+    }
+
+    /** An array that is a parameter is bound again with its value, so that {@code id = ANY ($1)} can look rows up by key. */
+    Expression quantified(Expr.Quantified test) {
+        Expression value = terms.bind(test.value());
+        Expression array = terms.bind(test.array());
+        Expression known = array instanceof Expression.Parameter(int index, Type type)
+                        && index >= 0
+                        && type.kind().isArray()
+                ? binding.execution()
+                        .values()
+                        .<Expression>map(values -> new Expression.Constant(values.get(index), type))
+                        .orElse(array)
+                : array;
+        return binding.typed(test.offset(), () -> binding.typing().quantified(test.symbol(), test.all(), value, known));
     }
 
     private Expression compareRows(int offset, String symbol, Expr left, Expr right) {
@@ -93,7 +108,7 @@ final class ComparisonBinder {
     }
 
     private List<Expression> compareParts(int offset, String symbol, Expr left, Expr right) {
-        return pairwise(offset, left, right, (first, second) -> Calls.operator(symbol, first, second));
+        return pairwise(offset, left, right, (first, second) -> binding.typing().operator(symbol, first, second));
     }
 
     private List<Expression> pairwise(int offset, Expr left, Expr right, BinaryOperator<Expression> test) {

@@ -1,18 +1,34 @@
 package dev.shunt.sql.bind;
 
+import java.util.Map;
 import java.util.Set;
 
 /** PostgreSQL's functions that are not plain scalar ones, so that each is handled or refused for what it is. */
 final class FunctionNames {
     static final Set<String> RANKS = words("row_number rank dense_rank");
 
-    static final Set<String> CLOCKS = words("""
-            now current_date current_timestamp localtimestamp transaction_timestamp statement_timestamp clock_timestamp
-            """);
+    /** With the type that each gives. */
+    static final Map<String, String> CLOCKS = Map.of(
+            "now",
+            "timestamptz",
+            "current_timestamp",
+            "timestamptz",
+            "transaction_timestamp",
+            "timestamptz",
+            "statement_timestamp",
+            "timestamptz",
+            "clock_timestamp",
+            "timestamptz",
+            "localtimestamp",
+            "timestamp",
+            "current_date",
+            "date",
+            "localtime",
+            "time");
 
     /** These depend on chance, the connection or the server. */
     static final Set<String> VARYING = words("""
-            random setseed gen_random_uuid nextval currval lastval setval timeofday current_time localtime current_user
+            random setseed gen_random_uuid nextval currval lastval setval timeofday current_time current_user
             current_role session_user user current_catalog current_database current_schema current_setting version
             pg_backend_pid pg_sleep txid_current
             """);

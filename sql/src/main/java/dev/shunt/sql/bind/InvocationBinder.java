@@ -3,7 +3,6 @@ package dev.shunt.sql.bind;
 import dev.shunt.algebra.AggregateCall;
 import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.SortKey;
-import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Constant;
 import dev.shunt.sql.decorrelate.Relations;
@@ -11,10 +10,11 @@ import dev.shunt.sql.syntax.Expr;
 import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.Query;
 import dev.shunt.sql.syntax.SourceError;
+import dev.shunt.sql.syntax.TypeName;
 import dev.shunt.sql.syntax.Window;
 import dev.shunt.value.SqlState;
-import dev.shunt.value.Timestamp;
 import dev.shunt.value.Type;
+import dev.shunt.value.ZonedTimestamp;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -60,7 +60,8 @@ final class InvocationBinder {
 
     private Expression scalar(Expr.Invocation call) {
         String name = call.name();
-        boolean clock = FunctionNames.CLOCKS.contains(name) && call.arguments().isEmpty();
+        boolean clock =
+                FunctionNames.CLOCKS.containsKey(name) && call.arguments().size() <= 1;
         boolean varies = FunctionNames.VARYING.contains(name)
                 || (name.equals("age") && call.arguments().size() == 1);
         if (clock || varies) {
@@ -68,13 +69,24 @@ final class InvocationBinder {
             if (varies) {
                 throw SourceError.unsupported(call.offset(), name + "()");
             }
-            long micros =
-                    ChronoUnit.MICROS.between(Instant.EPOCH, binding.execution().now());
-            Expression now = new Constant(new Timestamp(micros), Type.TIMESTAMP);
-            return name.equals("current_date") ? Calls.cast(now, Type.DATE) : now;
+            return clock(call);
         }
         List<Expression> arguments = terms.bind(call.arguments());
-        return binding.typed(call.offset(), () -> Calls.function(name, arguments));
+        return binding.typed(call.offset(), () -> binding.typing().function(name, arguments));
+    }
+
+    /** {@code current_timestamp} and its like may say how many decimals they want. */
+    private Expression clock(Expr.Invocation call) {
+        List<Integer> decimals = call.arguments().stream()
+                .map(argument -> argument instanceof Expr.Numeral numeral
+                                && numeral.digits().matches("[0-9]")
+                        ? Integer.valueOf(numeral.digits())
+                        : Integer.valueOf(-1))
+                .toList();
+        Type type = Types.named(new TypeName(call.offset(), FunctionNames.CLOCKS.get(call.name()), decimals));
+        long micros =
+                ChronoUnit.MICROS.between(Instant.EPOCH, binding.execution().now());
+        return binding.typing().cast(new Constant(new ZonedTimestamp(micros), Type.TIMESTAMPTZ), type);
     }
 
     private Deferred rank(Expr.Invocation call) {

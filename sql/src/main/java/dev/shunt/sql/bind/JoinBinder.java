@@ -144,7 +144,8 @@ final class JoinBinder {
                         "column name \"" + name.text() + "\" appears more than once in USING clause");
             }
             columns.add(new Entry(name.text(), merge(name.offset(), leftValue, rightValue)));
-            equalities.add(SourceError.at(name.offset(), () -> Calls.operator("=", leftValue, rightValue)));
+            equalities.add(SourceError.at(
+                    name.offset(), () -> environment.binding().typing().operator("=", leftValue, rightValue)));
         }
         Namespace both = left.plus(right);
         both.columns().stream().filter(entry -> !merged.contains(entry.name())).forEach(columns::add);

@@ -2,7 +2,6 @@ package dev.shunt.sql.bind;
 
 import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.SortKey;
-import dev.shunt.expression.Calls;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
@@ -45,7 +44,7 @@ record Page(long skip, OptionalLong limit, boolean keepsOrder) {
     private static Optional<Long> count(Expr term, Environment environment, SqlState ifNegative) {
         Binding binding = environment.binding();
         Expression given = new TermBinder(new SelectScope(environment, FromClause.NONE)).bind(term, Clause.LIMIT);
-        Expression count = binding.typed(term.offset(), () -> Calls.assign(given, Type.BIGINT));
+        Expression count = binding.typed(term.offset(), () -> binding.typing().assign(given, Type.BIGINT));
         if (Relations.leaves(count).anyMatch(Binding::isOuterReference)) {
             throw SourceError.unsupported(term.offset(), "a column in LIMIT or OFFSET");
         }

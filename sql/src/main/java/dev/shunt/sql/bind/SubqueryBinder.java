@@ -1,7 +1,6 @@
 package dev.shunt.sql.bind;
 
 import dev.shunt.algebra.Relation;
-import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Call;
 import dev.shunt.expression.Expressions;
@@ -75,7 +74,8 @@ final class SubqueryBinder {
     }
 
     private Expression compare(Expr.Any any, Expression value, Expression column) {
-        var typed = (Call) block.binding().typed(any.offset(), () -> Calls.operator(any.symbol(), value, column));
+        var typed = (Call) block.binding()
+                .typed(any.offset(), () -> block.binding().typing().operator(any.symbol(), value, column));
         Expression converted = typed.arguments().getFirst();
         Expression outer = Expressions.columns(converted).isEmpty() ? converted : block.export(converted);
         return new Call(typed.function(), List.of(outer, typed.arguments().getLast()), typed.type());

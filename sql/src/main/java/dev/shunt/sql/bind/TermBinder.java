@@ -5,10 +5,13 @@ import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Constant;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
+import dev.shunt.expression.Typing;
 import dev.shunt.sql.bind.Namespace.Entry;
 import dev.shunt.sql.syntax.Expr;
 import dev.shunt.sql.syntax.Query;
 import dev.shunt.sql.syntax.SourceError;
+import dev.shunt.value.ArrayValue;
+import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
 import dev.shunt.value.ValueText;
@@ -93,6 +96,9 @@ public final class TermBinder {
             case Expr.Case conditional -> conditional(conditional);
             case Expr.Cast cast -> cast(cast);
             case Expr.Invocation invocation -> invocations.bind(invocation);
+            case Expr.ArrayOf array -> array(array, Optional.empty());
+            case Expr.Subscript subscript -> subscript(subscript);
+            case Expr.Quantified test -> comparisons.quantified(test);
             case Expr.Scalar scalar -> subqueries.scalar(scalar);
             case Expr.Exists exists -> subqueries.exists(exists);
             case Expr.Any any -> subqueries.any(any);
@@ -118,10 +124,49 @@ public final class TermBinder {
     }
 
     private Expression cast(Expr.Cast cast) {
-        Expression value = bind(cast.operand());
         Type type = Types.named(cast.type());
+        Expression value =
+                cast.operand() instanceof Expr.ArrayOf array && type.kind().isArray()
+                        ? array(array, Optional.of(type))
+                        : bind(cast.operand());
         int offset = cast.operand() instanceof Expr.Text text ? text.offset() : cast.offset();
-        return binding.typed(offset, () -> Calls.cast(value, type));
+        return binding.typed(offset, () -> binding.typing().cast(value, type));
+    }
+
+    /** A cast that follows gives the elements their type. */
+    private Expression array(Expr.ArrayOf array, Optional<Type> castTo) {
+        if (array.elements().isEmpty()) {
+            return new Constant(
+                    ArrayValue.EMPTY,
+                    castTo.orElseThrow(() -> new SourceError(
+                            array.offset(), SqlState.INDETERMINATE_TYPE, "cannot determine type of empty array")));
+        }
+        List<Expression> elements = bind(array.elements()).stream()
+                .map(element -> castTo.map(type -> binding.converted(array.offset(), element, type.element()))
+                        .orElse(element))
+                .toList();
+        return binding.typed(array.offset(), () -> binding.typing().call(Function.ARRAY, elements));
+    }
+
+    private Expression subscript(Expr.Subscript subscript) {
+        Expression array = bind(subscript.array());
+        Expression first = bind(subscript.first());
+        Optional<Expression> last = subscript.last().map(this::bind);
+        Typing typing = binding.typing();
+        return binding.typed(subscript.offset(), () -> {
+            if (array.type().equals(Type.JSONB) && last.isEmpty()) {
+                Expression step = typing.cast(first, Type.TEXT);
+                return typing.operator("#>", array, typing.call(Function.ARRAY, step));
+            }
+            if (!array.type().kind().isArray()) {
+                throw new SqlException(
+                        SqlState.DATATYPE_MISMATCH,
+                        "cannot subscript type " + array.type().sqlName());
+            }
+            Expression from = typing.assign(first, Type.INT);
+            return last.map(end -> typing.call(Function.SLICE, array, from, typing.assign(end, Type.INT)))
+                    .orElseGet(() -> typing.call(Function.ELEMENT, array, from));
+        });
     }
 
     private Expression isTruth(Expr.IsTruth test) {
@@ -138,7 +183,7 @@ public final class TermBinder {
             arguments.add(bind(conditional.results().get(index)));
         }
         arguments.add(bind(conditional.otherwise()));
-        return binding.typed(conditional.offset(), () -> Calls.of(Function.CASE, arguments));
+        return binding.typed(conditional.offset(), () -> binding.typing().call(Function.CASE, arguments));
     }
 
     private List<Expression> truths(List<Expr> terms, String user) {

@@ -6,11 +6,16 @@ import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.sql.syntax.Window;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Parses function calls, and rewrites those with keywords among their arguments to plain ones. */
 final class InvocationParser {
+    private static final List<String> INTERVAL_PARTS =
+            List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
+
     private final Tokens tokens;
     private final TermParser terms;
     private final QueryParser queries;
@@ -27,7 +32,8 @@ final class InvocationParser {
             case "extract" -> plain(name, tokens.parenthesized(this::extractArguments));
             case "position" -> plain(name, tokens.parenthesized(this::positionArguments));
             case "substring" -> plain(name, tokens.parenthesized(this::substringArguments));
-            case "overlay" -> throw SourceError.unsupported(name.offset(), "OVERLAY");
+            case "overlay" -> plain(name, tokens.parenthesized(this::overlayArguments));
+            case "make_interval" -> plain(name, tokens.parenthesized(this::intervalArguments));
             case "trim" -> tokens.parenthesized(() -> trim(name.offset()));
             default -> ordinary(name);
         };
@@ -89,6 +95,9 @@ final class InvocationParser {
 
     private List<Expr> substringArguments() {
         var arguments = new ArrayList<>(tokens.list(terms::term));
+        if (tokens.sees("similar")) {
+            throw SourceError.unsupported(tokens.offset(), "SUBSTRING with SIMILAR");
+        }
         if (arguments.size() == 1) {
             Optional<Expr> early = tokens.after("for", terms::term);
             Optional<Expr> start = tokens.after("from", terms::term);
@@ -97,6 +106,37 @@ final class InvocationParser {
                 arguments.add(start.orElse(new Expr.Numeral(tokens.offset(), "1")));
             }
             length.ifPresent(arguments::add);
+        }
+        return arguments;
+    }
+
+    private List<Expr> overlayArguments() {
+        var arguments = new ArrayList<>(tokens.list(terms::term));
+        Stream.of("placing", "from", "for")
+                .forEach(keyword -> tokens.after(keyword, terms::term).ifPresent(arguments::add));
+        return arguments;
+    }
+
+    /** Each may be given by position or by name, and is otherwise zero. */
+    private List<Expr> intervalArguments() {
+        var arguments =
+                new ArrayList<Expr>(Collections.nCopies(INTERVAL_PARTS.size(), new Expr.Numeral(tokens.offset(), "0")));
+        for (int next = 0; !tokens.sees(")"); next++) {
+            if (next > 0) {
+                tokens.expect(",");
+            }
+            boolean named = tokens.peek(1).is("=>") || tokens.peek(1).is(":");
+            int position = named ? INTERVAL_PARTS.indexOf(tokens.peek().text()) : next;
+            if (position < 0 || position >= arguments.size()) {
+                throw tokens.unexpected();
+            }
+            if (named) {
+                tokens.next();
+                if (!tokens.accept("=>")) {
+                    tokens.expect(":", "=");
+                }
+            }
+            arguments.set(position, terms.term());
         }
         return arguments;
     }

@@ -56,7 +56,9 @@ final class OperandParser {
     }
 
     private Expr startingWithWord(int offset) {
-        tokens.refuse("array");
+        if (tokens.accept("array")) {
+            return array(offset);
+        }
         if (tokens.sees("true") || tokens.sees("false")) {
             return new Expr.Truth(offset, tokens.next().is("true"));
         }
@@ -84,9 +86,24 @@ final class OperandParser {
             }
         }
         if (tokens.seesAny(Keywords.BARE_FUNCTIONS)) {
-            return Expr.Invocation.plain(offset, tokens.next().text(), List.of());
+            String name = tokens.next().text();
+            return Expr.Invocation.plain(
+                    offset, name, tokens.sees("(") ? tokens.parenthesizedList(terms::term) : List.of());
         }
         return named(offset);
+    }
+
+    private Expr array(int offset) {
+        if (tokens.sees("(")) {
+            throw SourceError.unsupported(offset, "ARRAY of a subquery");
+        }
+        tokens.expect("[");
+        if (tokens.sees("[")) {
+            throw SourceError.unsupported(offset, "an array of more than one dimension");
+        }
+        List<Expr> elements = tokens.sees("]") ? List.of() : tokens.list(terms::term);
+        tokens.expect("]");
+        return new Expr.ArrayOf(offset, elements);
     }
 
     private Expr named(int offset) {

@@ -53,6 +53,7 @@ enum Precedence {
             case "collate" -> Optional.of(COLLATE);
             case "at" -> following.is("time") ? Optional.of(COLLATE) : Optional.empty();
             case "overlaps" -> Optional.of(MEMBERSHIP);
+            case "similar" -> following.is("to") ? Optional.of(MEMBERSHIP) : Optional.empty();
             default ->
                 NEGATABLE.contains(word.equals("not") ? following.text() : word)
                         ? Optional.of(MEMBERSHIP)

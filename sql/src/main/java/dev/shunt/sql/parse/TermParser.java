@@ -103,12 +103,13 @@ final class TermParser {
 
     private Expr quantified(Expr left, String symbol, int offset) {
         boolean all = tokens.next().is("all");
-        if (!OPPOSITES.containsKey(symbol)) {
-            throw SourceError.unsupported(offset, "ANY or ALL with the operator " + symbol);
-        }
         if (!tokens.seesQueryInParentheses()) {
-            throw SourceError.unsupported(offset, "ANY or ALL over an array");
+            return new Expr.Quantified(offset, left, symbol, all, tokens.parenthesized(this::term));
         }
+        if (!OPPOSITES.containsKey(symbol)) {
+            throw SourceError.unsupported(offset, "ANY or ALL over a subquery with the operator " + symbol);
+        }
+
         Query query = tokens.parenthesized(queries::query);
         return negatedIf(all, new Expr.Any(offset, left, all ? OPPOSITES.get(symbol) : symbol, query));
     }
@@ -136,13 +137,15 @@ final class TermParser {
 
     private Expr membership(Expr left, int offset) {
         boolean negated = tokens.accept("not");
-        tokens.refuse("similar", "to");
+        if (tokens.accept("similar", "to")) {
+            return negatedIf(negated, similar(left, offset));
+        }
         tokens.refuse("overlaps");
         if (tokens.accept("between")) {
             return negatedIf(negated, between(left, offset));
         }
         if (!tokens.accept("in")) {
-            return negatedIf(negated, like(left, offset));
+            return like(left, negated, offset);
         }
         if (tokens.seesQueryInParentheses()) {
             return negatedIf(negated, new Expr.Any(offset, left, "=", tokens.parenthesized(queries::query)));
@@ -165,24 +168,35 @@ final class TermParser {
         return new Expr.And(offset, List.of(above, below));
     }
 
-    private Expr like(Expr value, int offset) {
+    private Expr similar(Expr value, int offset) {
+        var arguments = new ArrayList<>(List.of(tighterThan(Precedence.MEMBERSHIP)));
+        tokens.after("escape", () -> tighterThan(Precedence.MEMBERSHIP)).ifPresent(arguments::add);
+        return new Expr.Operation(
+                offset, "~", List.of(value, Expr.Invocation.plain(offset, "similar_to_escape", arguments)));
+    }
+
+    private Expr like(Expr value, boolean negated, int offset) {
         boolean ignoreCase = tokens.accept("ilike");
         if (!ignoreCase) {
             tokens.expect("like");
         }
+        String symbol = (negated ? "!" : "") + (ignoreCase ? "~~*" : "~~");
         if (tokens.seesAny(QUANTIFIERS)) {
-            throw SourceError.unsupported(offset, "LIKE with ANY or ALL");
+            return quantified(value, symbol, offset);
         }
         Expr pattern = tighterThan(Precedence.MEMBERSHIP);
         if (tokens.accept("escape")) {
             pattern =
                     Expr.Invocation.plain(offset, "like_escape", List.of(pattern, tighterThan(Precedence.MEMBERSHIP)));
         }
-        return new Expr.Operation(offset, ignoreCase ? "~~*" : "~~", List.of(value, pattern));
+        return new Expr.Operation(offset, symbol, List.of(value, pattern));
     }
 
     private Expr collated(Expr value) {
-        tokens.refuse("at", "time", "zone");
+        int offset = tokens.offset();
+        if (tokens.accept("at", "time", "zone")) {
+            return Expr.Invocation.plain(offset, "timezone", List.of(tighterThan(Precedence.COLLATE), value));
+        }
         tokens.expect("collate");
         requirePlainCollation(tokens.name());
         return value;
@@ -197,9 +211,18 @@ final class TermParser {
 
     private Expr cast(Expr value, int offset) {
         if (!tokens.accept("::")) {
-            throw SourceError.unsupported(offset, "an array subscript");
+            return subscript(value, offset);
         }
         return new Expr.Cast(offset, value, TypeParser.type(tokens));
+    }
+
+    private Expr subscript(Expr array, int offset) {
+        tokens.expect("[");
+        Expr first = tokens.sees(":") ? new Expr.Numeral(offset, "1") : term();
+        Optional<Expr> last = tokens.after(
+                ":", () -> tokens.sees("]") ? new Expr.Numeral(offset, Integer.toString(Integer.MAX_VALUE)) : term());
+        tokens.expect("]");
+        return new Expr.Subscript(offset, array, first, last);
     }
 
     private static Expr negatedIf(boolean negated, Expr term) {

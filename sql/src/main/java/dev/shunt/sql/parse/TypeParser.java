@@ -12,12 +12,28 @@ final class TypeParser {
     private static final Set<String> INTERVAL_FIELDS = Keywords.words("year month day hour minute second");
     private static final Set<String> NAME_CONTINUATIONS = Keywords.words("precision varying without with time zone");
     private static final Set<String> TYPES_WITH_MORE_WORDS =
-            Keywords.words("double character char varchar timestamp time numeric decimal");
+            Keywords.words("double character char varchar timestamp timestamptz time numeric decimal");
     private static final int MAX_REAL_BITS = 24;
 
     private TypeParser() {}
 
+    /** An array's name ends in {@code []}. A size within the brackets means nothing, as in PostgreSQL. */
     static TypeName type(Tokens tokens) {
+        TypeName type = scalarType(tokens);
+        boolean array = tokens.accept("array");
+        while (tokens.accept("[")) {
+            if (!tokens.sees("]")) {
+                modifier(tokens);
+            }
+            tokens.expect("]");
+            array = true;
+        }
+        boolean bareChar = type.name().equals("char");
+        List<Integer> modifiers = bareChar && type.modifiers().isEmpty() ? List.of(1) : type.modifiers();
+        return new TypeName(type.offset(), (bareChar ? "bpchar" : type.name()) + (array ? "[]" : ""), modifiers);
+    }
+
+    private static TypeName scalarType(Tokens tokens) {
         int offset = tokens.offset();
         tokens.accept("pg_catalog", ".");
         String name = catalogName(tokens);
@@ -26,9 +42,7 @@ final class TypeParser {
             name += tokens.accept("with", "time", "zone") ? "tz" : "";
             tokens.accept("without", "time", "zone");
         }
-        if (tokens.sees("[") || tokens.sees("array")) {
-            throw SourceError.unsupported(offset, "an array type");
-        }
+
         if (name.equals("interval") && tokens.seesAny(INTERVAL_FIELDS)) {
             throw SourceError.unsupported(offset, "an INTERVAL type with fields");
         }
@@ -88,7 +102,10 @@ final class TypeParser {
     }
 
     static Expr typedLiteral(Tokens tokens) {
-        TypeName type = type(tokens);
+        TypeName written = scalarType(tokens);
+        // Before a literal, CHAR without a length is not CHAR(1).
+        TypeName type =
+                written.name().equals("char") ? new TypeName(written.offset(), "bpchar", written.modifiers()) : written;
         Token literal = tokens.next(TokenKind.STRING);
         String text = literal.text();
         if (type.name().equals("interval") && tokens.seesAny(INTERVAL_FIELDS)) {

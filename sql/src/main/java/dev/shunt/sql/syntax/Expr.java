@@ -62,6 +62,15 @@ public sealed interface Expr {
         }
     }
 
+    /** {@code ARRAY[...]} */
+    record ArrayOf(int offset, List<Expr> elements) implements Expr {}
+
+    /** An element of an array, or with {@code last} a slice of it. */
+    record Subscript(int offset, Expr array, Expr first, Optional<Expr> last) implements Expr {}
+
+    /** ANY or ALL over an array. */
+    record Quantified(int offset, Expr value, String symbol, boolean all, Expr array) implements Expr {}
+
     record Scalar(int offset, Query query) implements Expr {}
 
     record Exists(int offset, Query query) implements Expr {}

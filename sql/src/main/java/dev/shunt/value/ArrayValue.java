@@ -1,0 +1,59 @@
+package dev.shunt.value;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** An array of one dimension, whose first element has the number 1. The list may hold nulls, and never changes. */
+public record ArrayValue(List<Object> elements) implements Datum {
+    public static final ArrayValue EMPTY = new ArrayValue(List.of());
+
+    public static ArrayValue of(Stream<?> elements) {
+        return new ArrayValue(Arrays.asList(elements.toArray()));
+    }
+
+    static ArrayValue read(ByteReader in, Function<ByteReader, Object> element) {
+        var elements = new ArrayList<>();
+        while (in.hasRemaining()) {
+            elements.add(element.apply(in));
+        }
+        return new ArrayValue(elements);
+    }
+
+    public int size() {
+        return elements.size();
+    }
+
+    /** Counts from 1, and gives NULL outside the array. */
+    public Object get(long number) {
+        return number >= 1 && number <= size() ? elements.get((int) number - 1) : null;
+    }
+
+    @Override
+    public DatumCodec codec() {
+        return DatumCodec.ARRAY;
+    }
+
+    @Override
+    public String text(Zone zone) {
+        return ArrayText.format(this, zone);
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        elements.forEach(element -> RowCodec.write(out, element));
+    }
+
+    @Override
+    public void writeKey(ByteWriter out) {
+        elements.forEach(element -> KeyCodec.write(out, element));
+    }
+
+    /** Unlike a list's own text, this differs for arrays that differ. The planner tells constants apart by it. */
+    @Override
+    public String toString() {
+        return text(Zone.UTC);
+    }
+}
