@@ -100,3 +100,4 @@ with PostgreSQL's. `shunt bench` plays the same kind of workload. Older entries 
 - [A new user's trial: what was awkward, and what was mended](a-new-users-trial.md)
 - [Setting aside views that cannot be kept fresh](setting-views-aside.md)
 - [Counting and cancelling the work of queries](supervising-queries.md)
+- [Aggregates and top-N on the shards, and descending scans without a reverse iterator](queries-on-the-shards.md)

@@ -3,6 +3,7 @@ package dev.shunt.gateway;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
 import dev.shunt.database.SetAside;
+import dev.shunt.database.ShardWork;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
@@ -106,16 +107,36 @@ final class ClusterSnapshot implements Snapshot {
 
     @Override
     public RowCursor scan(Flow flow, List<Object> keyPrefix) {
+        return open(flow, keyPrefix, Optional.empty());
+    }
+
+    @Override
+    public Optional<RowCursor> scan(Flow flow, List<Object> keyPrefix, ShardWork work) {
+        return Optional.of(open(flow, keyPrefix, Optional.of(work)));
+    }
+
+    /** A node goes through the shards of one request in turn, so long work with few results gets a request for each. */
+    private RowCursor open(Flow flow, List<Object> keyPrefix, Optional<ShardWork> work) {
         byte[] prefix = RowCodec.encode(keyPrefix.toArray());
         Dataflow stores = Dataflow.readBy(flow.source(), this::store);
         long ticket = ThreadLocalRandom.current().nextLong();
-        var requests = new TreeMap<NodeId, ToWorker.OpenScan>();
-        shardsOf(flow.source(), keyPrefix)
+        boolean sideBySide =
+                work.filter(asked -> asked.order() != ShardWork.Order.ASCENDING).isPresent();
+        List<RemoteScan.Request> requests = shardsOf(flow.source(), keyPrefix)
                 .filter(isRead)
                 .mapToObj(ShardId::new)
-                .collect(Collectors.groupingBy(shard -> leaders.get(shard.number())))
-                .forEach((node, shards) -> requests.put(
-                        node, new ToWorker.OpenScan(publication.epoch(), shards, flow, stores, prefix, ticket)));
+                .collect(Collectors.groupingBy(
+                        shard -> sideBySide
+                                ? shard.number()
+                                : leaders.get(shard.number()).number(),
+                        TreeMap::new,
+                        Collectors.toList()))
+                .values()
+                .stream()
+                .map(shards -> new RemoteScan.Request(
+                        leaders.get(shards.getFirst().number()),
+                        new ToWorker.OpenScan(publication.epoch(), shards, flow, stores, prefix, work, ticket)))
+                .toList();
         return new RemoteScan(transport, requests, ticket);
     }
 

@@ -13,13 +13,15 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Map;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 
 /** Takes pages from the shards' leaders in turn, with one request out to each, so that they all work at once. */
 final class RemoteScan implements RowCursor {
     private static final MemoryAllowance MEMORY = MemoryAllowance.OF_PROCESS;
+
+    record Request(NodeId node, ToWorker.OpenScan scan) {}
 
     /** {@code counted} fails if there was no room for the page when it came. */
     private record Pending(NodeId node, CompletableFuture<Page> page, CompletableFuture<Page> counted) {}
@@ -31,10 +33,11 @@ final class RemoteScan implements RowCursor {
     private int rowsLeft;
     private long heldBytes;
 
-    RemoteScan(Transport transport, Map<NodeId, ToWorker.OpenScan> requests, long ticket) {
+    RemoteScan(Transport transport, List<Request> requests, long ticket) {
         this.transport = transport;
         this.ticket = ticket;
-        requests.forEach((node, request) -> expect(node, transport.call(node, ToWorker.OPEN_SCAN, request)));
+        requests.forEach(
+                request -> expect(request.node, transport.call(request.node, ToWorker.OPEN_SCAN, request.scan)));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.shunt.protocol;
 
+import dev.shunt.database.ShardWork;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.Flow;
@@ -177,7 +178,14 @@ public interface ToWorker {
 
     /** {@code keyPrefix} is a row from {@code RowCodec}. */
     /** {@code stores} are as the reader's version has them, which may be newer than the dataflow that the epoch ran. */
-    record OpenScan(EpochId epoch, List<ShardId> shards, Flow flow, Dataflow stores, byte[] keyPrefix, long ticket) {}
+    record OpenScan(
+            EpochId epoch,
+            List<ShardId> shards,
+            Flow flow,
+            Dataflow stores,
+            byte[] keyPrefix,
+            Optional<ShardWork> work,
+            long ticket) {}
 
     record FindKeys(EpochId epoch, Store.Table table, List<Key> keys) {}
 

@@ -2,12 +2,12 @@ package dev.shunt.worker;
 
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.engine.FlowReader;
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.OpenScan;
 import dev.shunt.protocol.ToWorker.Page;
 import dev.shunt.protocol.ToWorker.ScanId;
+import dev.shunt.query.ShardQuery;
 import dev.shunt.storage.StorageException;
 import dev.shunt.transport.Transport;
 import dev.shunt.value.ChainedCursor;
@@ -95,7 +95,8 @@ final class ScanService {
                 request.ticket(),
                 new ChainedCursor<>(
                         request.shards(),
-                        shard -> FlowReader.open(state.of(shard), shard, stores::get, request.flow(), keyPrefix)));
+                        shard -> ShardQuery.open(
+                                state.of(shard), shard, stores::get, request.flow(), keyPrefix, request.work())));
     }
 
     private ShardScan resume(ScanId scan) {

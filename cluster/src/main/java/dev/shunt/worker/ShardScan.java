@@ -6,6 +6,7 @@ import dev.shunt.value.ByteWriter;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.Supervision;
+import java.util.concurrent.Semaphore;
 
 /** One scan of this node's shards for a gateway. Its buffers and its large values count against the queries' memory. */
 final class ShardScan implements AutoCloseable {
@@ -16,11 +17,16 @@ final class ShardScan implements AutoCloseable {
 
     private static final MemoryAllowance MEMORY = MemoryAllowance.OF_PROCESS;
 
+    /** Long scans take turns on half the cores, and leave the rest to the epochs. A lookup ends before it needs a turn. */
+    private static final Semaphore TURNS =
+            new Semaphore(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), true);
+
     record Rows(byte[] bytes, int count, boolean last) {}
 
     private final long ticket;
     private final RowCursor rows;
-    private final QuerySupervisor supervisor = new QuerySupervisor(MEMORY);
+    private final QuerySupervisor supervisor = new QuerySupervisor(MEMORY, this::awaitTurn);
+    private boolean hasTurn;
     private boolean counted;
 
     /** Nothing may have been read from {@code rows} yet. */
@@ -43,19 +49,40 @@ final class ShardScan implements AutoCloseable {
             MEMORY.take(SCAN_BYTES, "a scan");
             counted = true;
         }
-        return Supervision.call(supervisor, () -> {
-            var page = new ByteWriter();
-            int count = 0;
-            for (Object[] row = rows.next(); row != null; row = rows.next()) {
-                MemoryAllowance.reserveToSend(row);
-                RowCodec.writeRow(page, row);
-                count++;
-                if (page.size() >= PAGE_BYTES) {
-                    return new Rows(page.toByteArray(), count, false);
-                }
+        try {
+            return Supervision.call(supervisor, this::readPage);
+        } finally {
+            endTurn();
+        }
+    }
+
+    private Rows readPage() {
+        var page = new ByteWriter();
+        int count = 0;
+        for (Object[] row = rows.next(); row != null; row = rows.next()) {
+            MemoryAllowance.reserveToSend(row);
+            RowCodec.writeRow(page, row);
+            count++;
+            if (page.size() >= PAGE_BYTES) {
+                return new Rows(page.toByteArray(), count, false);
             }
-            return new Rows(page.toByteArray(), count, true);
-        });
+        }
+        return new Rows(page.toByteArray(), count, true);
+    }
+
+    private void awaitTurn() {
+        if (!hasTurn || TURNS.hasQueuedThreads()) {
+            endTurn();
+            TURNS.acquireUninterruptibly();
+            hasTurn = true;
+        }
+    }
+
+    private void endTurn() {
+        if (hasTurn) {
+            hasTurn = false;
+            TURNS.release();
+        }
     }
 
     @Override

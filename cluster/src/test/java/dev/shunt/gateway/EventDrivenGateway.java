@@ -155,7 +155,9 @@ public final class EventDrivenGateway implements Worker.Readers {
                     id -> pinned.stores.get(
                             freeze.map(frozen -> frozen.originOf(id)).orElse(id)));
             shards.forEach((node, led) -> pages.add(transport.call(
-                    node, ToWorker.OPEN_SCAN, new ToWorker.OpenScan(epoch, led, flow, stores, everyKey, 0))));
+                    node,
+                    ToWorker.OPEN_SCAN,
+                    new ToWorker.OpenScan(epoch, led, flow, stores, everyKey, Optional.empty(), 0))));
         }
         return Futures.all(pages).thenApply(EventDrivenGateway::rowsOf);
     }

@@ -51,6 +51,11 @@ public interface Snapshot extends AutoCloseable {
      */
     RowCursor scan(Flow flow, List<Object> keyPrefix);
 
+    /** The results of that work on each shard, one after another. Empty if the caller must do it, on the flow's rows. */
+    default Optional<RowCursor> scan(Flow flow, List<Object> keyPrefix, ShardWork work) {
+        return Optional.empty();
+    }
+
     @Override
     void close();
 }

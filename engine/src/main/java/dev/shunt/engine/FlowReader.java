@@ -23,6 +23,9 @@ public final class FlowReader implements RowCursor {
     /** Null for the unit source, which has nothing to scan. */
     private final RowScan scan;
 
+    /** Null unless the scan must stop short of its own end. */
+    private KeyRange range;
+
     private Object[] row;
     private long copiesLeft;
     private boolean ended;
@@ -53,12 +56,24 @@ public final class FlowReader implements RowCursor {
         };
     }
 
+    /** Reads ranges of a flow whose source is this table or these groups, each in the order of its keys. */
+    public static Function<KeyRange, RowCursor> byRange(StateReader state, Store store, Flow flow) {
+        Projection projection = Projection.of(flow);
+        StoreReader rows = StoreReader.of(store, projection.inputs());
+        return range -> {
+            var reader =
+                    new FlowReader(projection, rows.scan(state, RowScan.Range.within(range.prefix(), range.from())));
+            reader.range = range;
+            return reader;
+        };
+    }
+
     @Override
     public Object[] next() {
         Supervision.check();
         while (copiesLeft <= 0) {
             Supervision.nextRow();
-            ended = ended || !scan.next();
+            ended = ended || !scan.next() || (range != null && range.endsBefore(scan.position()));
             if (ended) {
                 return null;
             }

@@ -4,12 +4,10 @@ import dev.shunt.algebra.AggregateCall;
 import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.SetOperator;
 import dev.shunt.algebra.rewrite.PushDownFilters;
+import dev.shunt.database.ShardWork;
 import dev.shunt.database.Snapshot;
-import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
-import dev.shunt.expression.Function;
-import dev.shunt.expression.logic.Facts;
 import dev.shunt.query.operator.Cursors;
 import dev.shunt.query.operator.HashAggregate;
 import dev.shunt.query.operator.HashJoin;
@@ -18,35 +16,82 @@ import dev.shunt.query.operator.JoinKeys;
 import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.query.operator.Ranker;
 import dev.shunt.query.operator.Sorter;
-import dev.shunt.query.scan.ShardRead;
 import dev.shunt.query.spill.KeyedOperator;
 import dev.shunt.query.spill.KeyedOperator.Holds;
 import dev.shunt.query.spill.Spill;
 import dev.shunt.value.ChainedCursor;
 import dev.shunt.value.RowCursor;
-import dev.shunt.value.Type;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Turns a relation into a tree of cursors, leaving to the shards all that they can do. Building reads no row. */
 final class OperatorBuilder {
-    private final Snapshot snapshot;
+    /** Gives the cursor for a relation that is not built of operators here, as every scan is not. */
+    private final java.util.function.Function<Relation, Optional<RowCursor>> sources;
+
     private final MemoryAllowance memory;
     private final Optional<Spill> spill;
 
-    OperatorBuilder(Snapshot snapshot, MemoryAllowance memory, Optional<Spill> spill) {
-        this.spill = spill;
-        this.snapshot = snapshot;
+    private OperatorBuilder(
+            java.util.function.Function<Relation, Optional<RowCursor>> sources,
+            MemoryAllowance memory,
+            Optional<Spill> spill) {
+        this.sources = sources;
         this.memory = memory;
+        this.spill = spill;
     }
 
-    RowCursor build(Relation relation) {
+    static RowCursor build(Relation query, Snapshot snapshot, MemoryAllowance memory, Optional<Spill> spill) {
+        return new OperatorBuilder(part -> fromShards(part, snapshot, memory, spill), memory, spill).build(query);
+    }
+
+    /** Builds steps whose one scan stands for some rows. */
+    static RowCursor over(RowCursor rows, Relation steps, MemoryAllowance memory, Optional<Spill> spill) {
+        return new OperatorBuilder(part -> Optional.of(rows).filter(_ -> part instanceof Relation.Scan), memory, spill)
+                .build(steps);
+    }
+
+    /** A shard's part of a {@link Split}. Its groups are added up again, so it may give one several times. */
+    static RowCursor partial(RowCursor rows, Relation steps, MemoryAllowance memory) {
+        return steps instanceof Relation.Aggregate aggregate
+                ? HashAggregate.partial(aggregate, over(rows, aggregate.input(), memory, Optional.empty()), memory)
+                : over(rows, steps, memory, Optional.empty());
+    }
+
+    /** The number of rows up to the last that is wanted. */
+    static long endOf(Relation.Sort sort) {
+        long limit = sort.limit().orElse(Long.MAX_VALUE);
+        return limit > Long.MAX_VALUE - sort.offset() ? Long.MAX_VALUE : limit + sort.offset();
+    }
+
+    private static Optional<RowCursor> fromShards(
+            Relation relation, Snapshot snapshot, MemoryAllowance memory, Optional<Spill> spill) {
+        return Split.of(relation, snapshot)
+                .map(split -> over(
+                        split.fragment().read().reducedBy(split.work(), rows -> instead(split.work(), rows, memory)),
+                        split.finish(),
+                        memory,
+                        spill))
+                .or(() -> Fragment.of(relation, snapshot)
+                        .map(fragment -> over(fragment.read(), fragment.steps(), memory, spill)));
+    }
+
+    /** These rows come in no order, so a LIMIT is left to the last step. */
+    private static RowCursor instead(ShardWork work, RowCursor rows, MemoryAllowance memory) {
+        return partial(rows, work.steps() instanceof Relation.Sort sort ? sort.input() : work.steps(), memory);
+    }
+
+    private RowCursor build(Relation relation) {
+        return sources.apply(relation).orElseGet(() -> operator(relation));
+    }
+
+    private RowCursor operator(Relation relation) {
         return switch (relation) {
-            case Relation.Scan scan -> ShardRead.of(scan.name(), snapshot);
+            case Relation.Scan scan -> throw new IllegalArgumentException("Nothing gives the rows of " + scan.name());
             case Relation.Values values -> Cursors.values(values.rows());
-            case Relation.Filter filter -> filter(build(filter.input()), filter.condition());
-            case Relation.Project project -> project(build(project.input()), project.columns());
+            case Relation.Filter filter -> Cursors.filter(build(filter.input()), filter.condition());
+            case Relation.Project project -> Cursors.project(build(project.input()), project.columns());
             case Relation.Join join -> join(join);
             case Relation.Aggregate aggregate -> aggregate(aggregate);
             case Relation.Rank rank ->
@@ -59,30 +104,6 @@ final class OperatorBuilder {
             case Relation.SetOperation operation -> setOperation(operation);
             case Relation.Sort sort -> sort(sort);
         };
-    }
-
-    /** The shards would turn a failure into NULL, so they pass the rows on which a conjunct fails, to fail here. */
-    private static RowCursor filter(RowCursor input, Expression condition) {
-        if (!(input instanceof ShardRead read)) {
-            return Cursors.filter(input, condition);
-        }
-        List<Expression> conjuncts = Expressions.conjuncts(condition);
-        List<Expression> risky = conjuncts.stream().filter(Facts::canFail).toList();
-        ShardRead filtered = read.filter(Expressions.and(conjuncts.stream()
-                .map(conjunct -> risky.contains(conjunct) ? holdsOrFails(conjunct) : conjunct)
-                .toList()));
-        return risky.isEmpty() ? filtered : Cursors.filter(filtered, Expressions.and(risky));
-    }
-
-    private static Expression holdsOrFails(Expression predicate) {
-        var failure = new Expression.Call(Function.FAILURE_OF, List.of(predicate), Type.TEXT);
-        return Expressions.or(List.of(predicate, Expressions.not(Calls.of(Function.IS_NULL, failure))));
-    }
-
-    private static RowCursor project(RowCursor input, List<Expression> columns) {
-        return input instanceof ShardRead read && columns.stream().noneMatch(Facts::canFail)
-                ? read.project(columns)
-                : Cursors.project(input, columns);
     }
 
     /** A part of a spilled join cannot ask for its right rows again, so it filters those that it has. */
@@ -142,8 +163,7 @@ final class OperatorBuilder {
     }
 
     private RowCursor sort(Relation.Sort sort) {
-        long limit = sort.limit().orElse(Long.MAX_VALUE);
-        long end = limit > Long.MAX_VALUE - sort.offset() ? Long.MAX_VALUE : limit + sort.offset();
+        long end = endOf(sort);
         RowCursor input = build(sort.input());
         return Cursors.slice(
                 sort.order().isEmpty() ? input : new Sorter(input, sort.order(), end, memory), sort.offset(), end);

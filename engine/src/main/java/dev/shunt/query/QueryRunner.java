@@ -45,7 +45,15 @@ public final class QueryRunner {
      * closes the cursor, also after an error, and then the snapshot.
      */
     public RowCursor run(Relation query, List<Object> parameters, Snapshot snapshot) {
-        Relation rewritten = PruneColumns.apply(PushDownFilters.apply(BindParameters.apply(query, parameters)));
-        return new OperatorBuilder(snapshot, memory, spill).build(rewritten);
+        return OperatorBuilder.build(rewritten(query, parameters), snapshot, memory, spill);
+    }
+
+    /** How {@link #run} would go about it, as lines for people. */
+    public List<String> explain(Relation query, List<Object> parameters, Snapshot snapshot) {
+        return Explainer.explain(rewritten(query, parameters), snapshot);
+    }
+
+    private static Relation rewritten(Relation query, List<Object> parameters) {
+        return PruneColumns.apply(PushDownFilters.apply(BindParameters.apply(query, parameters)));
     }
 }

@@ -8,15 +8,18 @@ import java.util.Optional;
 
 /** Supervises one query's work on one node, one thread at a time. Only {@link #cancel} may come from another. */
 public final class QuerySupervisor implements Supervision.Supervisor {
-    /** Connections run on virtual threads, which nothing preempts. A few long queries would keep all others waiting. */
+    /** A millisecond or two. */
     private static final int CHECKS_BETWEEN_YIELDS = 1 << 14;
 
     private final MemoryAllowance memory;
+    private final Runnable letOthersRun;
     private volatile String cancelledBy;
     private long reservedBytes;
     private int checks;
 
-    public QuerySupervisor(MemoryAllowance memory) {
+    /** Now and then a long query calls {@code letOthersRun}, which may block. */
+    public QuerySupervisor(MemoryAllowance memory, Runnable letOthersRun) {
+        this.letOthersRun = letOthersRun;
         this.memory = memory;
     }
 
@@ -38,7 +41,7 @@ public final class QuerySupervisor implements Supervision.Supervisor {
     @Override
     public void check() {
         if (++checks % CHECKS_BETWEEN_YIELDS == 0) {
-            letOthersRun();
+            letOthersRun.run();
         }
         if (cancelledBy != null) {
             cancellation().ifPresent(error -> {
@@ -49,13 +52,15 @@ public final class QuerySupervisor implements Supervision.Supervisor {
 
     @Override
     public void reserve(long bytes) {
+        if (reservedBytes == 0) {
+            letOthersRun.run();
+        }
         try {
             memory.take(bytes, "large values");
         } catch (SqlException refusal) {
             throw new Supervision.Abort(refusal);
         }
         reservedBytes += bytes;
-        letOthersRun();
     }
 
     @Override
@@ -63,13 +68,6 @@ public final class QuerySupervisor implements Supervision.Supervisor {
         if (reservedBytes > 0) {
             memory.giveBack(reservedBytes);
             reservedBytes = 0;
-        }
-    }
-
-    @SuppressWarnings("ThreadPriorityCheck")
-    private static void letOthersRun() {
-        if (Thread.currentThread().isVirtual()) {
-            Thread.yield();
         }
     }
 }

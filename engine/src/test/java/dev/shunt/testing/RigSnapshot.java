@@ -3,19 +3,22 @@ package dev.shunt.testing;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
 import dev.shunt.database.SetAside;
+import dev.shunt.database.ShardWork;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.engine.FlowReader;
+import dev.shunt.query.ShardQuery;
 import dev.shunt.storage.StateSnapshot;
 import dev.shunt.topology.ShardId;
+import dev.shunt.value.ChainedCursor;
 import dev.shunt.value.RowCursor;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** All the shards of an {@link EngineRig} after one epoch. */
 record RigSnapshot(
@@ -33,31 +36,18 @@ record RigSnapshot(
 
     @Override
     public RowCursor scan(Flow flow, List<Object> keyPrefix) {
-        return new RowCursor() {
-            private int nextShard;
-            private RowCursor current;
+        return open(flow, keyPrefix, Optional.empty());
+    }
 
-            @Override
-            public Object[] next() {
-                Object[] row = current == null ? null : current.next();
-                while (row == null && nextShard < shards.size()) {
-                    close();
-                    current = FlowReader.open(
-                            shards.get(nextShard), new ShardId(nextShard), stores::get, flow, keyPrefix);
-                    nextShard++;
-                    row = current.next();
-                }
-                return row;
-            }
+    @Override
+    public Optional<RowCursor> scan(Flow flow, List<Object> keyPrefix, ShardWork work) {
+        return Optional.of(open(flow, keyPrefix, Optional.of(work)));
+    }
 
-            @Override
-            public void close() {
-                if (current != null) {
-                    current.close();
-                    current = null;
-                }
-            }
-        };
+    private RowCursor open(Flow flow, List<Object> keyPrefix, Optional<ShardWork> work) {
+        return new ChainedCursor<>(
+                IntStream.range(0, shards.size()).boxed().toList(),
+                shard -> ShardQuery.open(shards.get(shard), new ShardId(shard), stores::get, flow, keyPrefix, work));
     }
 
     @Override

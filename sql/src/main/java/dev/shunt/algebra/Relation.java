@@ -10,6 +10,20 @@ import java.util.OptionalLong;
 public sealed interface Relation {
     List<Type> types();
 
+    /** The relations that it reads directly. */
+    default List<Relation> inputs() {
+        return switch (this) {
+            case Scan _, Values _ -> List.of();
+            case Filter filter -> List.of(filter.input);
+            case Project project -> List.of(project.input);
+            case Aggregate aggregate -> List.of(aggregate.input);
+            case Rank rank -> List.of(rank.input);
+            case Sort sort -> List.of(sort.input);
+            case Join join -> List.of(join.left, join.right);
+            case SetOperation set -> List.of(set.left, set.right);
+        };
+    }
+
     /** All columns of a table or view, in their declared order. */
     record Scan(String name, List<Type> types) implements Relation {}
 

@@ -11,7 +11,11 @@ public final class ChainedCursor<T> implements RowCursor {
     private RowCursor current;
 
     public ChainedCursor(List<T> parts, Function<T, RowCursor> opener) {
-        this.parts = parts.iterator();
+        this(parts.iterator(), opener);
+    }
+
+    public ChainedCursor(Iterator<T> parts, Function<T, RowCursor> opener) {
+        this.parts = parts;
         this.opener = opener;
     }
 

@@ -2,11 +2,12 @@ package dev.shunt.query.operator;
 
 import dev.shunt.expression.Expression;
 import dev.shunt.value.RowCursor;
+import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** The operators that hold no rows. */
+/** The simplest operators. */
 public final class Cursors {
     private Cursors() {}
 
@@ -79,6 +80,32 @@ public final class Cursors {
             @Override
             public void close() {
                 input.close();
+            }
+        };
+    }
+
+    /** Holds all the rows, and gives the last first. */
+    public static RowCursor reversed(RowCursor input, MemoryAllowance allowance) {
+        MemoryAllowance.Account memory = allowance.open("a scan in descending order");
+        var rows = new ArrayDeque<Object[]>();
+        try (input) {
+            for (Object[] row = input.next(); row != null; row = input.next()) {
+                memory.hold(row);
+                rows.push(row);
+            }
+        } catch (RuntimeException failure) {
+            memory.releaseAll();
+            throw failure;
+        }
+        return new RowCursor() {
+            @Override
+            public Object[] next() {
+                return rows.poll();
+            }
+
+            @Override
+            public void close() {
+                memory.releaseAll();
             }
         };
     }

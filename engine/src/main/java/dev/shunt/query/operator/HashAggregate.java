@@ -3,6 +3,7 @@ package dev.shunt.query.operator;
 import dev.shunt.algebra.Relation;
 import dev.shunt.value.RowCursor;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Map;
 /** GROUP BY, DISTINCT and global aggregates. */
 public final class HashAggregate implements RowCursor {
     private static final long STATE_BYTES = 96;
+    private static final int MOST_PARTIAL_GROUPS = 8192;
 
     /** A group shows its key as the first of its rows had it. */
     private record Group(Object[] key, AggregateFunction.State[] states) {}
@@ -20,9 +22,16 @@ public final class HashAggregate implements RowCursor {
     private final RowFunction keys;
     private final AggregateFunction[] functions;
     private final MemoryAllowance.Account memory;
-    private Iterator<Group> finished;
+    private final int mostGroups;
+    private Iterator<Group> finished = Collections.emptyIterator();
+    private boolean inputEnded;
 
     public HashAggregate(Relation.Aggregate aggregate, RowCursor input, MemoryAllowance allowance) {
+        this(aggregate, input, allowance, Integer.MAX_VALUE);
+    }
+
+    private HashAggregate(Relation.Aggregate aggregate, RowCursor input, MemoryAllowance allowance, int mostGroups) {
+        this.mostGroups = mostGroups;
         this.input = input;
         this.global = aggregate.keys().isEmpty();
         this.keys = new RowFunction(aggregate.keys());
@@ -30,10 +39,16 @@ public final class HashAggregate implements RowCursor {
         this.memory = allowance.open("the groups of an aggregate");
     }
 
+    /** One that holds few groups, and gives them up whenever it has too many. So a key may come several times. */
+    public static HashAggregate partial(Relation.Aggregate aggregate, RowCursor input, MemoryAllowance allowance) {
+        return new HashAggregate(aggregate, input, allowance, MOST_PARTIAL_GROUPS);
+    }
+
     @Override
     public Object[] next() {
         Interrupts.check();
-        if (finished == null) {
+        if (!finished.hasNext() && !inputEnded) {
+            memory.releaseAll();
             finished = gather();
         }
         if (!finished.hasNext()) {
@@ -64,7 +79,11 @@ public final class HashAggregate implements RowCursor {
             for (int i = 0; i < functions.length; i++) {
                 functions[i].accept(group.states()[i], row, memory);
             }
+            if (groups.size() >= mostGroups) {
+                return groups.values().iterator();
+            }
         }
+        inputEnded = true;
         input.close();
         return groups.values().iterator();
     }

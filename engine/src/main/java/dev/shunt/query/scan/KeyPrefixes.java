@@ -30,7 +30,7 @@ final class KeyPrefixes {
     private static final int MAX_PREFIXES = 64;
 
     /** A key column, by its position in the key and the type in which it is stored. */
-    private record KeyPart(int position, Type type) {}
+    record KeyPart(int position, Type type) {}
 
     /** Which of the source's columns show a key column. */
     private final Map<Integer, KeyPart> keyParts = new HashMap<>();
@@ -55,6 +55,13 @@ final class KeyPrefixes {
         }
         Expressions.conjuncts(flow.filter()).forEach(finder::restrict);
         return finder.prefixes();
+    }
+
+    /** The key column of a store that an expression over its rows equals, if any. */
+    static Optional<KeyPart> keyPartOf(Expression expression, Store store) {
+        var finder = new KeyPrefixes();
+        finder.addStored(expression, store.keyColumns());
+        return finder.keyPartOf(expression);
     }
 
     /** Stores do not know their types, so they are taken from the expression that uses the columns. */
@@ -155,7 +162,7 @@ final class KeyPrefixes {
     }
 
     /** The stored value that equals the constant, if there can be one. */
-    private static Optional<Object> asStored(Object constant, Type stored) {
+    static Optional<Object> asStored(Object constant, Type stored) {
         if (constant instanceof BigDecimal number && stored.kind().integral()) {
             long whole = number.longValue();
             return BigDecimal.valueOf(whole).compareTo(number) == 0 ? Optional.of(whole) : Optional.empty();

@@ -1,13 +1,17 @@
 package dev.shunt.query.scan;
 
+import dev.shunt.algebra.SortKey;
 import dev.shunt.database.Freeze;
+import dev.shunt.database.ShardWork;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.RowFailure;
+import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
+import dev.shunt.query.operator.Cursors;
 import dev.shunt.query.operator.Interrupts;
 import dev.shunt.value.ChainedCursor;
 import dev.shunt.value.RowCursor;
@@ -18,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /** The rows of some flows. Until the first is pulled, filters and projections that cannot fail can be folded in. */
@@ -27,9 +32,15 @@ public final class ShardRead implements RowCursor {
     private final Snapshot snapshot;
     private final List<Flow> flows;
     private final boolean frozen;
+    private final Function<Request, RowCursor> opener;
     private RowCursor rows;
 
     private ShardRead(Snapshot snapshot, List<Flow> flows, boolean frozen) {
+        this(snapshot, flows, frozen, request -> snapshot.scan(request.flow(), request.keyPrefix()));
+    }
+
+    private ShardRead(Snapshot snapshot, List<Flow> flows, boolean frozen, Function<Request, RowCursor> opener) {
+        this.opener = opener;
         this.frozen = frozen;
         this.snapshot = snapshot;
         this.flows = flows;
@@ -76,16 +87,74 @@ public final class ShardRead implements RowCursor {
                 flow.copies()));
     }
 
+    /**
+     * The order in which to scan so that each shard's rows come sorted, if there is one.
+     *
+     * @param order over this read's columns
+     */
+    public Optional<ShardWork.Order> serving(List<SortKey> order) {
+        List<Optional<ShardWork.Order>> ways = flows.stream()
+                .map(flow -> KeyOrder.of(flow, snapshot::store)
+                        .flatMap(keys -> keys.serving(
+                                order,
+                                KeyPrefixes.of(flow, snapshot::store).stream()
+                                        .mapToInt(List::size)
+                                        .min()
+                                        .orElse(0))))
+                .distinct()
+                .toList();
+        return ways.size() == 1 ? ways.getFirst() : Optional.empty();
+    }
+
+    /** Has the shards do some work on these rows. {@code instead} does as much here, where a snapshot cannot have it done. */
+    public RowCursor reducedBy(ShardWork work, UnaryOperator<RowCursor> instead) {
+        return new ShardRead(
+                snapshot,
+                flows,
+                frozen,
+                request -> snapshot.scan(request.flow(), request.keyPrefix(), work)
+                        .orElseGet(() -> instead.apply(checked(snapshot.scan(request.flow(), request.keyPrefix())))));
+    }
+
+    private static RowCursor checked(RowCursor rows) {
+        return Cursors.of(
+                () -> {
+                    Interrupts.check();
+                    return rows.next();
+                },
+                List.of(rows));
+    }
+
+    /** For EXPLAIN: a line for each flow, on how its rows are found. */
+    public List<String> describe() {
+        return flows.stream()
+                .map(flow -> {
+                    List<List<Object>> prefixes = prefixes(flow);
+                    String how = prefixes.stream().anyMatch(List::isEmpty)
+                            ? "all rows"
+                            : "lookups by key: " + prefixes.size();
+                    boolean bounded = KeyOrder.of(flow, snapshot::store).stream()
+                            .flatMap(keys -> prefixes.stream().limit(1).map(keys::range))
+                            .anyMatch(range -> range.until() != null || range.from().length > range.prefix().length);
+                    return (bounded ? "a range of keys" : how)
+                            + (flow.source() instanceof Source.Joined ? ", of a join that is computed on read" : "");
+                })
+                .toList();
+    }
+
     @Override
     public Object[] next() {
         Interrupts.check();
         if (rows == null) {
-            List<Request> requests = flows.stream()
-                    .flatMap(flow -> prefixes(flow).stream().map(prefix -> new Request(flow, prefix)))
-                    .toList();
-            rows = new ChainedCursor<>(requests, request -> snapshot.scan(request.flow(), request.keyPrefix()));
+            rows = new ChainedCursor<>(requests(), opener);
         }
         return rows.next();
+    }
+
+    private List<Request> requests() {
+        return flows.stream()
+                .flatMap(flow -> prefixes(flow).stream().map(prefix -> new Request(flow, prefix)))
+                .toList();
     }
 
     @Override

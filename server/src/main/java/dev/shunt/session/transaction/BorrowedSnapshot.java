@@ -3,6 +3,7 @@ package dev.shunt.session.transaction;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
 import dev.shunt.database.SetAside;
+import dev.shunt.database.ShardWork;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Flow;
@@ -52,4 +53,9 @@ record BorrowedSnapshot(Snapshot snapshot) implements Snapshot {
 
     @Override
     public void close() {}
+
+    @Override
+    public Optional<RowCursor> scan(Flow flow, List<Object> keyPrefix, ShardWork work) {
+        return snapshot.scan(flow, keyPrefix, work);
+    }
 }

@@ -1,0 +1,100 @@
+package dev.shunt.query;
+
+import dev.shunt.algebra.AggregateCall;
+import dev.shunt.algebra.AggregateCall.Kind;
+import dev.shunt.algebra.Relation;
+import dev.shunt.database.ShardWork;
+import dev.shunt.database.Snapshot;
+import dev.shunt.expression.Calls;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
+import dev.shunt.expression.Function;
+import dev.shunt.value.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * An aggregate or a LIMIT over a {@link Fragment}, cut into what each shard does and what is left for the gateway.
+ *
+ * @param finish over a scan that stands for the results of all shards
+ */
+record Split(Fragment fragment, ShardWork work, Relation finish) {
+    /** Each shard would hold so many rows to sort them, and together they would hardly be fewer than all. */
+    private static final long MOST_SORTED_ROWS = 10_000;
+
+    private static final Set<Kind> SPLITTABLE =
+            Set.of(Kind.COUNT, Kind.SUM, Kind.AVG, Kind.MIN, Kind.MAX, Kind.BOOL_AND, Kind.BOOL_OR);
+
+    static Optional<Split> of(Relation relation, Snapshot snapshot) {
+        return switch (relation) {
+            case Relation.Aggregate aggregate
+            when aggregate.calls().stream().allMatch(Split::canSplit) ->
+                Fragment.of(aggregate.input(), snapshot).map(input -> of(aggregate, input));
+            case Relation.Sort sort
+            when sort.limit().isPresent() -> Fragment.of(sort.input(), snapshot).flatMap(input -> of(sort, input));
+            case Relation _ -> Optional.empty();
+        };
+    }
+
+    /** The first rows of all are among the first rows of each shard. */
+    private static Optional<Split> of(Relation.Sort sort, Fragment input) {
+        long end = OperatorBuilder.endOf(sort);
+        Optional<ShardWork.Order> scanOrder = input.serving(sort.order());
+        if (scanOrder.isEmpty() && end > MOST_SORTED_ROWS) {
+            return Optional.empty();
+        }
+        var first = new Relation.Sort(
+                input.steps(), scanOrder.isPresent() ? List.of() : sort.order(), 0, OptionalLong.of(end));
+        return Optional.of(new Split(
+                input,
+                new ShardWork(first, scanOrder.orElse(ShardWork.Order.ANY)),
+                new Relation.Sort(
+                        new Relation.Scan(input.name(), first.types()), sort.order(), sort.offset(), sort.limit())));
+    }
+
+    /** A sum of floats is rounded only once, at the end, so it cannot be put together from parts. */
+    private static boolean canSplit(AggregateCall call) {
+        boolean sums = call.kind() == Kind.SUM || call.kind() == Kind.AVG;
+        boolean exact = call.type().kind().integral() || call.type().kind() == Type.Kind.NUMERIC;
+        return SPLITTABLE.contains(call.kind()) && !call.distinct() && (exact || !sums);
+    }
+
+    private static Split of(Relation.Aggregate aggregate, Fragment input) {
+        int keyWidth = aggregate.keys().size();
+        List<Expression> keys = Expressions.identity(aggregate.types().subList(0, keyWidth));
+        var parts = new ArrayList<AggregateCall>();
+        var results = new ArrayList<>(keys);
+        for (AggregateCall call : aggregate.calls()) {
+            Expression first = new Expression.Column(keyWidth + parts.size(), call.type());
+            if (call.kind() == Kind.AVG) {
+                parts.add(new AggregateCall(Kind.SUM, call.argument(), false, call.filter(), call.type()));
+                results.add(
+                        Calls.of(Function.DIVIDE, first, new Expression.Column(keyWidth + parts.size(), Type.BIGINT)));
+                parts.add(new AggregateCall(Kind.COUNT, call.argument(), false, call.filter(), Type.BIGINT));
+            } else {
+                // No shard is asked for a key that cannot exist.
+                results.add(
+                        call.kind() == Kind.COUNT
+                                ? Calls.of(Function.COALESCE, first, new Expression.Constant(0L, Type.BIGINT))
+                                : first);
+                parts.add(call);
+            }
+        }
+        var partial = new Relation.Aggregate(input.steps(), aggregate.keys(), List.copyOf(parts));
+        List<AggregateCall> totals = IntStream.range(0, parts.size())
+                .mapToObj(index -> total(parts.get(index), keyWidth + index))
+                .toList();
+        var merged = new Relation.Aggregate(new Relation.Scan(input.name(), partial.types()), keys, totals);
+        return new Split(
+                input, new ShardWork(partial, ShardWork.Order.ANY), new Relation.Project(merged, List.copyOf(results)));
+    }
+
+    private static AggregateCall total(AggregateCall part, int column) {
+        Kind kind = part.kind() == Kind.COUNT ? Kind.SUM : part.kind();
+        return new AggregateCall(kind, new Expression.Column(column, part.type()), false, Expression.TRUE, part.type());
+    }
+}
