@@ -168,8 +168,9 @@ class CommandLineIT {
 
     /** Gives the refusal, or nothing. */
     private static String apply(String definitions, Optional<Expectation> expected) {
-        MigrationApi.ApplyReply reply = admin.apply(new MigrationApi.ApplyRequest(
-                request(definitions), UUID.randomUUID().toString(), "ann", expected, false, Optional.empty()));
+        MigrationApi.ApplyReply reply = admin.apply(MigrationApi.ApplyRequest.of(
+                        request(definitions), UUID.randomUUID().toString(), "ann")
+                .expecting(expected));
         reply.migration().ifPresent(started -> admin.follow(started, _ -> {}));
         return reply.problem().map(Problem::message).orElse("");
     }

@@ -115,14 +115,19 @@ public final class AdminClient implements AutoCloseable {
         return reply.mustFollow().map(last -> applyAfter(request, last)).orElse(reply);
     }
 
-    /** Returns once the migration is live, held or rolled back. */
+    /** Returns once the migration is held, or has ended. */
     public MigrationReport follow(MigrationReport migration, Consumer<MigrationReport> progress) {
         MigrationReport report = migration;
         while (!report.phase().isAtRest()) {
             progress.accept(report);
-            report = call(MigrationApi.WATCH, new MigrationApi.Watch(report.id()), QUICK);
+            report = watch(report.id());
         }
         return report;
+    }
+
+    /** Returns when it has ended, or after about half a second. */
+    public MigrationReport watch(long migration) {
+        return call(MigrationApi.WATCH, new MigrationApi.Watch(migration), QUICK);
     }
 
     /** Returns once the migration has ended, one way or the other. */
@@ -164,8 +169,12 @@ public final class AdminClient implements AutoCloseable {
         return call(MigrationApi.HISTORY, Procedure.NOTHING, QUICK);
     }
 
-    public MigrationApi.Sources priorSources() {
-        return call(MigrationApi.PRIOR, Procedure.NOTHING, QUICK);
+    public MigrationApi.Undo undo(Optional<Long> migration) {
+        return call(MigrationApi.UNDO, new MigrationApi.UndoRequest(migration), QUICK);
+    }
+
+    public Optional<String> graphId() {
+        return call(MigrationApi.GRAPH_ID, Procedure.NOTHING, QUICK).id();
     }
 
     public SourceApi.SourceChanges declareSources(SourceApi.DeclareSources request) {

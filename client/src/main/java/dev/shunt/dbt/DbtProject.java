@@ -72,6 +72,21 @@ public final class DbtProject {
         return files;
     }
 
+    /** Of each table and view, by its name in Shunt. */
+    public Map<String, List<String>> tags() {
+        var tags = new HashMap<String, List<String>>();
+        nodes.values().stream()
+                .filter(ManifestNode::isRelation)
+                .forEach(node -> tags.put(
+                        node.name(),
+                        node.json()
+                                .path("tags")
+                                .valueStream()
+                                .map(JsonNode::asText)
+                                .toList()));
+        return tags;
+    }
+
     private static JsonNode read(Path file) throws IOException {
         try {
             JsonNode manifest = new ObjectMapper().readTree(file.toFile());

@@ -1,6 +1,5 @@
 package dev.shunt.admin;
 
-import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.TableChange;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -14,11 +13,11 @@ import java.util.List;
  * @param fingerprint of the live definitions, as another cluster may have a version of the same number
  */
 public record Expectation(long version, String fingerprint, long lastMigration, List<TableChange> tables) {
-    public static String fingerprintOf(List<SourceFile> sources) {
+    public static String fingerprintOf(List<?> definitions) {
         try {
             return HexFormat.of()
                     .formatHex(MessageDigest.getInstance("SHA-256")
-                            .digest(Json.write(sources).getBytes(StandardCharsets.UTF_8)));
+                            .digest(Json.write(definitions).getBytes(StandardCharsets.UTF_8)));
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("every JDK has SHA-256", e);
         }

@@ -1,14 +1,19 @@
 package dev.shunt.admin;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.ChangeCounts;
+import dev.shunt.change.Edits;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.Impact;
 import dev.shunt.change.Lineage;
 import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Notices;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.change.TableChange;
 import dev.shunt.security.Role;
+import dev.shunt.sql.text.DefinitionEdit;
 import java.util.List;
 import java.util.Optional;
 
@@ -54,11 +59,31 @@ public interface MigrationApi {
     Procedure<Procedure.Empty, Sources> EXPORT =
             new Procedure<>("export", Role.READ, Procedure.Empty.class, Sources.class);
 
-    /** The definitions that a revert would apply. */
+    /** Tells this cluster's graph from any other's, so that a folder can find its base. */
+    Procedure<Procedure.Empty, GraphId> GRAPH_ID =
+            new Procedure<>("graph_id", Role.READ, Procedure.Empty.class, GraphId.class);
+
+    /** The edits that a revert would make. It changes nothing. */
+    Procedure<UndoRequest, Undo> UNDO = new Procedure<>("undo", Role.MIGRATE, UndoRequest.class, Undo.class);
+
+    /** The definitions of the version before the live one. */
     Procedure<Procedure.Empty, Sources> PRIOR =
             new Procedure<>("prior", Role.MIGRATE, Procedure.Empty.class, Sources.class);
 
-    record PlanRequest(List<SourceFile> sources, PlanOptions options) {}
+    /**
+     * @param sources all of the author's files. A revert has none
+     * @param edits if present, only these are made. Otherwise the sources take the place of the live graph
+     * @param allowMassDrop whether it may drop most of a large graph
+     */
+    record PlanRequest(List<SourceFile> sources, PlanOptions options, Optional<Edits> edits, boolean allowMassDrop) {
+        public PlanRequest(List<SourceFile> sources, PlanOptions options) {
+            this(sources, options, Optional.empty(), false);
+        }
+
+        public PlanRequest with(Edits only) {
+            return new PlanRequest(sources, options, Optional.of(only), allowMassDrop);
+        }
+    }
 
     /** Holds a problem or a plan. {@code untouched} counts the live tables and views that the plan does not list. */
     record PlanReply(
@@ -67,9 +92,15 @@ public interface MigrationApi {
             List<TableChange> tables,
             int untouched,
             double estimatedSeconds,
-            Optional<Estimate> estimate) {
+            Optional<Estimate> estimate,
+            Notices notices) {
+        @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+        public ChangeCounts counts() {
+            return ChangeCounts.of(tables);
+        }
+
         public static PlanReply of(Problem problem, long liveVersion) {
-            return new PlanReply(Optional.of(problem), liveVersion, List.of(), 0, 0, Optional.empty());
+            return new PlanReply(Optional.of(problem), liveVersion, List.of(), 0, 0, Optional.empty(), Notices.NONE);
         }
     }
 
@@ -85,6 +116,8 @@ public interface MigrationApi {
      * @param expected the plan that the user saw, if any
      * @param after the migration that this one is to follow, as an earlier reply named it. Without it, a copy of the
      *     request that was held up on the way could undo whatever has been applied since.
+     * @param message and {@code commit} are for the history
+     * @param noWait whether it is refused where it would have to queue
      */
     record ApplyRequest(
             PlanRequest plan,
@@ -92,13 +125,34 @@ public interface MigrationApi {
             String author,
             Optional<Expectation> expected,
             boolean revert,
-            Optional<Long> after) {
+            Optional<Long> after,
+            Optional<String> message,
+            Optional<String> commit,
+            boolean noWait) {
         public static ApplyRequest of(PlanRequest plan, String token, String author) {
-            return new ApplyRequest(plan, token, author, Optional.empty(), false, Optional.empty());
+            return new ApplyRequest(
+                    plan,
+                    token,
+                    author,
+                    Optional.empty(),
+                    false,
+                    Optional.empty(),
+                    Optional.empty(),
+                    Optional.empty(),
+                    false);
+        }
+
+        public ApplyRequest expecting(Optional<Expectation> seen) {
+            return new ApplyRequest(plan, token, author, seen, revert, after, message, commit, noWait);
+        }
+
+        public ApplyRequest withoutWaiting() {
+            return new ApplyRequest(plan, token, author, expected, revert, after, message, commit, true);
         }
 
         public ApplyRequest following(long migration) {
-            return new ApplyRequest(plan, token, author, expected, revert, Optional.of(migration));
+            return new ApplyRequest(
+                    plan, token, author, expected, revert, Optional.of(migration), message, commit, noWait);
         }
     }
 
@@ -125,8 +179,26 @@ public interface MigrationApi {
 
     record Watch(long migration) {}
 
-    /** The live graph, and what a migration that has yet to swap would make of it. */
+    /** The live graph, and what the migrations that have yet to swap would make of it. */
     record Prospect(Lineage live, Optional<Lineage> next, Optional<Impact> impact) {}
+
+    /** It is absent until the first migration. */
+    record GraphId(Optional<String> id) {}
+
+    /** Without a number, it is the migration that swapped last. */
+    record UndoRequest(Optional<Long> migration) {}
+
+    /** Holds a problem, or the edits that undo a migration. */
+    record Undo(Optional<Problem> problem, Optional<Long> migration, List<DefinitionEdit> edits) {
+        public static Undo refused(String why) {
+            return new Undo(Optional.of(new Problem(Problem.Kind.REFUSED, why)), Optional.empty(), List.of());
+        }
+
+        /** What the history says of the revert, unless its author says something else. */
+        public String message() {
+            return migration.map(id -> "Revert migration " + id).orElse("Revert");
+        }
+    }
 
     record Cancel(long migration, Optional<String> author) {}
 

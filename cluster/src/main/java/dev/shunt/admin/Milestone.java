@@ -10,6 +10,9 @@ import java.util.List;
  */
 public record Milestone(Kind kind, long atMillis, long term, int times, long rows) {
     public enum Kind {
+        QUEUED,
+        /** It ended without having begun: it was cancelled or refused, or had nothing left to do. */
+        LEFT_QUEUE,
         BEGAN,
         /** A checkpoint holds more of the fills. */
         SAVED,

@@ -2,6 +2,7 @@ package dev.shunt.admin;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
 import dev.shunt.estimate.Sizes;
 import dev.shunt.security.Role;
 import dev.shunt.topology.MembershipState;
@@ -34,13 +35,22 @@ public interface StatusApi {
             long generation,
             long checkpoint,
             List<NodeStatus> nodes,
-            Optional<MigrationReport> migration,
+            List<MigrationReport> migrations,
             Optional<CatchingUp> catchingUp,
             List<SourceStatus> sources,
             List<StaleViews> setAside) {
+        /** Of the running and queued {@code migrations}, the first that is at work, or else the first. */
+        @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+        public Optional<MigrationReport> migration() {
+            return migrations.stream()
+                    .filter(report -> report.phase() == Phase.FILLING || report.phase() == Phase.ROLLING_BACK)
+                    .findFirst()
+                    .or(() -> migrations.stream().findFirst());
+        }
+
         /** The lag of the views that are catching up, which stopped when their migration began. */
         public double stoppedSeconds() {
-            return migration.map(running -> running.elapsedMillis() / 1000.0).orElse(0.0);
+            return migration().map(running -> running.elapsedMillis() / 1000.0).orElse(0.0);
         }
 
         /** The sources that a table or view depends on, the one that is furthest behind first. */

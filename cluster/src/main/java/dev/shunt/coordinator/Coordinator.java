@@ -8,8 +8,12 @@ import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.epoch.Pace;
 import dev.shunt.coordinator.migration.Admissions;
 import dev.shunt.coordinator.migration.Explanations;
+import dev.shunt.coordinator.migration.MigrationIntake;
 import dev.shunt.coordinator.migration.Migrations;
+import dev.shunt.coordinator.migration.QueueRunner;
 import dev.shunt.coordinator.migration.RetentionTimer;
+import dev.shunt.coordinator.migration.SetAsideRebuilds;
+import dev.shunt.coordinator.migration.Starter;
 import dev.shunt.coordinator.migration.Surveyor;
 import dev.shunt.coordinator.placement.LeadKeeper;
 import dev.shunt.coordinator.placement.Prober;
@@ -48,6 +52,8 @@ final class Coordinator {
     private final ReadPoints reads;
     private final Layouts layouts;
     private final Migrations migrations;
+    private final QueueRunner queue;
+    private final SetAsideRebuilds rebuilds;
     private final RetentionTimer retention;
     private final Monitor monitor;
     private final Upgrades upgrades;
@@ -66,7 +72,11 @@ final class Coordinator {
         reads = new ReadPoints(term, generations);
         var surveyor = new Surveyor(term, roster, pace.meter());
         var admissions = new Admissions(term, surveyor, surroundings.planner(), surroundings.background());
-        migrations = new Migrations(term, admissions, generations);
+        migrations = new Migrations(term, generations);
+        var starter = new Starter(term);
+        queue = new QueueRunner(term, admissions, starter);
+        var intake = new MigrationIntake(term, admissions, starter, migrations);
+        rebuilds = new SetAsideRebuilds(term, intake::apply);
         retention = new RetentionTimer(term);
         monitor = new Monitor(term, roster, generations, pace);
         voters = new VoterKeeper(term, roster);
@@ -75,6 +85,7 @@ final class Coordinator {
         upgrades = new Upgrades(term);
         administration = new Administration(
                 term,
+                intake,
                 migrations,
                 new Explanations(term, admissions, surveyor, surroundings.background()),
                 membership,
@@ -158,7 +169,10 @@ final class Coordinator {
         membership.review();
         upgrades.review();
         migrations.review();
+        queue.review();
+        rebuilds.review(generations.isServing());
         retention.review();
+        layouts.review();
         monitor.review();
         generations.review(reads.isWaitingForWrites());
         writes.review();

@@ -8,7 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** When each remembered migration took its steps. It is only for show: nothing is ever decided by it. */
 public record Chronicle(Map<Long, List<Milestone>> steps) {
@@ -24,24 +27,44 @@ public record Chronicle(Map<Long, List<Milestone>> steps) {
     /** Takes note of an entry that has taken effect. */
     Chronicle after(Entry entry, ClusterState before, ClusterState after) {
         Optional<Long> time = timeOf(entry.step());
-        boolean migrating = before.journal().running().isPresent()
-                || after.journal().running().isPresent();
-        List<Kind> kinds = time.isPresent() && migrating ? kinds(entry.step(), before, after) : List.of();
-        if (kinds.isEmpty()) {
-            return this;
+        Chronicle chronicle = this;
+        for (long migration : time.isPresent() ? unfinished(before, after) : Set.<Long>of()) {
+            List<Kind> kinds = kinds(migration, entry.step(), before, after);
+            if (!kinds.isEmpty()) {
+                chronicle = chronicle.with(migration, kinds, time.get(), entry.term(), after.journal());
+            }
         }
-        List<MigrationReport> remembered = after.journal().reports(time.get());
-        MigrationReport report = remembered.getLast();
-        var own = new ArrayList<>(of(report.id()));
-        kinds.forEach(kind -> add(own, new Milestone(kind, time.get(), entry.term(), 1, report.rowsDone(_ -> true))));
+        return chronicle;
+    }
+
+    private Chronicle with(long migration, List<Kind> kinds, long atMillis, long term, Journal journal) {
+        Map<Long, MigrationReport> remembered =
+                journal.reports(atMillis).stream().collect(Collectors.toMap(MigrationReport::id, report -> report));
+        long rows = remembered.get(migration).rowsDone(_ -> true);
+        var own = new ArrayList<>(of(migration));
+        kinds.forEach(kind -> add(own, new Milestone(kind, atMillis, term, 1, rows)));
         var next = new TreeMap<>(steps);
-        next.put(report.id(), own);
-        next.headMap(remembered.getFirst().id()).clear();
+        next.put(migration, own);
+        next.keySet().retainAll(remembered.keySet());
         return new Chronicle(next);
+    }
+
+    /** Those that were running or queued before the step, or are after it. */
+    private static Set<Long> unfinished(ClusterState before, ClusterState after) {
+        var migrations = new TreeSet<Long>();
+        for (Journal journal : List.of(before.journal(), after.journal())) {
+            journal.running()
+                    .forEach(running -> migrations.add(running.migration().id()));
+            journal.queue().entries().forEach(queued -> migrations.add(queued.id()));
+        }
+        return migrations;
     }
 
     private static Optional<Long> timeOf(Step step) {
         return switch (step) {
+            case Step.Enqueue enqueue ->
+                Optional.of(enqueue.entry().submission().atMillis());
+            case Step.Dequeue dequeue -> Optional.of(dequeue.atMillis());
             case Step.BeginMigration begin -> Optional.of(begin.migration().startedAtMillis());
             case Step.RecordCheckpoint checkpoint -> Optional.of(checkpoint.atMillis());
             case Step.Publish publish -> Optional.of(publish.atMillis());
@@ -51,22 +74,33 @@ public record Chronicle(Map<Long, List<Milestone>> steps) {
         };
     }
 
-    private static List<Kind> kinds(Step step, ClusterState before, ClusterState after) {
-        if (before.journal().running().isEmpty()) {
-            return List.of(Kind.BEGAN);
+    private static List<Kind> kinds(long migration, Step step, ClusterState before, ClusterState after) {
+        Optional<Journal.Running> now = after.journal().running(migration);
+        if (before.journal().running(migration).isEmpty()) {
+            if (after.journal().queue().find(migration).isPresent()) {
+                return before.journal().queue().find(migration).isPresent() ? List.of() : List.of(Kind.QUEUED);
+            }
+            return List.of(now.isPresent() ? Kind.BEGAN : Kind.LEFT_QUEUE);
         }
-        Journal.Running was = before.journal().running().orElseThrow();
-        Optional<Journal.Running> now = after.journal().running();
+        Journal.Running was = before.journal().running(migration).orElseThrow();
         var kinds = new ArrayList<Kind>();
         if (after.published().epoch().generation() != before.published().epoch().generation()) {
             kinds.add(Kind.RESUMED);
         }
-        if (step instanceof Step.Swap) {
+        if (step instanceof Step.Swap swap && swap.migration() == migration) {
             kinds.add(Kind.SWAPPED);
         }
         if (now.isEmpty()) {
             kinds.add(
-                    after.journal().history().getLast().report().phase() == Phase.DONE ? Kind.LIVE : Kind.ROLLED_BACK);
+                    after.journal()
+                                            .history()
+                                            .find(migration)
+                                            .orElseThrow()
+                                            .report()
+                                            .phase()
+                                    == Phase.DONE
+                            ? Kind.LIVE
+                            : Kind.ROLLED_BACK);
         } else if (now.get().isUndoing() != was.isUndoing()) {
             kinds.add(Kind.TURNED_BACK);
         } else if (now.get().phase() == Phase.HELD && was.phase() != Phase.HELD) {

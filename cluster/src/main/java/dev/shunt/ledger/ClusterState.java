@@ -68,7 +68,7 @@ public record ClusterState(
         // It was under way when a swap took effect on the epoch before, and has all the stores that that one had.
         boolean overtaken = offered.epoch().generation() == published.epoch().generation()
                 && offered.version() < published.version();
-        Publication next = overtaken ? offered.readAs(published.version()) : offered;
+        Publication next = overtaken ? journal.readAs(offered, published.version()) : offered;
         if (next.epoch().generation() != generation.number()
                 || next.epoch().compareTo(published.epoch()) <= 0
                 || !next.point().covers(published.point())
@@ -83,14 +83,15 @@ public record ClusterState(
     Optional<ClusterState> swap(Step.Swap step) {
         return journal.swap(step.migration()).map(swapped -> {
             if (published.epoch().generation() != generation.number()
-                    || !journal.nextIsReadableAt(published)
+                    || !journal.isReadableAt(published, step.migration(), swapped.live())
                     || published.setAside().stream()
                             .anyMatch(group -> group.freeze().isPresent())) {
                 return journalled(swapped);
             }
-            Publication next = published.readAs(swapped.live().number());
+            long version = swapped.live().number();
+            Journal ended = swapped.readable(version, step.atMillis());
             return new ClusterState(
-                    shape, users, placement, generation, checkpoint, next, swapped.published(next, step.atMillis()));
+                    shape, users, placement, generation, checkpoint, ended.readAs(published, version), ended);
         });
     }
 

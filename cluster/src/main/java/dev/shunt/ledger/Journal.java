@@ -1,15 +1,20 @@
 package dev.shunt.ledger;
 
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.Blocker;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.change.TableWork;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
 import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.Countdown;
+import dev.shunt.ledger.MigrationHistory.Ended;
+import dev.shunt.merge.PastMigration;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
+import dev.shunt.planner.Rebase;
 import dev.shunt.planner.Rebuild;
 import dev.shunt.planner.Reversal;
 import dev.shunt.protocol.Publication;
@@ -17,14 +22,16 @@ import dev.shunt.topology.NodeId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The versions of the graph, and where the one running migration stands.
+ * The versions of the graph, and where each migration stands.
  *
  * <pre>
- * begin -> FILLING -- checkpoint with all fills finished, swap --> SWAPPING -- publish --> DONE
- *             `-- roll back --> ROLLED_BACK
+ * [QUEUED] -- begin --> FILLING -- checkpoint with all fills finished, swap --> SWAPPING -- publish --> DONE
+ *     `--> REFUSED         `-- roll back --> ROLLED_BACK
  * </pre>
  *
  * The swap goes straight to DONE if the epoch that is published already has the new version's stores.
@@ -34,19 +41,32 @@ import java.util.stream.Stream;
  *
  * <p>A rebuild cannot just be dropped, as its views have stopped. Rolling it back leads to ROLLING_BACK, in which its
  * restoration is filled, swapped and published in the same way, and only then to ROLLED_BACK.
+ *
+ * <p>No two running migrations overlap, as one that would is not let begin. So each is a difference that can be laid over
+ * whichever version is live: see {@link Rebase}. Only one at a time is SWAPPING, so reads are at most a version behind.
+ *
+ * @param graphId tells this cluster's graph from any other's. It is absent until the first migration
  */
 public record Journal(
         GraphVersion live,
         Optional<GraphVersion> prior,
         boolean reverted,
-        Optional<Running> running,
-        List<Ended> history,
+        List<Running> running,
+        MigrationQueue queue,
+        MigrationHistory history,
         long lastMigration,
-        int firstFreeNumber) {
-    static final Journal EMPTY =
-            new Journal(GraphVersion.EMPTY, Optional.empty(), false, Optional.empty(), List.of(), 0, 1);
-
-    private static final int HISTORY_KEPT = 200;
+        int firstFreeNumber,
+        Optional<String> graphId) {
+    static final Journal EMPTY = new Journal(
+            GraphVersion.EMPTY,
+            Optional.empty(),
+            false,
+            List.of(),
+            MigrationQueue.EMPTY,
+            MigrationHistory.EMPTY,
+            0,
+            1,
+            Optional.empty());
 
     public record Running(
             Migration migration,
@@ -58,6 +78,20 @@ public record Journal(
         /** The plan that is being carried out: the migration's own, or the way back from it. */
         public Plan plan() {
             return isUndoing() ? migration.plan().rebuild().orElseThrow().restoration() : migration.plan();
+        }
+
+        /** That plan, as a difference that can be made to any version which does not overlap it. */
+        public Rebase rebase() {
+            return new Rebase(plan(), migration.footprint(), isUndoing() ? List.of() : migration.edits());
+        }
+
+        /** Whether the shards keep its hidden state. */
+        private boolean isInTransition() {
+            return !swapped && (migration.hold() || migration.needsFilling());
+        }
+
+        boolean isBuilding() {
+            return isInTransition() && phase() != Phase.HELD;
         }
 
         /** For a rebuild, or the way back from one, as far as the checkpoints have recorded it. */
@@ -130,23 +164,62 @@ public record Journal(
                     migration.startedAtMillis(),
                     heldAtMillis.orElse(nowMillis) - migration.startedAtMillis(),
                     progress.diskBytes(),
-                    refusedSteps);
+                    refusedSteps,
+                    migration.hold(),
+                    migration.submission().message(),
+                    migration.submission().commit(),
+                    List.of(),
+                    migration.startedAtMillis() - migration.submission().atMillis(),
+                    migration.undoes());
         }
     }
 
-    public record Ended(String token, MigrationReport report) {}
+    public Optional<Running> running(long migration) {
+        return running.stream()
+                .filter(current -> current.migration.id() == migration)
+                .findFirst();
+    }
 
-    /** The migration whose hidden state the shards are building or holding, if any. */
+    /** The migration whose hidden state the shards are building, if any. */
     public Optional<Running> filling() {
-        return running.filter(current -> !current.swapped()
-                && (current.migration().hold() || current.migration().needsFilling()));
+        return running.stream().filter(Running::isBuilding).findFirst();
+    }
+
+    /** Those whose hidden state the shards are building or holding. */
+    public List<Running> inTransition() {
+        return running.stream().filter(Running::isInTransition).toList();
+    }
+
+    /** The one that has swapped, while no epoch of its version has been published. */
+    public Optional<Running> swapping() {
+        return running.stream().filter(Running::swapped).findFirst();
     }
 
     /** The migration whose new version every epoch from now on can serve beside the live one, in a replay too. */
-    public Optional<Migration> held() {
-        return filling()
+    public Optional<Running> held() {
+        return inTransition().stream()
                 .filter(current -> current.migration.hold() && current.progress.finished())
-                .map(Running::migration);
+                .findFirst();
+    }
+
+    /** What a migration with this number and claim would have to wait for. */
+    public List<Blocker> blockersOf(long migration, Claim claim) {
+        return queue.blockersOf(migration, claim, running);
+    }
+
+    /** All that went live and is remembered, in the order of the swaps. */
+    public List<PastMigration> wentLive() {
+        var past = new ArrayList<>(history.wentLive());
+        swapping()
+                .filter(current -> !current.isUndoing())
+                .map(Running::migration)
+                .ifPresent(last -> past.add(new PastMigration(
+                        last.id(),
+                        last.author(),
+                        last.startedAtMillis(),
+                        last.submission().message(),
+                        last.edits())));
+        return past;
     }
 
     /** The disk that the running migration was promised on a node, and has not used yet. */
@@ -167,39 +240,87 @@ public record Journal(
 
     /** What the shards must keep now. */
     public Dataflow dataflow() {
-        return filling().map(current -> current.plan().transition()).orElse(live.dataflow());
+        Dataflow dataflow = live.dataflow();
+        for (Running current : inTransition()) {
+            dataflow = current.rebase().transitionOver(dataflow);
+        }
+        return dataflow;
     }
 
     /** The views that stand still under that dataflow. */
     public Optional<Freeze> freeze() {
-        return filling().flatMap(current -> current.standstill.map(standstill -> standstill.freeze(current.migration)));
+        return inTransition().stream()
+                .flatMap(current -> current.standstill.map(standstill -> standstill.freeze(current.migration)).stream())
+                .findFirst();
     }
 
-    /** Whether a published epoch has all the stores of the running migration's new version, complete. */
-    boolean nextIsReadableAt(Publication publication) {
-        Running current = running.orElseThrow();
-        boolean complete = filling().isEmpty() || publication.filled().equals(Optional.of(current.migration.id()));
+    /** Whether a published epoch has all the stores, complete, of the version that a migration's swap would make. */
+    boolean isReadableAt(Publication publication, long migration, GraphVersion next) {
+        Running current = running(migration).orElseThrow();
+        boolean complete = !current.isInTransition()
+                || publication.filled().equals(Optional.of(migration))
+                || publication.held().equals(Optional.of(migration));
         return complete
                 && !current.isUndoing()
                 && publication.version() == live.number()
-                && dataflow().includes(current.plan().next().dataflow());
+                && dataflow().includes(next.dataflow());
     }
 
-    /** As it stood before the running migration began. */
-    Journal beforeRunning() {
-        return new Journal(live, prior, reverted, Optional.empty(), history, lastMigration, firstFreeNumber);
+    /** An epoch, read as a later version whose stores it has too. It says nothing more of migrations that have ended. */
+    Publication readAs(Publication publication, long version) {
+        return publication.readAs(
+                version,
+                migration -> running(migration).isPresent(),
+                freeze -> running.stream()
+                        .flatMap(current -> current.standstill.map(each -> each.freeze(current.migration)).stream())
+                        .anyMatch(own -> own.dueAt(0).equals(freeze.dueAt(0))));
     }
 
-    /** Every migration that is remembered, oldest first. */
+    /** As it would stand if the running rebuild had not begun. */
+    Journal beforeFreeze() {
+        return with(
+                running.stream().filter(current -> current.standstill.isEmpty()).toList(), queue, history);
+    }
+
+    /** Every migration that is remembered: those that have ended, in that order, then the running, then the queued. */
     public List<MigrationReport> reports(long nowMillis) {
-        var reports = new ArrayList<>(history.stream().map(Ended::report).toList());
-        running.ifPresent(current -> reports.add(current.report(nowMillis)));
+        var reports = new ArrayList<>(history.reports());
+        running.forEach(current -> reports.add(current.report(nowMillis)));
+        reports.addAll(queuedReports(nowMillis));
         return reports;
     }
 
+    public List<MigrationReport> queuedReports(long nowMillis) {
+        return queue.entries().stream()
+                .map(entry -> entry.report(Phase.QUEUED, "", blockersOf(entry.id(), entry.claim()), nowMillis))
+                .toList();
+    }
+
+    Optional<Journal> enqueue(QueuedMigration entry) {
+        return isDue(entry.id())
+                ? Optional.of(with(running, queue.with(entry), history)
+                        .numbered(entry.id(), entry.submission(), firstFreeNumber))
+                : Optional.empty();
+    }
+
+    Optional<Journal> dequeue(long migration, Phase phase, String detail, long atMillis) {
+        return queue.find(migration)
+                .map(entry -> new Ended(
+                        entry.submission().token(),
+                        entry.report(phase, detail, List.of(), atMillis),
+                        List.of(),
+                        atMillis))
+                .map(ended -> with(running, queue.without(migration), history.with(ended)));
+    }
+
+    /** Void if the plan was made from another version, or a migration that it overlaps has begun since. */
     Optional<Journal> begin(Step.BeginMigration step, CommitPoint committed) {
         Migration migration = step.migration();
-        if (running.isPresent() || migration.id() != lastMigration + 1 || step.firstFreeNumber() != firstFreeNumber) {
+        if (!isDue(migration.id())
+                || step.firstFreeNumber() != firstFreeNumber
+                || migration.plan().next().number() != live.number() + 1
+                || running.stream()
+                        .anyMatch(other -> migration.claim().blockedBy(other).isPresent())) {
             return Optional.empty();
         }
         Optional<Standstill> standstill = migration
@@ -207,14 +328,12 @@ public record Journal(
                 .rebuild()
                 .map(_ -> new Standstill(committed, migration.startedAtMillis(), Optional.empty()));
         var started = new Running(migration, false, FillProgress.none(migration.id()), 0, standstill, Optional.empty());
-        return Optional.of(new Journal(
-                live,
-                prior,
-                reverted,
-                Optional.of(started),
-                history,
-                migration.id(),
-                migration.plan().nextFreeNumber()));
+        return Optional.of(with(
+                        Stream.concat(running.stream(), Stream.of(started)).toList(),
+                        queue.without(migration.id()),
+                        history)
+                .numbered(
+                        migration.id(), migration.submission(), migration.plan().nextFreeNumber()));
     }
 
     Journal progressed(FillProgress progress) {
@@ -226,26 +345,34 @@ public record Journal(
 
     Optional<Journal> swap(long migration) {
         return beforeSwap(migration)
-                .filter(Running::readyToSwap)
-                .map(current -> new Journal(
-                        current.plan().next(),
-                        keepsDefinitions(current) ? prior : Optional.of(live),
-                        keepsDefinitions(current) ? reverted : current.migration.revert(),
-                        Optional.of(new Running(
+                .filter(current -> current.readyToSwap() && swapping().isEmpty())
+                .map(current -> with(new Running(
                                 current.migration,
                                 true,
                                 current.progress,
                                 current.refusedSteps,
                                 current.standstill,
-                                current.heldAtMillis)),
-                        history,
-                        lastMigration,
-                        firstFreeNumber));
+                                current.heldAtMillis))
+                        .withLive(
+                                versionAfter(current),
+                                keepsDefinitions(current) ? prior : Optional.of(live),
+                                keepsDefinitions(current)
+                                        ? reverted
+                                        : current.migration.submission().revert(),
+                                firstFreeNumber));
+    }
+
+    /** With nothing else going on, it is the one that was planned. */
+    private GraphVersion versionAfter(Running current) {
+        GraphVersion planned = current.plan().next();
+        return running.size() == 1 && planned.number() == live.number() + 1
+                ? planned
+                : current.rebase().swappedInto(live, storesReadBy(without(current)));
     }
 
     /** Undoing a rebuild, or building views again that were set aside, does not change where a revert leads. */
-    private boolean keepsDefinitions(Running current) {
-        return current.isUndoing() || current.plan().next().sources().equals(live.sources());
+    private static boolean keepsDefinitions(Running current) {
+        return current.isUndoing() || current.migration.edits().isEmpty();
     }
 
     Optional<Journal> rollBack(Step.RollBack step) {
@@ -259,7 +386,8 @@ public record Journal(
                                 current.progress.turnedBack(),
                                 current.refusedSteps,
                                 current.standstill.map(standstill -> standstill.undone(step)),
-                                current.heldAtMillis)));
+                                current.heldAtMillis)))
+                .or(() -> dequeue(step.migration(), Phase.ROLLED_BACK, step.reason(), step.atMillis()));
     }
 
     Journal published(Publication publication, long atMillis) {
@@ -268,11 +396,13 @@ public record Journal(
                 .flatMap(this::beforeSwap)
                 .filter(current -> current.heldAtMillis.isEmpty())
                 .map(current -> with(current.heldAt(atMillis)))
-                .orElseGet(() -> readable(publication.version(), atMillis));
+                .orElse(this)
+                .readable(publication.version(), atMillis);
     }
 
-    private Journal readable(long version, long atMillis) {
-        return running.filter(current -> current.swapped && version == live.number())
+    Journal readable(long version, long atMillis) {
+        return swapping()
+                .filter(_ -> version == live.number())
                 .map(current -> end(
                         current,
                         current.isUndoing() ? Phase.ROLLED_BACK : Phase.DONE,
@@ -281,64 +411,109 @@ public record Journal(
                 .orElse(this);
     }
 
-    /** It uses up a number, so that a plan which was made before, and may count on the freed state, cannot begin. */
+    /**
+     * What running migrations use stays. It uses up a number, so that a plan which was made before, and may count on the
+     * freed state, cannot begin.
+     */
     Optional<Journal> release(long version) {
-        return running.isEmpty() && live.number() == version && live.retainsPrior()
-                ? Optional.of(new Journal(
-                        live.released(), prior, reverted, running, history, lastMigration, firstFreeNumber + 1))
+        return swapping().isEmpty() && live.number() == version && live.retainsPrior()
+                ? Optional.of(
+                        withLive(live.pruned(List.of(), storesReadBy(running)), prior, reverted, firstFreeNumber + 1))
                 : Optional.empty();
     }
 
     /** A plan that was made before cannot begin afterwards. */
     Journal withNumbersTaken(int count) {
-        return new Journal(live, prior, reverted, running, history, lastMigration, firstFreeNumber + count);
+        return withLive(live, prior, reverted, firstFreeNumber + count);
     }
 
     /** Every dataflow that is in force or may come to be. */
     List<Dataflow> possibleDataflows() {
-        var plans = running.stream()
-                .flatMap(current -> Stream.concat(
-                        Stream.of(current.migration.plan()),
-                        current.migration.plan().rebuild().map(Rebuild::restoration).stream()));
-        return Stream.concat(
-                        Stream.of(live.dataflow()),
-                        plans.flatMap(
-                                plan -> Stream.of(plan.transition(), plan.next().dataflow())))
-                .toList();
+        var dataflows = new ArrayList<>(List.of(live.dataflow()));
+        for (Running current : running.stream().filter(each -> !each.swapped).toList()) {
+            Plan own = current.migration.plan();
+            Stream.concat(Stream.of(own), own.rebuild().map(Rebuild::restoration).stream())
+                    .map(plan -> new Rebase(plan, current.migration.footprint(), List.of()))
+                    .forEach(plan -> dataflows.addAll(
+                            List.of(plan.transitionOver(live.dataflow()), plan.nextOver(live.dataflow()))));
+        }
+        return dataflows;
     }
 
     /** A coordinator may wake long after its migration has ended, so refusals count toward the newest one. */
     Journal refused(int count) {
-        if (running.isPresent()) {
-            Running current = running.get();
-            return with(new Running(
-                    current.migration,
-                    current.swapped,
-                    current.progress,
-                    current.refusedSteps + count,
-                    current.standstill,
-                    current.heldAtMillis));
+        if (running.isEmpty()) {
+            return with(running, queue, history.withRefusedSteps(count));
         }
-        if (history.isEmpty()) {
-            return this;
-        }
-        var amended = new ArrayList<>(history);
-        Ended last = amended.removeLast();
-        amended.add(new Ended(last.token, last.report.withRefusedSteps(last.report.refusedSteps() + count)));
-        return new Journal(live, prior, reverted, running, amended, lastMigration, firstFreeNumber);
+        Running current = running.getLast();
+        return with(new Running(
+                current.migration,
+                current.swapped,
+                current.progress,
+                current.refusedSteps + count,
+                current.standstill,
+                current.heldAtMillis));
+    }
+
+    /** Whether the number is the next one, or one that is queued. */
+    private boolean isDue(long migration) {
+        return migration == lastMigration + 1 || queue.find(migration).isPresent();
     }
 
     private Optional<Running> beforeSwap(long migration) {
-        return running.filter(current -> current.migration.id() == migration && !current.swapped);
+        return running(migration).filter(current -> !current.swapped);
     }
 
-    private Journal with(Running next) {
-        return new Journal(live, prior, reverted, Optional.of(next), history, lastMigration, firstFreeNumber);
+    private static Set<StoreId> storesReadBy(List<Running> migrations) {
+        return migrations.stream()
+                .flatMap(current -> current.migration.footprint().readStores().stream())
+                .collect(Collectors.toSet());
     }
 
     private Journal end(Running current, Phase phase, String detail, long atMillis) {
-        var longer = new ArrayList<>(history.subList(Math.max(0, history.size() + 1 - HISTORY_KEPT), history.size()));
-        longer.add(new Ended(current.migration.token(), current.report(phase, detail, atMillis, List.of())));
-        return new Journal(live, prior, reverted, Optional.empty(), longer, lastMigration, firstFreeNumber);
+        var ended = new Ended(
+                current.migration.submission().token(),
+                current.report(phase, detail, atMillis, List.of()),
+                phase == Phase.DONE ? current.migration.edits() : List.of(),
+                atMillis);
+        return with(without(current), queue, history.with(ended));
+    }
+
+    private List<Running> without(Running one) {
+        return running.stream()
+                .filter(other -> other.migration.id() != one.migration.id())
+                .toList();
+    }
+
+    private Journal with(Running next) {
+        return with(
+                running.stream()
+                        .map(each -> each.migration.id() == next.migration.id() ? next : each)
+                        .toList(),
+                queue,
+                history);
+    }
+
+    private Journal with(List<Running> nowRunning, MigrationQueue nowQueued, MigrationHistory nowEnded) {
+        return new Journal(
+                live, prior, reverted, nowRunning, nowQueued, nowEnded, lastMigration, firstFreeNumber, graphId);
+    }
+
+    private Journal withLive(GraphVersion next, Optional<GraphVersion> before, boolean isRevert, int freeNumber) {
+        return new Journal(next, before, isRevert, running, queue, history, lastMigration, freeNumber, graphId);
+    }
+
+    /** The first migration's token is random, so it serves as the graph's id. */
+    private Journal numbered(long migration, Submission submission, int freeNumber) {
+        return new Journal(
+                live,
+                prior,
+                reverted,
+                running,
+                queue,
+                history,
+                Math.max(lastMigration, migration),
+                freeNumber,
+                graphId.or(() -> Optional.of(submission.token())));
     }
 }

@@ -91,7 +91,7 @@ public final class Ledger implements LogApplier {
         // Views must stop exactly at their freeze, in a replay too: the writes up to it go through the live dataflow.
         Optional<CommitPoint> freezeAhead =
                 state.journal().freeze().map(Freeze::point).filter(point -> !from.covers(point));
-        Journal journal = freezeAhead.isPresent() ? state.journal().beforeRunning() : state.journal();
+        Journal journal = freezeAhead.isPresent() ? state.journal().beforeFreeze() : state.journal();
         CommitPoint to = Collections.min(List.of(
                 limit,
                 freezeAhead.orElse(committed()),
@@ -194,6 +194,11 @@ public final class Ledger implements LogApplier {
             case Step.StartGeneration step -> moveTo(state.start(step));
             case Step.RecordCheckpoint step -> moveTo(state.record(step));
             case Step.Publish step -> moveTo(state.publish(step));
+            case Step.Enqueue(QueuedMigration queued) ->
+                moveTo(journal.enqueue(queued).map(state::journalled));
+            case Step.Dequeue step ->
+                moveTo(journal.dequeue(step.migration(), step.outcome(), step.detail(), step.atMillis())
+                        .map(state::journalled));
             case Step.BeginMigration step ->
                 moveTo(journal.begin(step, committed()).map(state::journalled));
             case Step.Swap step -> moveTo(state.swap(step));
@@ -222,7 +227,7 @@ public final class Ledger implements LogApplier {
         }
         GraphVersion before = state.journal().live();
         GraphVersion live = next.get().journal().live();
-        if (live.number() != before.number() || live.retainsPrior() != before.retainsPrior()) {
+        if (live.number() != before.number() || !live.dataflow().equals(before.dataflow())) {
             setAside = setAside.after(before, next.get().journal());
         }
         state = next.get();

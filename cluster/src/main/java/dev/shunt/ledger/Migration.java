@@ -5,27 +5,42 @@ import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.Store;
 import dev.shunt.estimate.Pacing;
 import dev.shunt.planner.Plan;
+import dev.shunt.planner.PlanFootprint;
+import dev.shunt.sql.text.DefinitionEdit;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * A plan that was admitted.
  *
- * @param token from the request that started it
- * @param hold whether only a promotion swaps it in
+ * @param edits of the live definitions
+ * @param undoes a sentence for each earlier migration that it undoes, perhaps without its author knowing
  * @param reservedDiskBytes what admission found room for on every node, and writers must leave to it
  */
 public record Migration(
         long id,
-        String token,
-        String author,
-        boolean revert,
-        boolean hold,
+        Submission submission,
         Plan plan,
+        PlanFootprint footprint,
+        List<DefinitionEdit> edits,
+        List<String> undoes,
         Estimate estimate,
         Pacing pacing,
         long reservedDiskBytes,
         long startedAtMillis) {
+    public String author() {
+        return submission.author();
+    }
+
+    /** Whether only a promotion swaps it in. */
+    public boolean hold() {
+        return submission.hold();
+    }
+
+    public Claim claim() {
+        return new Claim(footprint, hold() || needsFilling(), hold());
+    }
+
     public boolean needsFilling() {
         return needsFilling(plan);
     }

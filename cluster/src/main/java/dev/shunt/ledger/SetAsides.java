@@ -177,7 +177,7 @@ public record SetAsides(List<SetAside> all) {
         Set<StoreId> live = journal.live().dataflow().storesById().keySet();
         return new SetAsides(all.stream()
                 .filter(group -> group.stores().stream()
-                        .anyMatch(journal.filling().isPresent() ? existing::contains : live::contains))
+                        .anyMatch(journal.inTransition().isEmpty() ? live::contains : existing::contains))
                 .map(group -> group.with(group.freeze().map(freeze -> carriedOver(freeze, before, journal.live()))))
                 .toList());
     }

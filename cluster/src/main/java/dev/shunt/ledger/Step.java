@@ -1,5 +1,6 @@
 package dev.shunt.ledger;
 
+import dev.shunt.change.Phase;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.protocol.Publication;
@@ -36,6 +37,12 @@ public sealed interface Step {
     record RecordCheckpoint(Checkpoint checkpoint, Optional<FillProgress> progress, long atMillis) implements Step {}
 
     record Publish(Publication publication, long atMillis) implements Step {}
+
+    /** Puts a request in the queue, or notes what a queued one would do now that it has been planned again. */
+    record Enqueue(QueuedMigration entry) implements Step {}
+
+    /** Ends a queued migration that was refused when its turn came, or had nothing left to do. */
+    record Dequeue(long migration, Phase outcome, String detail, long atMillis) implements Step {}
 
     record BeginMigration(Migration migration, int firstFreeNumber) implements Step {}
 

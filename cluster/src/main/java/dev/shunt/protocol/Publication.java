@@ -7,6 +7,7 @@ import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.StoreId;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -46,10 +47,17 @@ public record Publication(
             Optional.empty(),
             List.of());
 
-    /** The same state, read as a later version whose stores it has too. */
-    public Publication readAs(long laterVersion) {
+    /** The same state, read as a later version whose stores it has too. The tests say what is still going on. */
+    public Publication readAs(long laterVersion, Predicate<Long> isRunning, Predicate<Freeze> isInForce) {
         return new Publication(
-                epoch, point, laterVersion, failures, Optional.empty(), Optional.empty(), Optional.empty(), setAside);
+                epoch,
+                point,
+                laterVersion,
+                failures,
+                freeze.filter(isInForce),
+                held.filter(isRunning),
+                filled.filter(isRunning),
+                setAside);
     }
 
     /** The store that this one is an image of, for any view that stands at an earlier point, or else itself. */

@@ -10,6 +10,7 @@ import dev.shunt.change.Phase;
 import dev.shunt.change.TableWork;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class SpeedTest {
@@ -81,6 +82,12 @@ class SpeedTest {
                 0,
                 1000L * seconds,
                 COUNTED_BYTES * rowsDone / ROWS,
-                0);
+                0,
+                false,
+                Optional.empty(),
+                Optional.empty(),
+                List.of(),
+                0,
+                List.of());
     }
 }

@@ -12,11 +12,13 @@ import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.SourceOffset;
 import dev.shunt.database.Write;
+import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.Pacing;
 import dev.shunt.loop.ThreadLoop;
 import dev.shunt.planner.Plan;
+import dev.shunt.planner.PlanFootprint;
 import dev.shunt.planner.Planner;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.EpochId;
@@ -24,6 +26,8 @@ import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
+import dev.shunt.sql.text.DefinitionEdit;
+import dev.shunt.sql.text.GraphText;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.NodeId;
 import java.io.ByteArrayInputStream;
@@ -33,6 +37,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 class LedgerTest {
@@ -51,8 +56,7 @@ class LedgerTest {
         begin(ORDERS);
         assertThat(apply(TERM + 1, new Step.Swap(1, 0)).applied()).isFalse();
         assertThat(ledger.state().journal().live().number()).isZero();
-        assertThat(ledger.state().journal().running().orElseThrow().refusedSteps())
-                .isOne();
+        assertThat(ledger.state().journal().running().getFirst().refusedSteps()).isOne();
     }
 
     @Test
@@ -174,7 +178,10 @@ class LedgerTest {
         migrate(ORDERS + TOTALS, 3);
         migrate(ORDERS, 4);
         begin(ORDERS + TOTALS);
-        assertThat(apply(TERM, new Step.Release(4)).applied()).isFalse();
+        Dataflow retaining = ledger.state().journal().dataflow();
+        apply(TERM, new Step.Release(4));
+        assertThat(retaining.stores()).hasSizeGreaterThan(1);
+        assertThat(ledger.state().journal().dataflow()).isEqualTo(retaining);
     }
 
     @Test
@@ -251,7 +258,7 @@ class LedgerTest {
 
         apply(TERM, new Step.RollBack(2, "it was cancelled", 0));
         assertThat(ledger.state().journal().reservedDiskBytes(new NodeId(1))).isZero();
-        assertThat(ledger.state().journal().history().getLast().report().diskBytes())
+        assertThat(ledger.state().journal().history().reports().getLast().diskBytes())
                 .isEqualTo(300);
     }
 
@@ -340,14 +347,19 @@ class LedgerTest {
         var options = new PlanOptions(false, true, false, Optional.empty(), 1);
         Plan plan = new Planner()
                 .plan(journal.live(), List.of(new SourceFile("graph.sql", sql)), options, journal.firstFreeNumber());
+        List<DefinitionEdit> edits = new GraphText(journal.live().sources())
+                .editsTo(new GraphText(plan.next().sources()));
         return new Step.BeginMigration(
                 new Migration(
                         journal.lastMigration() + 1,
-                        "token",
-                        "ann",
-                        false,
-                        false,
+                        new Submission("token", sql, "ann", Optional.empty(), Optional.empty(), false, false, 0),
                         plan,
+                        PlanFootprint.of(
+                                journal.live(),
+                                plan,
+                                edits.stream().map(DefinitionEdit::name).collect(Collectors.toSet())),
+                        edits,
+                        List.of(),
                         Estimate.OF_METADATA,
                         Pacing.FREE,
                         RESERVED_BYTES,

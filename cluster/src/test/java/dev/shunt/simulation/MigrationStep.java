@@ -1,9 +1,11 @@
 package dev.shunt.simulation;
 
+import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Step;
 import dev.shunt.protocol.ToWorker;
+import java.util.List;
 
 /** The steps of a migration. Each is a record in the log or an order to the workers. */
 enum MigrationStep {
@@ -25,12 +27,11 @@ enum MigrationStep {
 
     /** {@code action} is a {@link Step} or a request, and {@code journal} is as it stood before. A swap may end its migration at once, so the journal alone cannot show that one has just been seen. */
     boolean matches(Object action, Journal journal, boolean swapSeen) {
-        boolean swapped =
-                swapSeen || journal.running().filter(Journal.Running::swapped).isPresent();
-        boolean rolledBack = journal.running()
-                .map(Journal.Running::isUndoing)
-                .orElseGet(() -> !journal.history().isEmpty()
-                        && journal.history().getLast().report().phase() == Phase.ROLLED_BACK);
+        boolean swapped = swapSeen || journal.swapping().isPresent();
+        List<MigrationReport> ended = journal.history().reports();
+        boolean rolledBack = journal.running().isEmpty()
+                ? !ended.isEmpty() && ended.getLast().phase() == Phase.ROLLED_BACK
+                : journal.running().stream().anyMatch(Journal.Running::isUndoing);
         return switch (this) {
             case BEGIN -> action instanceof Step.BeginMigration;
             case SCAN ->

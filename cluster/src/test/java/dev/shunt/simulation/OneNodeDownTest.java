@@ -50,7 +50,7 @@ class OneNodeDownTest {
             assertThat(cluster.state().published().point().position()).isGreaterThan(committed);
         }
 
-        assertThat(cluster.state().journal().history().getLast().report())
+        assertThat(cluster.state().journal().history().reports().getLast())
                 .returns(begun.id(), MigrationReport::id)
                 .returns(Phase.DONE, MigrationReport::phase);
         rehearsal.finish();

@@ -50,7 +50,7 @@ class OneNodeSlowTest {
                 .filteredOn(node -> node.slow().isPresent())
                 .singleElement()
                 .matches(node -> node.node() == victim.number());
-        assertThat(cluster.state().journal().history().getLast().report())
+        assertThat(cluster.state().journal().history().reports().getLast())
                 .returns(begun.id(), MigrationReport::id)
                 .returns(Phase.DONE, MigrationReport::phase);
 

@@ -2,16 +2,22 @@ package dev.shunt.change;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * The times are the coordinator's, and only for show. The counts stop when a version is held.
  *
- * @param detail why it was rolled back
+ * @param detail why it was rolled back or refused
  * @param work what checkpoints hold
  * @param unsavedWork what has been done since, and would be done again after a failover
  * @param diskBytes what the fullest node has saved for the stores that it writes
+ * @param hold whether it was to be held
+ * @param commit the git commit that its author's folder was at, with "-dirty" after it if that had other changes
+ * @param waitingFor while it is queued, what it waits for
+ * @param queuedMillis how long it waited, which {@code elapsedMillis} leaves out
+ * @param undoes a sentence for each earlier migration that it undid, perhaps without its author knowing
  */
 public record MigrationReport(
         long id,
@@ -25,7 +31,18 @@ public record MigrationReport(
         long startedAtMillis,
         long elapsedMillis,
         long diskBytes,
-        int refusedSteps) {
+        int refusedSteps,
+        boolean hold,
+        Optional<String> message,
+        Optional<String> commit,
+        List<Blocker> waitingFor,
+        long queuedMillis,
+        List<String> undoes) {
+    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+    public ChangeCounts counts() {
+        return ChangeCounts.of(tables);
+    }
+
     /** A migration that is late still finishes. */
     @JsonProperty(access = JsonProperty.Access.READ_ONLY)
     public boolean late() {
@@ -53,6 +70,12 @@ public record MigrationReport(
                 startedAtMillis,
                 elapsedMillis,
                 diskBytes,
-                count);
+                count,
+                hold,
+                message,
+                commit,
+                waitingFor,
+                queuedMillis,
+                undoes);
     }
 }

@@ -61,7 +61,8 @@ public final class Downstream {
                 .toList();
     }
 
-    private static Stream<StoreId> originsOf(Store store) {
+    /** The stores that it is computed from, or starts as a fork of. */
+    static Stream<StoreId> originsOf(Store store) {
         return store instanceof Store.Derived derived
                 ? Stream.concat(
                         derived.forkOf().stream(),

@@ -3,11 +3,13 @@ package dev.shunt.planner;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.explain.ViewDigest;
 import dev.shunt.planner.reuse.Label;
-import dev.shunt.planner.reuse.LiveState;
+import dev.shunt.planner.reuse.Pruning;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * One version of the graph: its text, its names and its state. Any process can plan from it.
@@ -32,7 +34,18 @@ public record GraphVersion(
 
     /** The same version, with only the state that it needs itself. */
     public GraphVersion released() {
-        var state = new LiveState(catalog, dataflow, labels);
-        return new GraphVersion(number, sources, catalog, state.dataflowInUse(), state.labelsInUse(), views, 0);
+        return pruned(List.of(), Set.of());
+    }
+
+    /**
+     * The same version, with only the state that it needs, that the earlier versions need, or that is pinned. If more
+     * than the first is left, it still counts as retained.
+     */
+    public GraphVersion pruned(List<GraphVersion> earlier, Set<StoreId> pinned) {
+        var pruning = new Pruning(catalog, dataflow, labels);
+        earlier.forEach(version -> pruning.keepStateOf(version.catalog, version.dataflow));
+        pruning.keep(pinned);
+        long retain = pruning.keepsMoreThanIsUsed() ? Math.max(1, retainMillis) : 0;
+        return new GraphVersion(number, sources, catalog, pruning.dataflow(), pruning.labels(), views, retain);
     }
 }

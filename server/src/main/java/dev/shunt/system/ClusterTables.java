@@ -121,7 +121,12 @@ record ClusterTables(CatalogTables listing, Database database) {
                 Math.round(1000 * report.estimate().seconds()) / 1000.0,
                 report.work().stream().mapToLong(TableWork::rowsRead).sum(),
                 report.work().stream().mapToLong(TableWork::rowsWritten).sum(),
-                report.detail());
+                report.detail(),
+                report.message().orElse(null),
+                report.commit().orElse(null),
+                (long) report.counts().created(),
+                (long) report.counts().changed(),
+                (long) report.counts().dropped());
     }
 
     private <T> T ask(Procedure<Procedure.Empty, T> procedure) {

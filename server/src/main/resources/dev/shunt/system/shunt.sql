@@ -21,7 +21,8 @@ CREATE TABLE "shunt.nodes" (
 
 CREATE TABLE "shunt.migrations" (
   id BIGINT PRIMARY KEY, author TEXT, phase TEXT, started_at TIMESTAMP, seconds DOUBLE PRECISION,
-  estimated_seconds DOUBLE PRECISION, rows_read BIGINT, rows_written BIGINT, detail TEXT);
+  estimated_seconds DOUBLE PRECISION, rows_read BIGINT, rows_written BIGINT, detail TEXT,
+  message TEXT, commit TEXT, created BIGINT, changed BIGINT, dropped BIGINT);
 
 CREATE TABLE "shunt.changes" (
   migration BIGINT, name TEXT, action TEXT, class TEXT, reason TEXT, PRIMARY KEY (migration, name));

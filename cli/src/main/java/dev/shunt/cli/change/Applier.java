@@ -3,21 +3,28 @@ package dev.shunt.cli.change;
 import dev.shunt.admin.Expectation;
 import dev.shunt.admin.MigrationApi;
 import dev.shunt.admin.Problem;
-import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Budget;
+import dev.shunt.change.Edits;
+import dev.shunt.change.MigrationReport;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.cli.common.Exit;
 import dev.shunt.cli.input.GraphInput;
 import dev.shunt.cli.input.SavedPlan;
 import dev.shunt.cli.show.Palette;
 import dev.shunt.cli.show.PlanText;
+import dev.shunt.cli.track.BaseFile;
+import dev.shunt.cli.track.GitCommit;
+import dev.shunt.cli.track.Tracker;
 import dev.shunt.client.AdminClient;
+import dev.shunt.sql.text.GraphText;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -31,36 +38,95 @@ final class Applier {
     @Mixin
     private PlanFlags flags;
 
-    private record Change(GraphInput input, MigrationApi.PlanRequest request, ShuntToml settings, boolean revert) {}
+    @Option(
+            names = {"-m", "--message"},
+            paramLabel = "TEXT",
+            description = "Why, for the history.")
+    private Optional<String> message = Optional.empty();
 
-    int apply(GraphInput input, ShuntToml settings, AdminClient client, ClusterOptions cluster) {
-        return confirmAndRun(
-                new Change(input, flags.request(input.sources(), settings.budget()), settings, false), client, cluster);
+    @Option(
+            names = "--commit",
+            paramLabel = "HASH",
+            description = "For the history. The default is the folder's, from git.")
+    private Optional<String> commit = Optional.empty();
+
+    @Option(
+            names = "--author",
+            paramLabel = "NAME",
+            description = "For the history, on a cluster without logins. The default is your name on this machine.")
+    private String author = System.getProperty("user.name");
+
+    @Option(names = "--no-wait", description = "Be refused, rather than queue behind another migration.")
+    private boolean noWait;
+
+    /** {@code track} gives the folder a base, if it has none. */
+    int apply(GraphInput input, MergeFlags merge, boolean track, AdminClient client, ClusterOptions cluster)
+            throws IOException {
+        CompletableFuture<Optional<String>> head = GitCommit.of(input.folder());
+        ShuntToml settings = ShuntToml.beside(input.folder());
+        MergeFlags.Scope scope = merge.scopeOf(input, settings, client);
+        if (track && scope.tracker().isEmpty() && merge.narrows()) {
+            throw new IllegalArgumentException(
+                    "--track makes the whole folder its base, so the first time it cannot go with --select or --base.");
+        }
+        var change = new PreparedChange(
+                input,
+                flags.request(input.sources(), scope.edits(), settings.budget()),
+                scope.ownFeeds() ? settings : settings.withoutSources(),
+                false,
+                Optional.empty(),
+                head,
+                () -> scope.tracker().or(() -> track ? Tracker.start(input, client) : Optional.empty()),
+                () -> scope.edits()
+                        .map(Edits::definitions)
+                        .orElseGet(() -> new GraphText(List.of()).editsTo(new GraphText(input.sources()))));
+        return confirmAndRun(change, client, cluster);
     }
 
     /** It was reviewed when it was saved, so nothing is asked. */
     int apply(SavedPlan saved, AdminClient client, ClusterOptions cluster) {
         flags.refuseAny();
-        var change = new Change(
-                new GraphInput(Path.of(""), saved.request().sources()), saved.request(), ShuntToml.ABSENT, false);
-        return run(change, Optional.of(saved.plan().expectation().orElseThrow()), client, cluster);
+        Optional<Tracker> tracker = saved.baseFile()
+                .map(path -> new BaseFile(Path.of(path)))
+                .filter(file -> file.exists() && saved.request().edits().isPresent())
+                .map(file -> new Tracker(file, client));
+        return run(
+                withoutFolder(saved.request(), false, Optional.empty(), tracker),
+                Optional.of(saved.plan().expectation().orElseThrow()),
+                client,
+                cluster);
     }
 
-    int revertTo(List<SourceFile> sources, AdminClient client, ClusterOptions cluster) {
-        var change = new Change(
-                new GraphInput(Path.of(""), sources), flags.request(sources, Budget.UNLIMITED), ShuntToml.ABSENT, true);
-        return confirmAndRun(change, client, cluster);
+    /** {@code oneVersion} if no migration was named. */
+    int revert(MigrationApi.Undo undo, boolean oneVersion, AdminClient client, ClusterOptions cluster) {
+        MigrationApi.PlanRequest request =
+                flags.request(List.of(), Optional.of(Edits.tracked(undo.edits())), Budget.UNLIMITED);
+        return confirmAndRun(
+                withoutFolder(request, oneVersion, Optional.of(undo.message()), Optional.empty()), client, cluster);
     }
 
-    private int confirmAndRun(Change change, AdminClient client, ClusterOptions cluster) {
+    private static PreparedChange withoutFolder(
+            MigrationApi.PlanRequest request, boolean revert, Optional<String> message, Optional<Tracker> tracker) {
+        return new PreparedChange(
+                new GraphInput(Path.of(""), request.sources()),
+                request,
+                ShuntToml.ABSENT,
+                revert,
+                message,
+                CompletableFuture.completedFuture(Optional.empty()),
+                () -> tracker,
+                () -> request.edits().orElseThrow().definitions());
+    }
+
+    private int confirmAndRun(PreparedChange change, AdminClient client, ClusterOptions cluster) {
         if (yes) {
             return run(change, Optional.empty(), client, cluster);
         }
-        MigrationApi.Explanation shown = client.explain(change.request);
+        MigrationApi.Explanation shown = client.explain(change.request());
         if (shown.plan().problem().isPresent()) {
-            return cluster.fail(shown.plan().problem().get(), change.input);
+            return cluster.fail(shown.plan().problem().get(), change.input());
         }
-        List<String> sourceChanges = change.settings.planSources(client);
+        List<String> sourceChanges = change.settings().planSources(client);
         sourceChanges.forEach(cluster::say);
         if (!(shown.plan().tables().isEmpty() && sourceChanges.isEmpty()) && !confirmed(shown, cluster)) {
             return cluster.fail(
@@ -69,32 +135,46 @@ final class Applier {
         return run(change, shown.expectation(), client, cluster);
     }
 
-    private int run(Change change, Optional<Expectation> expected, AdminClient client, ClusterOptions cluster) {
-        change.settings.checkSources(client);
+    private int run(PreparedChange change, Optional<Expectation> expected, AdminClient client, ClusterOptions cluster) {
+        change.settings().checkSources(client);
         try (var watching = new Watching(cluster)) {
             MigrationApi.ApplyReply reply = client.apply(new MigrationApi.ApplyRequest(
-                    change.request,
+                    change.request(),
                     UUID.randomUUID().toString(),
-                    System.getProperty("user.name"),
+                    author,
                     expected,
-                    change.revert,
-                    Optional.empty()));
+                    change.revert(),
+                    Optional.empty(),
+                    message.or(change::message),
+                    commit.or(change.commit()::join),
+                    noWait));
             if (reply.problem().isPresent()) {
-                return cluster.fail(reply.problem().get(), change.input);
+                return cluster.fail(reply.problem().get(), change.input());
             }
+            Optional<Tracker> tracker = change.tracker().get();
             if (reply.migration().isEmpty()) {
-                List<String> declared = change.settings.declareSources(client);
+                tracker.ifPresent(base -> base.foundLive(change.ownEdits().get()));
+                List<String> declared = change.settings().declareSources(client);
+                noteSources(change, tracker);
                 cluster.result(
                         Map.of("tables", List.of()),
                         () -> declared.isEmpty() ? "No changes." : String.join("\n", declared));
                 return Exit.DONE;
             }
-            int exit = watching.follow(reply.migration().get(), client);
-            if (exit == Exit.DONE) {
-                SourceFollowUp.run(reply.migration().get(), change.settings, client, cluster);
+            tracker.ifPresent(base ->
+                    base.began(reply.migration().get().id(), change.ownEdits().get()));
+            MigrationReport outcome = watching.follow(reply.migration().get(), client);
+            tracker.ifPresent(base -> base.ended(outcome));
+            if (Exit.of(outcome) == Exit.DONE) {
+                SourceFollowUp.run(outcome, change.settings(), client, cluster);
+                noteSources(change, tracker);
             }
-            return exit;
+            return Exit.of(outcome);
         }
+    }
+
+    private static void noteSources(PreparedChange change, Optional<Tracker> tracker) {
+        tracker.ifPresent(base -> change.settings().fingerprintOfSources().ifPresent(base::declared));
     }
 
     private static boolean confirmed(MigrationApi.Explanation plan, ClusterOptions cluster) {

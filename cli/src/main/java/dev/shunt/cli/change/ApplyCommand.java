@@ -1,31 +1,49 @@
 package dev.shunt.cli.change;
 
+import dev.shunt.admin.Problem;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.cli.input.GraphInput;
 import dev.shunt.cli.input.SavedPlan;
 import dev.shunt.client.AdminClient;
+import dev.shunt.value.SqlException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "apply",
         description = {
             "Make definitions the live graph, and wait until they are fresh.",
+            "If it overlaps a running migration, it queues.",
             "Ctrl-C does not stop the migration: wait, or the same apply, attaches to it again, and cancel rolls it back."
         },
         footerHeading = "%nExamples:%n",
-        footer = {"  shunt apply graph", "  shunt apply graph --yes --window 5m", "  shunt apply change.plan"})
+        footer = {
+            "  shunt apply graph",
+            "  shunt apply graph --yes --window 5m",
+            "  shunt apply graph --track -m 'Count refunds'",
+            "  shunt apply graph --select lane_daily+",
+            "  shunt apply change.plan"
+        })
 public final class ApplyCommand implements Callable<Integer> {
     static final String GRAPH =
             "A folder of .sql files, one such file, a dbt project or its manifest.json, or a saved plan.";
 
     @Parameters(paramLabel = "GRAPH", description = GRAPH)
     private Path graph;
+
+    @Option(
+            names = "--track",
+            description = "Remember this text in the folder, so that from now on only your own edits are applied.")
+    private boolean track;
+
+    @Mixin
+    private MergeFlags merge;
 
     @Mixin
     private Applier applier;
@@ -38,10 +56,17 @@ public final class ApplyCommand implements Callable<Integer> {
         try (AdminClient client = cluster.connect().dialAhead()) {
             Optional<SavedPlan> saved = SavedPlan.at(graph);
             if (saved.isPresent()) {
+                if (track || merge.isAnyGiven()) {
+                    throw PlanFlags.savedPlanHasItsOwn();
+                }
                 return applier.apply(saved.get(), client, cluster);
             }
             GraphInput desired = GraphInput.read(graph, client::liveSources);
-            return applier.apply(desired, ShuntToml.beside(desired.folder()), client, cluster);
+            try {
+                return applier.apply(desired, merge, track, client, cluster);
+            } catch (SqlException invalid) {
+                return cluster.fail(new Problem(Problem.Kind.BAD_INPUT, invalid.getMessage()), desired);
+            }
         }
     }
 }

@@ -7,33 +7,58 @@ import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.cli.common.Exit;
 import dev.shunt.cli.show.Reports;
 import dev.shunt.client.AdminClient;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
 
-@Command(name = "cancel", description = "Roll back the running migration.")
+@Command(name = "cancel", description = "Roll back a running migration, or take one out of the queue.")
 public final class CancelCommand implements Callable<Integer> {
+    @Parameters(
+            arity = "0..1",
+            paramLabel = "MIGRATION",
+            description = "Its number. Default: the only one, or else your only one.")
+    private Optional<Long> migration = Optional.empty();
+
     @Mixin
     private ClusterOptions cluster;
 
     @Override
     public Integer call() {
         try (AdminClient client = cluster.connect()) {
-            Optional<MigrationReport> running = client.status().migration();
-            if (running.isEmpty()) {
+            if (migration.isPresent()) {
+                return cancel(migration.get(), client);
+            }
+            List<MigrationReport> unfinished = client.status().migrations();
+            if (unfinished.isEmpty()) {
                 cluster.result(Map.of(), () -> "No migration is running.");
                 return Exit.DONE;
             }
-            MigrationReport outcome = client.cancel(running.get().id());
-            if (outcome.phase() != Phase.ROLLED_BACK) {
-                return cluster.fail(new Problem(
-                        Problem.Kind.REFUSED,
-                        "Migration " + outcome.id() + " has already been swapped in. To go back, run shunt revert."));
-            }
-            cluster.result(outcome, () -> Reports.migration(outcome));
-            return Exit.DONE;
+            List<MigrationReport> meant = unfinished.size() == 1
+                    ? unfinished
+                    : unfinished.stream()
+                            .filter(report -> cluster.isMe(report.author()))
+                            .toList();
+            return meant.size() == 1
+                    ? cancel(meant.getFirst().id(), client)
+                    : cluster.fail(new Problem(
+                            Problem.Kind.REFUSED,
+                            "Nothing was changed. Say which to cancel, as in shunt cancel %d:\n%s"
+                                    .formatted(unfinished.getLast().id(), Reports.history(unfinished))));
         }
+    }
+
+    private int cancel(long id, AdminClient client) {
+        MigrationReport outcome = client.cancel(id);
+        if (outcome.phase() == Phase.DONE) {
+            return cluster.fail(new Problem(
+                    Problem.Kind.REFUSED,
+                    "Migration %d has already been swapped in. To go back, run shunt revert %<d.".formatted(id)));
+        }
+        cluster.result(outcome, () -> Reports.migration(outcome));
+        return Exit.DONE;
     }
 }

@@ -5,6 +5,7 @@ import dev.shunt.admin.MigrationApi.PlanReply;
 import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.admin.Problem;
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.Notices;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.impact.GraphComparison;
 import dev.shunt.planner.GraphVersion;
@@ -44,7 +45,8 @@ final class OfflinePlanner {
                             plan.tables(),
                             plan.untouchedOf(live),
                             0,
-                            Optional.empty()),
+                            Optional.empty(),
+                            Notices.NONE),
                     Optional.of(GraphComparison.of(live, plan)),
                     Optional.empty());
         } catch (SqlException | Refusal failure) {

@@ -12,6 +12,7 @@ import dev.shunt.cli.show.Palette;
 import dev.shunt.cli.show.PlanMarkdown;
 import dev.shunt.cli.show.PlanText;
 import dev.shunt.client.AdminClient;
+import dev.shunt.value.SqlException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -57,6 +58,9 @@ public final class PlanCommand implements Callable<Integer> {
     private boolean detailedExitCode;
 
     @Mixin
+    private MergeFlags merge;
+
+    @Mixin
     private PlanFlags flags;
 
     @Mixin
@@ -67,6 +71,10 @@ public final class PlanCommand implements Callable<Integer> {
         Optional<SavedPlan> saved = SavedPlan.at(graph);
         if (out.isPresent() && (from.isPresent() || saved.isPresent())) {
             throw new IllegalArgumentException("--out saves only a plan that a cluster has just made.");
+        }
+        if (merge.isAnyGiven() && (from.isPresent() || saved.isPresent())) {
+            throw new IllegalArgumentException(
+                    "--select, --exclude, --base and --overwrite need a cluster to plan on.");
         }
         if (saved.isPresent()) {
             flags.refuseAny();
@@ -79,16 +87,26 @@ public final class PlanCommand implements Callable<Integer> {
         try (AdminClient client = cluster.connect()) {
             GraphInput desired = GraphInput.read(graph, client::liveSources);
             ShuntToml settings = ShuntToml.beside(desired.folder());
-            PlanRequest request = flags.request(desired.sources(), settings.budget());
+            MergeFlags.Scope scope;
+            try {
+                scope = merge.scopeOf(desired, settings, client);
+            } catch (SqlException invalid) {
+                return fail(new Problem(Problem.Kind.BAD_INPUT, invalid.getMessage()), desired);
+            }
+            PlanRequest request = flags.request(desired.sources(), scope.edits(), settings.budget());
             Explanation plan = client.explain(request);
             if (plan.plan().problem().isPresent()) {
                 return fail(plan.plan().problem().get(), desired);
             }
             if (out.isPresent()) {
-                SavedPlan.write(out.get(), plan, request);
+                SavedPlan.write(
+                        out.get(),
+                        plan,
+                        request,
+                        scope.tracker().map(tracker -> tracker.file().path()));
             }
             int exit = show(plan);
-            List<String> sourceChanges = settings.planSources(client);
+            List<String> sourceChanges = scope.ownFeeds() ? settings.planSources(client) : List.of();
             sourceChanges.forEach(cluster::say);
             out.ifPresent(file -> System.err.println("\nSaved. To run exactly this: shunt apply " + file));
             if (out.isPresent() && !sourceChanges.isEmpty()) {
@@ -108,7 +126,9 @@ public final class PlanCommand implements Callable<Integer> {
             return fail(problem.get(), old);
         }
         Explanation plan = offline.explain(flags.request(
-                desired.sources(), ShuntToml.beside(desired.folder()).budget()));
+                desired.sources(),
+                Optional.empty(),
+                ShuntToml.beside(desired.folder()).budget()));
         return plan.plan().problem().map(refusal -> fail(refusal, desired)).orElseGet(() -> show(plan));
     }
 

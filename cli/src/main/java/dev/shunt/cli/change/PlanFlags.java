@@ -3,6 +3,7 @@ package dev.shunt.cli.change;
 import dev.shunt.admin.MigrationApi;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Budget;
+import dev.shunt.change.Edits;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.change.Units;
 import java.util.List;
@@ -26,6 +27,11 @@ final class PlanFlags {
     @Option(names = "--allow-data-loss", description = "Base tables and their columns may be dropped.")
     private boolean allowDataLoss;
 
+    @Option(
+            names = "--allow-mass-drop",
+            description = "Over twenty views may be dropped, even if they are most of the graph.")
+    private boolean allowMassDrop;
+
     @Option(names = "--full-refresh", description = "Recompute every edited view and all below it, keeping nothing.")
     private boolean fullRefresh;
 
@@ -46,16 +52,23 @@ final class PlanFlags {
     void refuseAny() {
         if (own.options().stream()
                 .anyMatch(option -> !option.originalStringValues().isEmpty())) {
-            throw new IllegalArgumentException(
-                    "A saved plan keeps the flags that it was made with. To change them, plan again.");
+            throw savedPlanHasItsOwn();
         }
     }
 
+    static IllegalArgumentException savedPlanHasItsOwn() {
+        return new IllegalArgumentException(
+                "A saved plan keeps the flags that it was made with. To change them, plan again.");
+    }
+
     /** A flag overrides the same limit of {@code standing}. */
-    MigrationApi.PlanRequest request(List<SourceFile> sources, Budget standing) {
+    MigrationApi.PlanRequest request(List<SourceFile> sources, Optional<Edits> edits, Budget standing) {
         Optional<Budget> budget = Optional.of(limits.budget().orElse(standing));
         long retainMillis = retain.equals("0") ? 0 : Units.millis(retain);
         return new MigrationApi.PlanRequest(
-                sources, new PlanOptions(fullRefresh, allowRebuild, allowDataLoss, budget, retainMillis, hold));
+                sources,
+                new PlanOptions(fullRefresh, allowRebuild, allowDataLoss, budget, retainMillis, hold),
+                edits,
+                allowMassDrop);
     }
 }

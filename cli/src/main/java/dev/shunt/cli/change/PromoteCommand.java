@@ -3,11 +3,11 @@ package dev.shunt.cli.change;
 import dev.shunt.admin.MigrationApi;
 import dev.shunt.admin.Problem;
 import dev.shunt.change.MigrationReport;
-import dev.shunt.change.Phase;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.cli.common.Exit;
 import dev.shunt.cli.show.Reports;
 import dev.shunt.client.AdminClient;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -19,7 +19,8 @@ public final class PromoteCommand implements Callable<Integer> {
     @Parameters(
             arity = "0..1",
             paramLabel = "MIGRATION",
-            description = "Its number, to be sure of promoting the one that you looked at. Default: the newest.")
+            description =
+                    "Its number, to be sure of promoting the one that you looked at. Default: the one that is held.")
     private Optional<Long> migration = Optional.empty();
 
     @Mixin
@@ -28,10 +29,7 @@ public final class PromoteCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         try (AdminClient client = cluster.connect()) {
-            // If an earlier run of this command was cut short, the newest has ended, and its outcome is the answer.
-            Optional<Long> chosen = migration.or(() -> client.history().migrations().reversed().stream()
-                    .findFirst()
-                    .map(MigrationReport::id));
+            Optional<Long> chosen = migration.or(() -> lastHold(client));
             if (chosen.isEmpty()) {
                 return cluster.fail(
                         new Problem(Problem.Kind.REFUSED, "No version is held. Build one with shunt apply --hold."));
@@ -42,7 +40,19 @@ public final class PromoteCommand implements Callable<Integer> {
             }
             MigrationReport outcome = reply.migration().orElseThrow();
             cluster.result(outcome, () -> Reports.migration(outcome));
-            return outcome.phase() == Phase.DONE ? Exit.DONE : Exit.ROLLED_BACK;
+            return Exit.of(outcome);
         }
+    }
+
+    /** If an earlier run of this command was cut short, the hold has ended, and its outcome is the answer. */
+    private static Optional<Long> lastHold(AdminClient client) {
+        List<MigrationReport> holds = client.history().migrations().stream()
+                .filter(MigrationReport::hold)
+                .toList();
+        return holds.stream()
+                .filter(report -> !report.phase().hasEnded())
+                .findFirst()
+                .or(() -> holds.reversed().stream().findFirst())
+                .map(MigrationReport::id);
     }
 }

@@ -1,17 +1,27 @@
 package dev.shunt.cli.change;
 
-import dev.shunt.admin.Problem;
+import dev.shunt.admin.MigrationApi;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.client.AdminClient;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
 
 @Command(
         name = "revert",
-        description =
-                "Go back to the version before the live one: at once while it is retained, and otherwise as an ordinary change. Run again, it changes nothing more.")
+        description = {
+            "Undo a migration, and keep all others.",
+            "That is done at once while its state is retained, and otherwise as an ordinary change. Run again, it changes nothing more."
+        })
 public final class RevertCommand implements Callable<Integer> {
+    @Parameters(
+            arity = "0..1",
+            paramLabel = "MIGRATION",
+            description = "Its number in the history. Default: the one that went live last, whoever's that was.")
+    private Optional<Long> migration = Optional.empty();
+
     @Mixin
     private Applier applier;
 
@@ -21,11 +31,10 @@ public final class RevertCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         try (AdminClient client = cluster.connect()) {
-            return client.priorSources()
-                    .files()
-                    .map(sources -> applier.revertTo(sources, client, cluster))
-                    .orElseGet(() -> cluster.fail(
-                            new Problem(Problem.Kind.REFUSED, "There is no earlier version. Nothing was changed.")));
+            MigrationApi.Undo undo = client.undo(migration);
+            return undo.problem()
+                    .map(cluster::fail)
+                    .orElseGet(() -> applier.revert(undo, migration.isEmpty(), client, cluster));
         }
     }
 }

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
+import dev.shunt.admin.Expectation;
 import dev.shunt.admin.SourceApi;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.change.Budget;
@@ -36,6 +37,15 @@ record ShuntToml(Budget budget, Optional<Map<String, SourceSpec>> sources) {
                 .filter(Files::isRegularFile)
                 .findFirst();
         return file.isPresent() ? Reader.read(file.get()) : ABSENT;
+    }
+
+    /** Only its budget, so that the cluster's sources stay as they are. */
+    ShuntToml withoutSources() {
+        return new ShuntToml(budget, Optional.empty());
+    }
+
+    Optional<String> fingerprintOfSources() {
+        return sources.map(all -> Expectation.fingerprintOf(List.of(all)));
     }
 
     /** A sentence for each change that {@link #declareSources} would make. */

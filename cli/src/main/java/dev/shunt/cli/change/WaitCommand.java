@@ -6,12 +6,20 @@ import dev.shunt.cli.common.Exit;
 import dev.shunt.client.AdminClient;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
 
-@Command(name = "wait", description = "Watch the latest migration until it has ended. Exits as its apply would have.")
+@Command(name = "wait", description = "Watch a migration until it has ended. Exits as its apply would have.")
 public final class WaitCommand implements Callable<Integer> {
+    @Parameters(
+            arity = "0..1",
+            paramLabel = "MIGRATION",
+            description = "Its number. Default: the newest that has not ended, or else the last.")
+    private Optional<Long> migration = Optional.empty();
+
     @Mixin
     private ClusterOptions cluster;
 
@@ -19,12 +27,12 @@ public final class WaitCommand implements Callable<Integer> {
     public Integer call() {
         try (AdminClient client = cluster.connect()) {
             List<MigrationReport> migrations = client.history().migrations();
-            if (migrations.isEmpty()) {
+            if (migrations.isEmpty() && migration.isEmpty()) {
                 cluster.result(Map.of(), () -> "No migrations yet.");
                 return Exit.DONE;
             }
             try (var watching = new Watching(cluster)) {
-                return watching.follow(migrations.getLast(), client);
+                return Exit.of(watching.follow(migration.map(client::watch).orElseGet(migrations::getLast), client));
             }
         }
     }

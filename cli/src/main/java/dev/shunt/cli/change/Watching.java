@@ -1,9 +1,7 @@
 package dev.shunt.cli.change;
 
 import dev.shunt.change.MigrationReport;
-import dev.shunt.change.Phase;
 import dev.shunt.cli.common.ClusterOptions;
-import dev.shunt.cli.common.Exit;
 import dev.shunt.cli.show.Progress;
 import dev.shunt.cli.show.Reports;
 import dev.shunt.client.AdminClient;
@@ -15,19 +13,23 @@ final class Watching implements AutoCloseable {
     private final Thread farewell = new Thread(this::detach);
     private volatile String state = "The migration may have begun, and then it goes on.";
 
+    private volatile String number = "";
+
     Watching(ClusterOptions cluster) {
         this.cluster = cluster;
         this.progress = new Progress(cluster.commentary());
         Runtime.getRuntime().addShutdownHook(farewell);
     }
 
-    /** Shows the migration until it has ended, and gives the exit code. */
-    int follow(MigrationReport migration, AdminClient client) {
+    /** Shows the migration until it is held or has ended. */
+    MigrationReport follow(MigrationReport migration, AdminClient client) {
         state = "Migration " + migration.id() + " goes on.";
+        number = " " + migration.id();
         MigrationReport outcome = client.follow(migration, progress);
         progress.close();
         cluster.result(outcome, () -> Reports.migration(outcome));
-        return outcome.phase() == Phase.ROLLED_BACK ? Exit.ROLLED_BACK : Exit.DONE;
+        outcome.undoes().forEach(sentence -> System.err.println("Warning: " + sentence));
+        return outcome;
     }
 
     @Override
@@ -44,6 +46,6 @@ final class Watching implements AutoCloseable {
         progress.close();
         System.err.printf(
                 "%nDetached. %s%n  To watch it again:  shunt wait%s%n  To roll it back:    shunt cancel%2$s%n",
-                state, cluster.asArguments());
+                state, number + cluster.asArguments());
     }
 }

@@ -31,8 +31,16 @@ public final class ClusterOptions {
         if (url.flatMap(ClusterUrl::password).isPresent()) {
             System.err.println("Others on this machine can see a password in --url. Use PGPASSWORD or PGPASSFILE.");
         }
-        return new AdminClient(
-                url.orElseGet(() -> ClusterUrl.ofEnvironment(System.getenv(), DEFAULT_PORT)), System.err::println);
+        return new AdminClient(resolvedUrl(), System.err::println);
+    }
+
+    /** The history has a login's name, or on a cluster without logins, the name on this machine. */
+    public boolean isMe(String author) {
+        return author.equals(resolvedUrl().user()) || author.equals(System.getProperty("user.name"));
+    }
+
+    private ClusterUrl resolvedUrl() {
+        return url.orElseGet(() -> ClusterUrl.ofEnvironment(System.getenv(), DEFAULT_PORT));
     }
 
     /** What another command needs to reach the same cluster, with a space before it. */

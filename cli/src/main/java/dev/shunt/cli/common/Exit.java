@@ -1,6 +1,7 @@
 package dev.shunt.cli.common;
 
 import dev.shunt.admin.Problem;
+import dev.shunt.change.MigrationReport;
 
 /** The exit codes that scripts may rely on. */
 public final class Exit {
@@ -19,6 +20,17 @@ public final class Exit {
         return switch (problem.kind()) {
             case BAD_INPUT -> BAD_INPUT;
             case REFUSED -> REFUSED;
+        };
+    }
+
+    /** For a migration that is held, or has ended. */
+    public static int of(MigrationReport migration) {
+        return switch (migration.phase()) {
+            case ROLLED_BACK -> ROLLED_BACK;
+            case REFUSED -> REFUSED;
+            case DONE, HELD -> DONE;
+            case QUEUED, FILLING, SWAPPING, ROLLING_BACK ->
+                throw new IllegalArgumentException("Migration " + migration.id() + " is still under way.");
         };
     }
 }

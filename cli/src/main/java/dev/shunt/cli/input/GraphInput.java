@@ -7,10 +7,22 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 
-/** Desired definitions, and the folder that their paths start from. */
-public record GraphInput(Path folder, List<SourceFile> sources) {
+/**
+ * Desired definitions, and the folder that their paths start from.
+ *
+ * @param singleFile its name, if the graph is one file of that folder
+ * @param tags dbt's, by table or view
+ */
+public record GraphInput(
+        Path folder, List<SourceFile> sources, Optional<String> singleFile, Map<String, List<String>> tags) {
+    public GraphInput(Path folder, List<SourceFile> sources) {
+        this(folder, sources, Optional.empty(), Map.of());
+    }
+
     /** {@code live} is asked only for a dbt project, whose sources may name tables that it does not define. */
     public static GraphInput read(Path graph, Supplier<List<SourceFile>> live) throws IOException {
         if (!Files.exists(graph)) {
@@ -23,7 +35,11 @@ public record GraphInput(Path folder, List<SourceFile> sources) {
         }
         String name = graph.getFileName().toString();
         if (name.endsWith(".sql")) {
-            return new GraphInput(graph.resolveSibling(""), List.of(new SourceFile(name, Files.readString(graph))));
+            return new GraphInput(
+                    graph.resolveSibling(""),
+                    List.of(new SourceFile(name, Files.readString(graph))),
+                    Optional.of(name),
+                    Map.of());
         }
         if (name.endsWith(".json")) {
             return of(DbtProject.ofManifest(graph), live);
@@ -32,6 +48,6 @@ public record GraphInput(Path folder, List<SourceFile> sources) {
     }
 
     private static GraphInput of(DbtProject project, Supplier<List<SourceFile>> live) throws IOException {
-        return new GraphInput(project.folder(), project.graph(live.get()));
+        return new GraphInput(project.folder(), project.graph(live.get()), Optional.empty(), project.tags());
     }
 }

@@ -14,13 +14,22 @@ import java.util.Optional;
  * What {@code plan --out} writes: the plan as it was shown, and all the SQL, so that later edits do not leak into it.
  *
  * @param shuntPlan the format's number, which also tells this file from any other
+ * @param baseFile where the folder that it was made from has its base, which takes the edits if it is still there
  */
-public record SavedPlan(int shuntPlan, Explanation plan, PlanRequest request) {
-    private static final int FORMAT = 1;
+public record SavedPlan(int shuntPlan, Explanation plan, PlanRequest request, Optional<String> baseFile) {
+    private static final int FORMAT = 2;
     private static final int BYTES_OF_HEAD = 64;
 
-    public static void write(Path file, Explanation plan, PlanRequest request) throws IOException {
-        Files.writeString(file, Json.writeIndented(new SavedPlan(FORMAT, plan, request)) + "\n");
+    public static void write(Path file, Explanation plan, PlanRequest request, Optional<Path> baseFile)
+            throws IOException {
+        Files.writeString(
+                file,
+                Json.writeIndented(new SavedPlan(
+                                FORMAT,
+                                plan,
+                                request,
+                                baseFile.map(path -> path.toAbsolutePath().toString())))
+                        + "\n");
     }
 
     /** Empty if the path is something else. */

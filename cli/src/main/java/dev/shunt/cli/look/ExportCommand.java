@@ -4,6 +4,7 @@ import dev.shunt.admin.MigrationApi;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.cli.common.Exit;
+import dev.shunt.cli.track.BaseFile;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.GraphFolder;
 import java.io.IOException;
@@ -20,7 +21,7 @@ public final class ExportCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "FOLDER",
             arity = "0..1",
-            description = "A folder without .sql files, to get the files as they were applied."
+            description = "A folder without .sql files, to get the files as they were applied, and a base."
                     + " Without it, all go to standard output as one script.")
     private Optional<Path> folder = Optional.empty();
 
@@ -33,6 +34,9 @@ public final class ExportCommand implements Callable<Integer> {
             List<SourceFile> sources = client.liveSources();
             if (folder.isPresent()) {
                 GraphFolder.write(folder.get(), sources);
+                client.graphId()
+                        .ifPresent(id -> BaseFile.of(folder.get(), Optional.empty(), id)
+                                .update(_ -> BaseFile.Contents.of(sources)));
             }
             cluster.result(
                     new MigrationApi.Sources(Optional.of(sources)),

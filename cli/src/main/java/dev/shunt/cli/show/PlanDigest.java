@@ -5,11 +5,13 @@ import dev.shunt.admin.MigrationApi.PlanReply;
 import dev.shunt.change.ChangeClass;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.Impact;
+import dev.shunt.change.Notices;
 import dev.shunt.change.TableChange;
 import dev.shunt.change.TableChange.Action;
 import dev.shunt.change.Units;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -50,17 +52,31 @@ final class PlanDigest {
         };
     }
 
-    /** Such as "6 backfilled, 174 untouched, about 12 s; recomputing all 180 would take about 3 min." */
+    /** Such as "6 changed, 1 dropped (6 backfilled), 174 untouched, about 12 s; recomputing all 180 would take about 3 min." */
     String summary() {
-        var parts = new ArrayList<String>();
+        var classes = new StringJoiner(", ", " (", ")").setEmptyValue("");
         plan.tables().stream()
+                .filter(table -> table.action() != Action.DROP)
                 .collect(Collectors.groupingBy(TableChange::changeClass, TreeMap::new, Collectors.counting()))
-                .forEach((changeClass, count) -> parts.add(count + " " + participle(changeClass)));
+                .forEach((changeClass, count) -> classes.add(count + " " + participle(changeClass)));
+        var parts = new ArrayList<>(List.of(plan.counts().inWords() + classes));
         if (impact.untouched() > 0) {
             parts.add(impact.untouched() + " untouched");
         }
         plan.estimate().ifPresent(estimate -> parts.add("about " + Words.duration(estimate.seconds())));
         return String.join(", ", parts) + comparison() + ".";
+    }
+
+    /** How it bears on other people's work. */
+    List<String> notices() {
+        Notices notices = plan.notices();
+        var lines = new ArrayList<String>();
+        if (!notices.keeps().isEmpty()) {
+            lines.add("These stay as they are live, though your files differ: " + Words.some(notices.keeps()) + ".");
+        }
+        notices.undoes().forEach(sentence -> lines.add("Warning: " + sentence));
+        notices.waitsFor().forEach(blocker -> lines.add("It would wait for " + blocker.inWords() + "."));
+        return lines;
     }
 
     /** What the change asks of the cluster. Empty if it touches no row. */

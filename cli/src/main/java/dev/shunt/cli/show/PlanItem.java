@@ -30,7 +30,7 @@ record PlanItem(TableChange change, Impact.Effect effect, Optional<Estimate.Tabl
     }
 
     String changeClass() {
-        return Words.lower(change.changeClass());
+        return action() == Action.DROP ? "dropped" : Words.lower(change.changeClass());
     }
 
     List<String> diff() {

@@ -23,6 +23,7 @@ public final class PlanMarkdown {
         if (!digest.bounds().isEmpty()) {
             blocks.add(String.join(" ", digest.bounds()));
         }
+        digest.notices().forEach(notice -> blocks.add("> " + cell(Optional.of(notice), Optional.empty())));
         blocks.add(table("Edited", digest.edited()));
         digest.edited().stream().filter(digest::showsSqlOf).forEach(item -> blocks.add(diff(item)));
         if (!digest.indirect().isEmpty()) {

@@ -34,13 +34,16 @@ public final class PlanText {
 
     private String text() {
         if (digest.isEmpty()) {
-            return "No changes.";
+            lines.add("No changes.");
+            lines.addAll(digest.notices());
+            return String.join("\n", lines);
         }
         digest.edited().forEach(this::edit);
         endParagraph();
         followers(digest.indirect());
         lines.add(palette.bold("Plan: " + digest.summary()));
         lines.addAll(digest.bounds());
+        lines.addAll(digest.notices());
         return String.join("\n", lines);
     }
 
@@ -96,7 +99,9 @@ public final class PlanText {
     }
 
     private String changeClass(PlanItem item) {
-        return palette.of(item.change().changeClass(), item.changeClass());
+        return item.action() == Action.DROP
+                ? palette.red(item.changeClass())
+                : palette.of(item.change().changeClass(), item.changeClass());
     }
 
     private String diffLine(String line) {

@@ -1,11 +1,15 @@
 package dev.shunt.cli.show;
 
+import dev.shunt.change.Blocker;
 import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
 import dev.shunt.cli.show.Headway.Share;
 import java.io.PrintStream;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Follows a migration with bars that are drawn over, on a terminal, or else with a plain line now and then. */
@@ -26,6 +30,7 @@ public final class Progress implements Consumer<MigrationReport>, AutoCloseable 
     private final boolean mayDraw;
     private Optional<Headway> headway = Optional.empty();
     private long lastLineAtMillis;
+    private final Set<Long> blockersNamed = new HashSet<>();
     private int linesDrawn;
     private boolean closed;
 
@@ -38,6 +43,10 @@ public final class Progress implements Consumer<MigrationReport>, AutoCloseable 
     @Override
     @SuppressWarnings("SystemConsoleNull") // Since Java 25 it is null again without a terminal.
     public synchronized void accept(MigrationReport report) {
+        if (!closed && report.phase() == Phase.QUEUED) {
+            sayWhomItWaitsFor(report);
+            return;
+        }
         if (closed || report.elapsedMillis() < QUIET_MILLIS) {
             return;
         }
@@ -96,6 +105,13 @@ public final class Progress implements Consumer<MigrationReport>, AutoCloseable 
         lines.add(Words.duration(now.report().elapsedMillis() / 1000.0) + " so far; " + now.outlook());
         lines.add(palette.faint("Ctrl-C stops the watching, and not the migration."));
         return lines;
+    }
+
+    private void sayWhomItWaitsFor(MigrationReport report) {
+        if (blockersNamed.addAll(
+                report.waitingFor().stream().map(Blocker::migration).toList())) {
+            out.println(Reports.queued(report));
+        }
     }
 
     private void draw(List<String> lines) {

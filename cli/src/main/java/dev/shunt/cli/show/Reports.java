@@ -1,6 +1,5 @@
 package dev.shunt.cli.show;
 
-import dev.shunt.admin.MigrationApi;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus;
 import dev.shunt.admin.StatusApi;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Migrations and the cluster's state, in words. */
@@ -24,19 +24,37 @@ public final class Reports {
     private Reports() {}
 
     public static String migration(MigrationReport report) {
-        String state = switch (report.phase()) {
-            case FILLING -> "is filling after";
-            case HELD -> "is held for diff, promote or cancel, and was ready in";
-            case SWAPPING -> "is swapping after";
-            case DONE -> "was live in";
-            case ROLLING_BACK -> "is rolling back after";
-            case ROLLED_BACK -> "was rolled back after";
+        return switch (report.phase()) {
+            case QUEUED -> queued(report);
+            case REFUSED ->
+                Words.format(
+                        "Migration %d was refused after %s in the queue. %s",
+                        report.id(), Words.duration(report.queuedMillis() / 1000.0), report.detail());
+            case FILLING -> begun(report, "is filling after");
+            case HELD -> begun(report, "is held for diff, promote or cancel, and was ready in");
+            case SWAPPING -> begun(report, "is swapping after");
+            case DONE -> begun(report, "was live in");
+            case ROLLING_BACK -> begun(report, "is rolling back after");
+            case ROLLED_BACK -> begun(report, "was rolled back after");
         };
+    }
+
+    static String queued(MigrationReport report) {
+        return report.waitingFor().stream()
+                .map(blocker -> "\n  It waits for " + blocker.inWords() + ".")
+                .collect(Collectors.joining("", "Migration " + report.id() + " is queued.", ""));
+    }
+
+    private static String begun(MigrationReport report, String state) {
         return Words.format(
-                "Migration %d %s %.1f s: %s.%s%s%s%s",
+                "Migration %d %s %.1f s%s: %s%s.%s%s%s%s",
                 report.id(),
                 state,
                 report.elapsedMillis() / 1000.0,
+                report.queuedMillis() == 0
+                        ? ""
+                        : " and " + Words.duration(report.queuedMillis() / 1000.0) + " in the queue",
+                report.counts().inWords(),
                 classes(report.tables()),
                 report.detail().isEmpty() ? "" : " Reason: " + report.detail(),
                 report.late()
@@ -50,14 +68,38 @@ public final class Reports {
                 report.work().isEmpty() ? " No row was touched." : work(report));
     }
 
-    public static String history(MigrationApi.History history) {
-        return history.migrations().isEmpty()
+    public static String history(List<MigrationReport> migrations) {
+        return migrations.isEmpty()
                 ? "No migrations yet."
-                : history.migrations().stream()
-                        .map(report ->
-                                Instant.ofEpochMilli(report.startedAtMillis()).truncatedTo(ChronoUnit.SECONDS) + "  "
-                                        + report.author() + "  " + migration(report))
-                        .collect(Collectors.joining("\n"));
+                : migrations.stream().map(report -> entry(report, Words::some)).collect(Collectors.joining("\n"));
+    }
+
+    /** As in the history, with no name left out. */
+    public static String inFull(MigrationReport report) {
+        return entry(report, names -> String.join(", ", names));
+    }
+
+    private static String entry(MigrationReport report, Function<List<String>, String> listing) {
+        var text = new StringJoiner("\n  ");
+        text.add(Instant.ofEpochMilli(report.startedAtMillis()).truncatedTo(ChronoUnit.SECONDS) + "  " + report.author()
+                + "  " + migration(report));
+        report.message().ifPresent(message -> text.add("Message: " + message));
+        report.commit().ifPresent(commit -> text.add("Commit: " + commit));
+        report.tables().stream()
+                .collect(Collectors.groupingBy(
+                        TableChange::action, TreeMap::new, Collectors.mapping(TableChange::name, Collectors.toList())))
+                .forEach((action, names) -> text.add(headingOf(action) + ": " + listing.apply(names)));
+        report.undoes().forEach(text::add);
+        return text.toString();
+    }
+
+    private static String headingOf(TableChange.Action action) {
+        return switch (action) {
+            case CREATE -> "Created";
+            case ALTER -> "Edited";
+            case DROP -> "Dropped";
+            case DOWNSTREAM -> "Changed by those";
+        };
     }
 
     public static String status(Status status) {
@@ -75,7 +117,10 @@ public final class Reports {
                 .forEach(node -> node.slow()
                         .ifPresent(resource -> text.add("The %s of node %d is slow, so other nodes do its work."
                                 .formatted(resource, node.node()))));
-        status.migration().map(Reports::migration).ifPresent(text::add);
+
+        status.migrations()
+                .forEach(report -> text.add(migration(report) + "\n  By " + report.author()
+                        + report.message().map(message -> ": " + message).orElse(".")));
         status.catchingUp().map(Reports::catchingUp).ifPresent(text::add);
         status.setAside()
                 .forEach(group -> text.add(Words.format(
@@ -137,13 +182,16 @@ public final class Reports {
                         String.join(", ", frozen.views()));
     }
 
+    /** Such as " (1 metadata, 2 backfill)". What is dropped is not counted, as it is neither kept nor built. */
     private static String classes(List<TableChange> tables) {
-        return tables.stream()
+        String classes = tables.stream()
+                .filter(table -> table.action() != TableChange.Action.DROP)
                 .collect(Collectors.groupingBy(TableChange::changeClass, TreeMap::new, Collectors.counting()))
                 .entrySet()
                 .stream()
                 .map(entry -> entry.getValue() + " " + Words.lower(entry.getKey()))
                 .collect(Collectors.joining(", "));
+        return classes.isEmpty() ? "" : " (" + classes + ")";
     }
 
     private static String work(MigrationReport report) {

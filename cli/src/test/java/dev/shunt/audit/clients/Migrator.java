@@ -112,7 +112,7 @@ final class Migrator {
             return;
         }
         Graph other = nextGraph();
-        settle(Kind.BLOCKED, apply(other, other.sql()));
+        settle(Kind.BLOCKED, apply(other, other.sql(), "--no-wait"));
         for (int reads = 3 + random.nextInt(10); reads > 0; reads--) {
             if (read(Reader::readHeld).isEmpty()) {
                 break;
@@ -157,8 +157,8 @@ final class Migrator {
     }
 
     private void race(Graph one, Graph other) {
-        var first = inBackground(one);
-        var second = inBackground(other);
+        var first = inBackground(one, "--no-wait");
+        var second = inBackground(other, "--no-wait");
         settle(Kind.RACE, first.join(), second.join());
     }
 

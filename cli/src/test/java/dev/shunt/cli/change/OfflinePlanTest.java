@@ -62,7 +62,7 @@ class OfflinePlanTest {
                               GROUP BY g
                             result:      the same rows and values
                         """)
-                .endsWith("\n\nPlan: 1 metadata only, 4 untouched.")
+                .endsWith("\n\nPlan: 1 changed (1 metadata only), 4 untouched.")
                 .doesNotContain("indirectly", "\033");
     }
 

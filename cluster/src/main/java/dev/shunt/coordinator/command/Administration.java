@@ -10,7 +10,9 @@ import dev.shunt.admin.SourceApi;
 import dev.shunt.admin.StatusApi;
 import dev.shunt.admin.UserApi;
 import dev.shunt.coordinator.migration.Explanations;
+import dev.shunt.coordinator.migration.MigrationIntake;
 import dev.shunt.coordinator.migration.Migrations;
+import dev.shunt.coordinator.migration.Reversals;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ToCoordinator;
@@ -29,13 +31,14 @@ public final class Administration {
 
     public Administration(
             LeaderTerm term,
+            MigrationIntake intake,
             Migrations migrations,
             Explanations explanations,
             Membership membership,
             Upgrades upgrades,
             Monitor monitor) {
         this.term = term;
-        serveMigrations(migrations, explanations);
+        serveMigrations(intake, migrations, explanations);
         serveSources();
         serveAtOnce(StatusApi.STATUS, _ -> monitor.status());
         serveAtOnce(StatusApi.VITALS, monitor::vitals);
@@ -79,10 +82,10 @@ public final class Administration {
         return handlers.get(name).apply(json);
     }
 
-    private void serveMigrations(Migrations migrations, Explanations explanations) {
-        serve(MigrationApi.PLAN, migrations::plan);
+    private void serveMigrations(MigrationIntake intake, Migrations migrations, Explanations explanations) {
+        serve(MigrationApi.PLAN, explanations::plan);
         serve(MigrationApi.EXPLAIN, explanations::explain);
-        serve(MigrationApi.APPLY, migrations::apply);
+        serve(MigrationApi.APPLY, intake::apply);
         serve(MigrationApi.WATCH, request -> migrations.watch(request.migration()));
         serve(MigrationApi.CANCEL, migrations::cancel);
         serve(MigrationApi.PROMOTE, request -> migrations.promote(request.migration()));
@@ -99,6 +102,11 @@ public final class Administration {
                 MigrationApi.EXPORT,
                 _ -> new MigrationApi.Sources(
                         Optional.of(term.state().journal().live().sources())));
+        serveAtOnce(
+                MigrationApi.GRAPH_ID,
+                _ -> new MigrationApi.GraphId(term.state().journal().graphId()));
+        serveInBackground(
+                MigrationApi.UNDO, request -> Reversals.of(term.state().journal(), request.migration()));
         serveAtOnce(
                 MigrationApi.PRIOR,
                 _ -> new MigrationApi.Sources(term.state().journal().revertSources()));

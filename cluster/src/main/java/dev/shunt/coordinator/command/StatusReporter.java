@@ -64,7 +64,7 @@ final class StatusReporter {
                 state.generation().number(),
                 state.checkpoint().id().number(),
                 nodes,
-                generations.migration(state),
+                generations.migrations(state),
                 state.published()
                         .freeze()
                         .or(() -> state.published().setAside().stream()

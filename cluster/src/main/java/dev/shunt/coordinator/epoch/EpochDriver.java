@@ -69,15 +69,22 @@ final class EpochDriver {
     /** The held migration that the last epoch could serve. */
     private Optional<Long> served = Optional.empty();
 
-    /** Which dataflow is in force: that of a version, or the transition of a migration from it or back to it. */
-    private record Stage(long version, boolean retainsPrior, Optional<Long> migration, boolean undoing, int setAside) {
+    /** Which dataflow is in force: that of a version, with the transitions of some migrations from it or back to it. */
+    private record Stage(
+            long version, Dataflow live, List<Transition> transitions, Optional<Transition> filling, int setAside) {
         static Stage of(Journal journal, SetAsides setAside) {
             return new Stage(
                     journal.live().number(),
-                    journal.live().retainsPrior(),
-                    journal.filling().map(running -> running.migration().id()),
-                    journal.filling().filter(Journal.Running::isUndoing).isPresent(),
+                    journal.live().dataflow(),
+                    journal.inTransition().stream().map(Transition::of).toList(),
+                    journal.filling().map(Transition::of),
                     setAside.all().size());
+        }
+    }
+
+    private record Transition(long migration, boolean undoing) {
+        static Transition of(Journal.Running running) {
+            return new Transition(running.migration().id(), running.isUndoing());
         }
     }
 
@@ -226,8 +233,13 @@ final class EpochDriver {
         if (next.equals(stage)) {
             return;
         }
+        boolean sameFills = stage.map(Stage::filling).equals(next.map(Stage::filling));
         stage = next;
         unsent = Optional.of(work.setAside().over(journal));
+        if (sameFills) {
+            // Another migration has swapped, which the one that is being built does not notice.
+            return;
+        }
         filled = false;
         scansEnded = false;
         boolean judged = journal.filling()
@@ -271,7 +283,8 @@ final class EpochDriver {
         Publication frontier = term.state().published();
         boolean shortOfFreeze = frontier.freeze().isPresent()
                 && journal.freeze().isEmpty()
-                && journal.live().number() == frontier.version();
+                && (journal.live().number() == frontier.version()
+                        || term.state().journal().freeze().isPresent());
         return point.covers(frontier.point()) && !shortOfFreeze;
     }
 
@@ -327,7 +340,7 @@ final class EpochDriver {
     }
 
     private static Optional<Long> heldBy(Journal journal) {
-        return journal.held().map(Migration::id);
+        return journal.held().map(held -> held.migration().id());
     }
 
     private static List<RowFailure> oneForEachCheck(List<EpochOutcome> outcomes) {

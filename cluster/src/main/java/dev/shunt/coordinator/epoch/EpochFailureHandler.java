@@ -11,6 +11,7 @@ import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Verdict;
+import dev.shunt.loop.Futures;
 import dev.shunt.planner.Downstream;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
@@ -18,11 +19,14 @@ import dev.shunt.protocol.EpochFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -60,7 +64,7 @@ final class EpochFailureHandler {
     private Optional<Epoch> running = Optional.empty();
     private Split split = new Split(CommitPoint.START, 1);
     private Optional<String> unexplainedError = Optional.empty();
-    private long lastStalledMigration;
+    private final Set<Long> stalled = new HashSet<>();
 
     EpochFailureHandler(LeaderTerm term) {
         this.term = term;
@@ -106,7 +110,7 @@ final class EpochFailureHandler {
         if (stores.isEmpty()) {
             LOG.error("no epoch can finish, because {}", reason);
             unexplainedError = error;
-            return rollBack("an epoch failed because " + reason);
+            return rollBack(term.state().journal().inTransition(), _ -> "an epoch failed because " + reason);
         }
         return blame(stores, error.isPresent() ? SetAside.Cause.INTERNAL_ERROR : SetAside.Cause.HEAVY_WRITE, reason);
     }
@@ -114,17 +118,19 @@ final class EpochFailureHandler {
     /** Call it with every review. */
     void watchForStall() {
         Journal journal = term.state().journal();
-        Optional<Journal.Running> waiting = journal.running()
-                .filter(current -> current.migration().id() != lastStalledMigration && current.phase() != Phase.HELD)
+        Optional<Journal.Running> waiting = journal.running().stream()
+                .filter(current -> !stalled.contains(current.migration().id()) && current.phase() != Phase.HELD)
                 .filter(current -> term.loop().wallMillis()
                                 - Math.max(
                                         current.migration().startedAtMillis(),
                                         term.ledger().publishedAtMillis())
-                        > STALL.toMillis());
+                        > STALL.toMillis())
+                .findFirst();
         if (waiting.isEmpty() || !isStalled()) {
             return;
         }
-        lastStalledMigration = waiting.get().migration().id();
+        long migration = waiting.get().migration().id();
+        stalled.add(migration);
         List<String> replaced = waiting.get().swapped()
                 ? List.of()
                 : waiting.get().migration().plan().tables().stream()
@@ -133,12 +139,12 @@ final class EpochFailureHandler {
         var stores = new ArrayList<>(Downstream.neededOnlyBy(replaced, journal.live()));
         term.ledger().setAside().all().forEach(group -> stores.removeAll(group.stores()));
         if (!stores.isEmpty()) {
-            String reason =
-                    "no epoch could finish while migration %d waited to replace it".formatted(lastStalledMigration);
-            if (builds(stores)) {
-                term.afterwards(
-                        rollBack("no epoch could finish; its views are set aside, so apply it again"), () -> {});
-            }
+            String reason = "no epoch could finish while migration %d waited to replace it".formatted(migration);
+            term.afterwards(
+                    rollBack(
+                            buildingOn(stores),
+                            _ -> "no epoch could finish; its views are set aside, so apply it again"),
+                    () -> {});
             term.afterwards(setAside(stores, SetAside.Cause.INTERNAL_ERROR, reason), () -> {});
         }
     }
@@ -163,18 +169,20 @@ final class EpochFailureHandler {
     private CompletableFuture<?> blame(List<StoreId> stores, SetAside.Cause cause, String reason) {
         Journal journal = term.state().journal();
         Map<StoreId, Store> live = journal.live().dataflow().storesById();
-        Optional<Journal.Running> migration = journal.filling().filter(current -> !current.isUndoing());
-        if (migration.isEmpty() || !builds(stores)) {
+        List<Journal.Running> migrations = buildingOn(stores).stream()
+                .filter(current -> !current.isUndoing())
+                .toList();
+        if (migrations.isEmpty()) {
             return setAside(stores, cause, reason);
         }
-        Plan plan = migration.get().plan();
-        List<String> views = Downstream.views(
-                Downstream.of(stores, List.of(plan.transition(), plan.next().dataflow())),
-                plan.next().catalog());
-        CompletableFuture<?> rolledBack =
-                rollBack("%s could not be built, because %s".formatted(String.join(", ", views), reason));
-        // What the migration has added to a live store may be all that is wrong with it.
-        Map<StoreId, Store> planned = plan.transition().storesById();
+        CompletableFuture<?> rolledBack = rollBack(migrations, plan -> {
+            List<String> views = Downstream.views(
+                    Downstream.of(stores, List.of(plan.transition(), plan.next().dataflow())),
+                    plan.next().catalog());
+            return "%s could not be built, because %s".formatted(String.join(", ", views), reason);
+        });
+        // What a migration has added to a live store may be all that is wrong with it.
+        Map<StoreId, Store> planned = journal.dataflow().storesById();
         List<StoreId> untouched = stores.stream()
                 .filter(store -> Objects.equals(live.get(store), planned.get(store)))
                 .toList();
@@ -183,22 +191,26 @@ final class EpochFailureHandler {
                 : rolledBack.thenComposeAsync(_ -> setAside(untouched, cause, reason), term.loop());
     }
 
-    /** Whether the running migration builds anything that depends on these stores. */
-    private boolean builds(List<StoreId> stores) {
+    /** The migrations that build or hold anything that depends on these stores. */
+    private List<Journal.Running> buildingOn(List<StoreId> stores) {
         Journal journal = term.state().journal();
         Map<StoreId, Store> live = journal.live().dataflow().storesById();
         Map<StoreId, Store> planned = journal.dataflow().storesById();
-        return Downstream.of(stores, List.of(journal.dataflow())).stream()
-                .anyMatch(store -> !Objects.equals(live.get(store), planned.get(store)));
+        List<StoreId> built = Downstream.of(stores, List.of(journal.dataflow())).stream()
+                .filter(store -> !Objects.equals(live.get(store), planned.get(store)))
+                .toList();
+        return journal.inTransition().stream()
+                .filter(current -> built.stream().anyMatch(current.migration().footprint()::owns))
+                .toList();
     }
 
-    private CompletableFuture<?> rollBack(String reason) {
-        return term.state()
-                .journal()
-                .filling()
-                .<CompletableFuture<?>>map(current -> term.append(new Step.RollBack(
-                        current.migration().id(), reason, term.loop().wallMillis())))
-                .orElse(CompletableFuture.completedFuture(null));
+    private CompletableFuture<?> rollBack(List<Journal.Running> migrations, Function<Plan, String> reason) {
+        return Futures.all(migrations.stream()
+                .map(current -> term.append(new Step.RollBack(
+                        current.migration().id(),
+                        reason.apply(current.plan()),
+                        term.loop().wallMillis())))
+                .toList());
     }
 
     private CompletableFuture<Verdict> setAside(List<StoreId> stores, SetAside.Cause cause, String reason) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -56,12 +57,14 @@ public final class Generations {
                         .equals(Optional.of(running.get().workers().generation().leaders()));
     }
 
-    /** The running migration, with what this generation has done for it since the last checkpoint. */
-    public Optional<MigrationReport> migration(ClusterState state) {
+    /** The running migrations, with what this generation has done for them since the last checkpoint, and then the queued. */
+    public List<MigrationReport> migrations(ClusterState state) {
         Optional<FillProgress> unsaved = running.flatMap(driver -> driver.progressSince(state.checkpoint()));
-        return state.journal()
-                .running()
-                .map(current -> current.report(term.loop().wallMillis(), unsaved));
+        long now = term.loop().wallMillis();
+        return Stream.concat(
+                        state.journal().running().stream().map(current -> current.report(now, unsaved)),
+                        state.journal().queuedReports(now).stream())
+                .toList();
     }
 
     /** Present while an internal error keeps every epoch from finishing. */

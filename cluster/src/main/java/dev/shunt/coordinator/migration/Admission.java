@@ -2,31 +2,48 @@ package dev.shunt.coordinator.migration;
 
 import dev.shunt.admin.MigrationApi.PlanReply;
 import dev.shunt.admin.Problem;
+import dev.shunt.change.Blocker;
 import dev.shunt.change.Estimate;
+import dev.shunt.change.Notices;
 import dev.shunt.estimate.Forecast;
+import dev.shunt.ledger.Journal;
 import dev.shunt.planner.GraphVersion;
-import dev.shunt.planner.Plan;
+import java.util.List;
 import java.util.Optional;
 
 /** Whether a requested change may start. */
 sealed interface Admission {
-    record Admitted(Plan plan, Forecast forecast) implements Admission {}
+    record Admitted(PlannedChange planned, Forecast forecast) implements Admission {}
+
+    /** It is not estimated, as its plan may be another when its turn comes. */
+    record MustWait(PlannedChange planned, List<Blocker> blockers) implements Admission {}
 
     record Refused(Problem problem) implements Admission {}
 
-    default PlanReply reply(GraphVersion live) {
+    default PlanReply reply(Journal journal) {
         return switch (this) {
-            case Refused(Problem problem) -> PlanReply.of(problem, live.number());
-            case Admitted(Plan plan, Forecast forecast) -> {
-                Estimate estimate = forecast.estimate();
-                yield new PlanReply(
-                        Optional.empty(),
-                        live.number(),
-                        plan.tables(),
-                        plan.untouchedOf(live),
-                        estimate.seconds(),
-                        Optional.of(estimate));
-            }
+            case Refused(Problem problem) ->
+                PlanReply.of(problem, journal.live().number());
+            case Admitted(PlannedChange planned, Forecast forecast) ->
+                reply(journal, planned, Optional.of(forecast.estimate()));
+            case MustWait(PlannedChange planned, var _) -> reply(journal, planned, Optional.empty());
         };
+    }
+
+    private static PlanReply reply(Journal journal, PlannedChange planned, Optional<Estimate> estimate) {
+        GraphVersion live = journal.live();
+        return new PlanReply(
+                Optional.empty(),
+                live.number(),
+                planned.plan().tables(),
+                planned.plan().untouchedOf(live),
+                estimate.map(Estimate::seconds).orElse(0.0),
+                estimate,
+                new Notices(
+                        planned.undoes(), planned.keeps(), blockersOf(planned, journal.lastMigration() + 1, journal)));
+    }
+
+    static List<Blocker> blockersOf(PlannedChange planned, long migration, Journal journal) {
+        return planned.plan().tables().isEmpty() ? List.of() : journal.blockersOf(migration, planned.claim());
     }
 }

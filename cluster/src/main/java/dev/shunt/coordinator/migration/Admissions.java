@@ -3,6 +3,7 @@ package dev.shunt.coordinator.migration;
 import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.admin.Problem;
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.Blocker;
 import dev.shunt.change.Budget;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.PlanOptions;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +54,7 @@ public final class Admissions {
     private final LeaderTerm term;
     private final Surveyor surveyor;
     private final Planner planner;
+    private final RequestPlanner requests;
     private final Executor background;
     private volatile Optional<Preview> lastPreview = Optional.empty();
 
@@ -77,11 +80,12 @@ public final class Admissions {
         this.term = term;
         this.surveyor = surveyor;
         this.planner = planner;
+        requests = new RequestPlanner(this::plan);
         this.background = background;
     }
 
     CompletableFuture<Admission> preview(Journal journal, PlanRequest request) {
-        return judge(journal, request, Look.CLOSE).thenApply(admission -> {
+        return judge(journal, request, Look.CLOSE, _ -> List.of()).thenApply(admission -> {
             if (admission instanceof Admission.Admitted admitted
                     && journal.running().isEmpty()) {
                 lastPreview = Optional.of(
@@ -91,25 +95,28 @@ public final class Admissions {
         });
     }
 
-    CompletableFuture<Admission> admit(Journal journal, PlanRequest request) {
+    /** {@code migration} is the number that it has in the queue, or would get. */
+    CompletableFuture<Admission> admit(Journal journal, long migration, PlanRequest request) {
+        Function<PlannedChange, List<Blocker>> blockers = planned -> Admission.blockersOf(planned, migration, journal);
         Optional<Preview> previewed = lastPreview;
         lastPreview = Optional.empty();
         if (!budgetOf(request).isUnlimited()) {
-            return judge(journal, request, Look.CLOSE);
+            return judge(journal, request, Look.CLOSE, blockers);
         }
         return previewed
                 .filter(preview -> term.loop().since(preview.at).compareTo(PREVIEW_HOLDS_FOR) < 0
                         && preview.question.equals(Question.of(journal, request))
+                        && blockers.apply(preview.answer.planned()).isEmpty()
                         && Judge.objections(preview.answer.forecast(), Budget.UNLIMITED, surveyor.freeDiskBytes())
                                 .isEmpty())
                 .map(preview -> CompletableFuture.<Admission>completedFuture(preview.answer))
-                .orElseGet(() -> judge(journal, request, Look.GLANCE));
+                .orElseGet(() -> judge(journal, request, Look.GLANCE, blockers));
     }
 
     /** What the same change would take as a full refresh, for comparison. Empty if that cannot be planned. */
-    CompletableFuture<Optional<Double>> secondsToRecompute(Journal journal, PlanRequest request) {
+    CompletableFuture<Optional<Double>> secondsToRecompute(Journal journal, List<SourceFile> sources) {
         var options = new PlanOptions(true, false, true, Optional.empty());
-        return CompletableFuture.supplyAsync(() -> plan(journal, request.sources(), options), background)
+        return CompletableFuture.supplyAsync(() -> plan(journal, sources, options), background)
                 .thenCompose(plan -> Migration.needsFilling(plan)
                         ? rule(candidate(journal, plan, Budget.UNLIMITED), Look.GLANCE, Duration.ZERO)
                                 .thenApply(ruling ->
@@ -122,33 +129,45 @@ public final class Admissions {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The inner future is composed, not dropped.
-    private CompletableFuture<Admission> judge(Journal journal, PlanRequest request, Look look) {
-        return CompletableFuture.supplyAsync(() -> plan(journal, request, look), background)
+    private CompletableFuture<Admission> judge(
+            Journal journal, PlanRequest request, Look look, Function<PlannedChange, List<Blocker>> blockers) {
+        long nowMillis = term.loop().wallMillis();
+        return CompletableFuture.supplyAsync(() -> plan(journal, request, look, blockers, nowMillis), background)
                 .thenCompose(admission -> admission);
     }
 
-    private CompletableFuture<Admission> plan(Journal journal, PlanRequest request, Look look) {
-        Plan plan;
+    private CompletableFuture<Admission> plan(
+            Journal journal,
+            PlanRequest request,
+            Look look,
+            Function<PlannedChange, List<Blocker>> blockers,
+            long nowMillis) {
+        PlannedChange planned;
         try {
-            plan = plan(journal, request.sources(), request.options());
+            planned = requests.plan(journal, request, nowMillis);
         } catch (SqlException badInput) {
             return CompletableFuture.completedFuture(refused(Problem.Kind.BAD_INPUT, badInput.getMessage()));
         } catch (Refusal refusal) {
             return CompletableFuture.completedFuture(refused(Problem.Kind.REFUSED, refusal.getMessage()));
         }
+        Plan plan = planned.plan();
         Optional<String> tooNew = term.tooNew(plan);
         if (tooNew.isPresent()) {
             return CompletableFuture.completedFuture(refused(Problem.Kind.REFUSED, tooNew.get()));
         }
+        List<Blocker> inTheWay = blockers.apply(planned);
+        if (!inTheWay.isEmpty()) {
+            return CompletableFuture.completedFuture(new Admission.MustWait(planned, inTheWay));
+        }
         if (!Migration.needsFilling(plan)) {
             Estimate estimate = plan.tables().isEmpty() ? Estimate.OF_NOTHING : Estimate.OF_METADATA;
-            return CompletableFuture.completedFuture(new Admission.Admitted(plan, Forecast.of(estimate)));
+            return CompletableFuture.completedFuture(new Admission.Admitted(planned, Forecast.of(estimate)));
         }
         Candidate candidate = candidate(journal, plan, budgetOf(request));
         return rule(candidate, look, Duration.ZERO)
                 .thenCompose(first -> confirm(candidate, look, first))
                 .thenCompose(ruling -> ruling.objections.isEmpty()
-                        ? CompletableFuture.completedFuture(new Admission.Admitted(plan, ruling.forecast))
+                        ? CompletableFuture.completedFuture(new Admission.Admitted(planned, ruling.forecast))
                         : rebuildRemedy(journal, request, plan).thenApply(rebuild -> refused(ruling, rebuild)));
     }
 
@@ -160,7 +179,7 @@ public final class Admissions {
     private CompletableFuture<Optional<String>> rebuildRemedy(Journal journal, PlanRequest request, Plan refused) {
         Plan plan = request.options().allowRebuild()
                 ? refused
-                : plan(journal, request.sources(), request.options().allowingRebuild());
+                : plan(journal, refused.next().sources(), request.options().allowingRebuild());
         Optional<List<String>> stale = plan.rebuild().map(Rebuild::views);
         if (stale.equals(refused.rebuild().map(Rebuild::views))) {
             return CompletableFuture.completedFuture(Optional.empty());
@@ -176,8 +195,7 @@ public final class Admissions {
                 plan,
                 new Scope(journal.live().dataflow(), plan.transition()),
                 budget,
-                Speed.learntFrom(
-                        journal.history().stream().map(Journal.Ended::report).toList()));
+                Speed.learntFrom(journal.history().reports()));
     }
 
     private CompletableFuture<Ruling> confirm(Candidate candidate, Look look, Ruling first) {

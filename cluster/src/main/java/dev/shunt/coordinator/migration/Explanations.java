@@ -7,14 +7,19 @@ import dev.shunt.admin.MigrationApi.PlanReply;
 import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.change.Impact;
 import dev.shunt.change.Lineage;
+import dev.shunt.change.TableChange;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.estimate.Census;
 import dev.shunt.estimate.Sizes;
 import dev.shunt.impact.GraphComparison;
 import dev.shunt.impact.Outline;
 import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.Migration;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
+import dev.shunt.planner.Rebase;
+import java.util.ArrayList;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -33,14 +38,20 @@ public final class Explanations {
         this.background = background;
     }
 
+    public CompletableFuture<PlanReply> plan(PlanRequest request) {
+        Journal journal = term.state().journal();
+        return admissions.preview(journal, request).thenApply(admission -> admission.reply(journal));
+    }
+
     public CompletableFuture<Explanation> explain(PlanRequest request) {
         Journal journal = term.state().journal();
         return admissions.preview(journal, request).thenCompose(admission -> {
-            PlanReply reply = admission.reply(journal.live());
+            PlanReply reply = admission.reply(journal);
             return switch (admission) {
-                case Admission.Refused _ -> CompletableFuture.completedFuture(Explanation.withoutPlan(reply));
+                case Admission.Refused _, Admission.MustWait _ ->
+                    CompletableFuture.completedFuture(Explanation.withoutPlan(reply));
                 case Admission.Admitted admitted ->
-                    impact(journal, request, admitted.plan())
+                    impact(journal, admitted.planned().plan())
                             .thenApply(impact -> new Explanation(
                                     reply, Optional.of(impact), Optional.of(expectation(journal, reply))));
             };
@@ -61,20 +72,37 @@ public final class Explanations {
     public CompletableFuture<MigrationApi.Prospect> prospect() {
         Journal journal = term.state().journal();
         GraphVersion live = journal.live();
-        Optional<Plan> plan = journal.running()
-                .filter(running -> !running.swapped())
-                .map(running -> running.migration().plan());
         return CompletableFuture.supplyAsync(
-                () -> new MigrationApi.Prospect(
-                        new Outline(live).lineage(),
-                        plan.map(change -> new Outline(change.next()).lineage()),
-                        plan.map(change -> GraphComparison.of(live, change))),
+                () -> {
+                    Optional<Plan> plan = allRunning(journal);
+                    return new MigrationApi.Prospect(
+                            new Outline(live).lineage(),
+                            plan.map(change -> new Outline(change.next()).lineage()),
+                            plan.map(change -> GraphComparison.of(live, change)));
+                },
                 background);
     }
 
-    private CompletableFuture<Impact> impact(Journal journal, PlanRequest request, Plan plan) {
+    /** One plan, only to be shown, for all the migrations that have yet to swap. */
+    private static Optional<Plan> allRunning(Journal journal) {
+        var tables = new ArrayList<TableChange>();
+        GraphVersion next = journal.live();
+        for (Journal.Running running : journal.running()) {
+            if (!running.swapped()) {
+                Migration migration = running.migration();
+                tables.addAll(migration.plan().tables());
+                next = new Rebase(migration.plan(), migration.footprint(), migration.edits())
+                        .onto(next)
+                        .next();
+            }
+        }
+        return tables.isEmpty() ? Optional.empty() : Optional.of(new Plan(tables, next.dataflow(), next, 0, Map.of()));
+    }
+
+    private CompletableFuture<Impact> impact(Journal journal, Plan plan) {
         return CompletableFuture.supplyAsync(() -> GraphComparison.of(journal.live(), plan), background)
-                .thenCombine(admissions.secondsToRecompute(journal, request), Impact::withRecomputeSeconds);
+                .thenCombine(
+                        admissions.secondsToRecompute(journal, plan.next().sources()), Impact::withRecomputeSeconds);
     }
 
     private static Expectation expectation(Journal journal, PlanReply plan) {

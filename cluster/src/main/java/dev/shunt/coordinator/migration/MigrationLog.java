@@ -3,8 +3,10 @@ package dev.shunt.coordinator.migration;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.MigrationHistory;
+import java.util.HashMap;
 import java.util.Locale;
-import java.util.Optional;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -12,50 +14,45 @@ import org.slf4j.LoggerFactory;
 final class MigrationLog {
     private static final Logger LOG = LoggerFactory.getLogger(MigrationLog.class);
 
-    private long lastEnded;
-    private Optional<Phase> runningPhase = Optional.empty();
+    private final Map<Long, Phase> unfinished = new HashMap<>();
+    private MigrationHistory history;
 
     MigrationLog(Journal atElection) {
-        lastEnded = lastEnded(atElection);
+        history = atElection.history();
     }
 
     /** Costs next to nothing while nothing has changed, as it is called with every review. */
     void follow(Journal journal) {
-        if (lastEnded(journal) > lastEnded) {
-            journal.history().stream()
-                    .map(Journal.Ended::report)
-                    .filter(report -> report.id() > lastEnded)
-                    .forEach(MigrationLog::ended);
-            lastEnded = lastEnded(journal);
-            runningPhase = Optional.empty();
+        if (!journal.history().equals(history)) {
+            journal.history().reports().stream()
+                    .filter(report -> history.find(report.id()).isEmpty())
+                    .forEach(this::ended);
+            history = journal.history();
         }
+        journal.queue()
+                .entries()
+                .forEach(queued -> reached(queued.id(), queued.submission().author(), Phase.QUEUED));
         journal.running()
-                .filter(running -> !runningPhase.equals(Optional.of(running.phase())))
-                .ifPresent(running -> {
-                    runningPhase = Optional.of(running.phase());
-                    LOG.info(
-                            "migration {} by {} is {}",
-                            running.migration().id(),
-                            running.migration().author(),
-                            words(running.phase()));
-                });
+                .forEach(running ->
+                        reached(running.migration().id(), running.migration().author(), running.phase()));
     }
 
-    private static void ended(MigrationReport report) {
+    private void reached(long migration, String author, Phase phase) {
+        if (unfinished.put(migration, phase) != phase) {
+            LOG.info("migration {} by {} is {}", migration, author, words(phase));
+        }
+    }
+
+    private void ended(MigrationReport report) {
+        unfinished.remove(report.id());
         LOG.info(
-                "migration {} by {}, of {} tables and views, is {} after {} ms{}",
+                "migration {} by {}, with {}, is {} after {} ms{}",
                 report.id(),
                 report.author(),
-                report.tables().size(),
+                report.counts().inWords(),
                 words(report.phase()),
                 report.elapsedMillis(),
                 report.phase() == Phase.DONE ? "" : "; shunt history says why");
-    }
-
-    private static long lastEnded(Journal journal) {
-        return journal.history().isEmpty()
-                ? 0
-                : journal.history().getLast().report().id();
     }
 
     private static String words(Phase phase) {

@@ -4,31 +4,34 @@ import dev.shunt.admin.MigrationApi.ApplyReply;
 import dev.shunt.admin.MigrationApi.ApplyRequest;
 import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.admin.Problem;
+import dev.shunt.change.Edits;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.Journal;
-import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.SetAsides;
 import dev.shunt.ledger.Step;
+import dev.shunt.ledger.Submission;
+import dev.shunt.planner.Downstream;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Builds the views that are set aside again, by applying the live graph as a person would. Views that are catching up
  * are tried at once. Failed ones are tried after further writes, which may have mended the rows, and ever more seldom.
- * A person's change goes first: it rolls such a rebuild back, and the rebuild starts again afterwards.
+ * A person's edit that overlaps such a rebuild goes first: the rebuild is rolled back, and starts again afterwards.
  */
-final class SetAsideRebuilds {
+public final class SetAsideRebuilds {
     private static final Logger LOG = LoggerFactory.getLogger(SetAsideRebuilds.class);
     private static final String TOKEN_PREFIX = "set-aside-";
     private static final String AUTHOR = "the cluster";
@@ -37,59 +40,79 @@ final class SetAsideRebuilds {
     private static final Duration FIRST_PAUSE_AFTER_FAILURE = Duration.ofSeconds(10);
     private static final int MOST_DOUBLINGS = 6;
 
-    /** Long enough for a command to plan, ask and begin. */
-    private static final Duration PAUSE_FOR_PEOPLE = Duration.ofSeconds(3);
-
     private final LeaderTerm term;
     private final Function<ApplyRequest, CompletableFuture<ApplyReply>> apply;
     private int attempts;
     private int requestsUnderWay;
     private Duration idleSince;
-    private Duration lastAskedByPerson = PAUSE_FOR_PEOPLE.negated();
+
     private CommitPoint triedAt = CommitPoint.START;
 
-    SetAsideRebuilds(LeaderTerm term, Function<ApplyRequest, CompletableFuture<ApplyReply>> apply) {
+    public SetAsideRebuilds(LeaderTerm term, Function<ApplyRequest, CompletableFuture<ApplyReply>> apply) {
         this.term = term;
         this.apply = apply;
         idleSince = term.loop().now();
     }
 
-    /** Passes on a person's request, once no rebuild of other definitions is in its way. */
-    CompletableFuture<ApplyReply> applyFirst(ApplyRequest request) {
-        Journal journal = term.state().journal();
-        Optional<Migration> inTheWay = journal.filling()
-                .map(Journal.Running::migration)
-                .filter(migration -> migration.token().startsWith(TOKEN_PREFIX))
-                .filter(_ -> !Set.copyOf(request.plan().sources())
-                        .equals(Set.copyOf(journal.live().sources())));
-        CompletableFuture<ApplyReply> reply = inTheWay.map(rebuild -> term.append(new Step.RollBack(
-                                rebuild.id(),
-                                "it made way for a change by " + request.author(),
-                                term.loop().wallMillis()))
-                        .thenComposeAsync(_ -> apply.apply(request), term.loop()))
-                .orElseGet(() -> apply.apply(request));
-        requestsUnderWay++;
-        term.afterwards(reply, () -> {
-            requestsUnderWay--;
-            lastAskedByPerson = term.loop().now();
-        });
-        return reply;
-    }
-
-    void review(boolean serving) {
+    public void review(boolean serving) {
         Journal journal = term.state().journal();
         SetAsides setAside = term.ledger().setAside();
         if (setAside.all().isEmpty()) {
             attempts = 0;
             triedAt = term.state().published().point();
         }
-        if (setAside.all().isEmpty() || journal.running().isPresent() || requestsUnderWay > 0) {
+        Optional<Journal.Running> own = journal.running().stream()
+                .filter(running -> isOwn(running.migration().submission()))
+                .findFirst();
+        own.filter(_ -> requestsUnderWay == 0).ifPresent(rebuild -> makeWay(rebuild, journal));
+        if (setAside.all().isEmpty()
+                || own.isPresent()
+                || journal.queue().entries().stream().anyMatch(queued -> isOwn(queued.submission()))
+                || isAboutToBeReplaced(setAside, journal)
+                || requestsUnderWay > 0) {
             idleSince = term.loop().now();
-        } else if (serving
-                && term.loop().since(lastAskedByPerson).compareTo(PAUSE_FOR_PEOPLE) >= 0
-                && isDue(setAside.all())) {
+        } else if (serving && isDue(setAside.all())) {
             begin(journal, setAside.withViewsIn(journal.live()));
         }
+    }
+
+    private void makeWay(Journal.Running rebuild, Journal journal) {
+        journal.queue().entries().stream()
+                .filter(queued -> !rebuild.swapped()
+                        && !queued.claim().footprint().edited().isEmpty())
+                .filter(queued -> queued.claim()
+                        .footprint()
+                        .overlapWith(rebuild.migration().footprint())
+                        .isPresent())
+                .findFirst()
+                .ifPresent(queued -> {
+                    requestsUnderWay++;
+                    term.afterwards(
+                            term.append(new Step.RollBack(
+                                    rebuild.migration().id(),
+                                    "it made way for a change by "
+                                            + queued.submission().author(),
+                                    term.loop().wallMillis())),
+                            () -> requestsUnderWay--);
+                });
+    }
+
+    /** Whether somebody's migration, running or queued, changes one of those views. It will build or drop them itself. */
+    private static boolean isAboutToBeReplaced(SetAsides setAside, Journal journal) {
+        List<String> views = setAside.all().stream()
+                .flatMap(
+                        group -> Downstream.views(group.stores(), journal.live().catalog()).stream())
+                .toList();
+        return Stream.concat(
+                        journal.running().stream()
+                                .map(running -> running.migration().footprint()),
+                        journal.queue().entries().stream()
+                                .map(queued -> queued.claim().footprint()))
+                .anyMatch(footprint -> !Collections.disjoint(footprint.changed(), views));
+    }
+
+    private static boolean isOwn(Submission submission) {
+        return submission.token().startsWith(TOKEN_PREFIX);
     }
 
     private boolean isDue(List<SetAside> groups) {
@@ -108,13 +131,12 @@ final class SetAsideRebuilds {
         attempts++;
         requestsUnderWay++;
         triedAt = term.state().published().point();
-        var request = new ApplyRequest(
-                new PlanRequest(journal.live().sources(), OPTIONS),
-                TOKEN_PREFIX + (journal.lastMigration() + 1),
-                AUTHOR,
-                Optional.empty(),
-                false,
-                Optional.of(journal.lastMigration()));
+        // With no edits, it keeps whatever goes live while it is planned or queued.
+        ApplyRequest request = ApplyRequest.of(
+                        new PlanRequest(List.of(), OPTIONS).with(Edits.tracked(List.of())),
+                        TOKEN_PREFIX + (journal.lastMigration() + 1),
+                        AUTHOR)
+                .following(journal.lastMigration());
         term.await(
                 apply.apply(request),
                 reply -> {

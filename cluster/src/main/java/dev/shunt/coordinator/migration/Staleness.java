@@ -23,8 +23,7 @@ final class Staleness {
                 && Expectation.fingerprintOf(journal.live().sources()).equals(expected.fingerprint())) {
             return Optional.empty();
         }
-        String since = journal.history().stream()
-                .map(Journal.Ended::report)
+        String since = journal.history().reports().stream()
                 .filter(report -> report.id() > expected.lastMigration() && report.phase() == Phase.DONE)
                 .map(Staleness::describe)
                 .collect(Collectors.joining());
@@ -42,6 +41,19 @@ final class Staleness {
         }
         return Optional.of(Stream.concat(onlyIn(expected.tables(), now, "was"), onlyIn(now, expected.tables(), "now"))
                 .collect(Collectors.joining("", "The same change would be carried out differently now.", ADVICE)));
+    }
+
+    /** Whoever agrees to queue knows that the plan is made again. It may then differ, but not edit more or cost a class more. */
+    static Optional<String> afterWaiting(Expectation expected, List<TableChange> now) {
+        boolean covered =
+                now.stream().allMatch(table -> expected.tables().stream().anyMatch(seen -> covers(seen, table)));
+        return covered ? Optional.empty() : ofPlan(expected, now);
+    }
+
+    private static boolean covers(TableChange seen, TableChange now) {
+        return seen.changeClass().compareTo(now.changeClass()) >= 0
+                && (now.action() == TableChange.Action.DOWNSTREAM
+                        || (seen.name().equals(now.name()) && seen.action() == now.action()));
     }
 
     private static Stream<String> onlyIn(List<TableChange> one, List<TableChange> other, String when) {

@@ -3,7 +3,6 @@ package dev.shunt.coordinator.traffic;
 import dev.shunt.codec.Codec;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.ledger.Journal;
-import dev.shunt.ledger.Migration;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.SideBySide;
 import dev.shunt.protocol.ToCoordinator;
@@ -13,15 +12,22 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** Brings gateways from the layout that they have to the one they want. Each such step is encoded once, for all. */
 public final class Layouts {
+    private static final int VERSIONS_KEPT = 8;
+
     private final LeaderTerm term;
     private final Executor background;
     private final Map<FetchLayout, Issued> issued = new HashMap<>();
+    /** A gateway may ask for a frontier's version only after several more swaps. */
+    private final NavigableMap<Long, GraphVersion> recent = new TreeMap<>();
+
     private long lastStamp;
 
     private record Issued(
@@ -47,32 +53,39 @@ public final class Layouts {
                         base, (layout, earlier) -> Codec.encodeCompressed(layout.editsSince(earlier)), background));
     }
 
-    public GraphVersion graph(long version) {
+    public void review() {
         Journal journal = term.state().journal();
-        return Optional.of(journal.live())
-                .filter(live -> live.number() == version)
-                .or(() -> journal.prior().filter(prior -> prior.number() == version))
+        journal.prior().ifPresent(prior -> recent.putIfAbsent(prior.number(), prior));
+        recent.put(journal.live().number(), journal.live());
+        recent.headMap(journal.live().number() - VERSIONS_KEPT, true).clear();
+    }
+
+    public GraphVersion graph(long version) {
+        review();
+        return Optional.ofNullable(recent.get(version))
                 .orElseThrow(() -> new SqlException(
                         SqlState.SERIALIZATION_FAILURE, "version " + version + " of the graph is gone"));
     }
 
     private Issued find(FetchLayout request) {
         Journal journal = term.state().journal();
-        Optional<Migration> held =
-                journal.held().filter(migration -> request.held().equals(Optional.of(migration.id())));
-        var name = new FetchLayout(request.version(), held.map(Migration::id));
-        // The version that a rolled back rebuild replaced is in the journal no more, though a read may yet name it.
+        Optional<Journal.Running> held = journal.held()
+                .filter(running ->
+                        request.held().equals(Optional.of(running.migration().id())));
+        var name = new FetchLayout(
+                request.version(), held.map(running -> running.migration().id()));
+
         if (issued.containsKey(name)) {
             return issued.get(name);
         }
+        GraphVersion graph = graph(name.version());
         var stamp = new VersionLayout.Stamp(term.number(), ++lastStamp);
         CompletableFuture<VersionLayout> layout;
         if (held.isPresent()) {
             layout = CompletableFuture.supplyAsync(
-                            () -> SideBySide.of(journal.live(), held.get().plan()), background)
+                            () -> SideBySide.of(graph, held.get().rebase().onto(graph)), background)
                     .thenApply(both -> new VersionLayout(stamp, both.catalog(), both.dataflow()));
         } else {
-            GraphVersion graph = graph(name.version());
             layout = CompletableFuture.completedFuture(new VersionLayout(stamp, graph.catalog(), graph.dataflow()));
         }
         issued.keySet()

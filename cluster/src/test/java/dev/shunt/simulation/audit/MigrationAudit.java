@@ -6,13 +6,16 @@ import dev.shunt.change.Phase;
 import dev.shunt.change.TableChange;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.ledger.Migration;
+import dev.shunt.ledger.QueuedMigration;
 import dev.shunt.ledger.Step;
+import dev.shunt.ledger.Submission;
 import dev.shunt.protocol.Publication;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Expected;
 import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.World;
+import dev.shunt.sql.text.DefinitionEdit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,15 +25,24 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** A request starts one migration, which goes live unless it was cancelled or fails, and is reported as it ended. */
+/**
+ * A request starts one migration, which goes live unless it was cancelled or fails, and is reported as it ended.
+ * Its swap makes its own edits and no others, whatever has gone live since it was asked for.
+ */
 public final class MigrationAudit implements Observer {
     private final World world;
     private final Map<String, Definition> requested = new HashMap<>();
     private final Map<Long, String> tokens = new HashMap<>();
+    private final Map<Long, Set<String>> edited = new HashMap<>();
     private final Set<Long> cancelled = new HashSet<>();
     private final Map<Long, Long> versionByMigration = new HashMap<>();
     private final List<Expected> versions = new ArrayList<>(List.of(Expected.NOTHING));
     private final Set<Long> rolledBack = new HashSet<>();
+    private final Map<Long, Integer> versionsWhenAsked = new HashMap<>();
+    private final Set<Long> begun = new HashSet<>();
+
+    /** Those that had nothing left to do when they came out of the queue. */
+    private final Set<Long> foundLive = new HashSet<>();
 
     /** For each version that a rebuild began from, the point that had been published by then. */
     private final Map<Long, CommitPoint> publishedAtFreeze = new HashMap<>();
@@ -39,7 +51,7 @@ public final class MigrationAudit implements Observer {
     private final Map<Long, Set<String>> stoppedByVersion = new HashMap<>();
 
     private final Set<Long> awaitingPromotion = new HashSet<>();
-    private final Map<Long, Expected> heldVersions = new HashMap<>();
+    private final Set<Long> holds = new HashSet<>();
     private long reportedHeld;
     private boolean expectsSetAside;
     private boolean anySetAside;
@@ -78,16 +90,22 @@ public final class MigrationAudit implements Observer {
         return awaitingPromotion.contains(migration) && !cancelled.contains(migration);
     }
 
-    Expected expectedOfHeld(long migration) {
-        return heldVersions.get(migration);
+    /** Nothing has been written yet to the tables and columns that it adds. */
+    Expected expectedOfHeld(long migration, long version) {
+        Expected live = expected(version);
+        return live.followedBy(madeTo(live.definition(), migration), Long.MAX_VALUE);
     }
 
     public void reported(MigrationReport report) {
         if (report.phase() == Phase.HELD) {
-            reportedHeld = Math.max(reportedHeld, report.id());
+            reportedHeld = isUndisturbed(report.id()) ? report.id() : reportedHeld;
         }
         boolean swapped = versionByMigration.containsKey(report.id()) && !rolledBack.contains(report.id());
-        world.check(report.phase() != Phase.DONE || swapped, "%s was never swapped in", report);
+        world.check(report.phase() != Phase.REFUSED, "%s was refused", report);
+        world.check(
+                report.phase() != Phase.DONE || swapped || foundLive.contains(report.id()),
+                "%s was never swapped in",
+                report);
         world.check(report.phase() != Phase.ROLLED_BACK || !swapped, "%s was swapped in", report);
         // A rebuild that is rolled back also ends in a swap, to the old definitions.
         if (report.phase().hasEnded() && versionByMigration.containsKey(report.id())) {
@@ -130,23 +148,43 @@ public final class MigrationAudit implements Observer {
             return;
         }
         switch (commit.entry().step()) {
+            case Step.Enqueue(QueuedMigration entry) -> {
+                world.count("migration: queued");
+                note(
+                        entry.id(),
+                        entry.submission(),
+                        entry.request().edits().orElseThrow().definitions().stream()
+                                .map(DefinitionEdit::name)
+                                .collect(Collectors.toSet()));
+            }
+            case Step.Dequeue step -> {
+                world.check(
+                        versions.stream()
+                                .map(Expected::definition)
+                                .skip(versionsWhenAsked.get(step.migration()) - 1)
+                                .anyMatch(each -> madeTo(each, step.migration()).equals(each)),
+                        "%s, though it had something to do",
+                        step);
+                foundLive.add(step.migration());
+            }
             case Step.BeginMigration(Migration migration, var _) -> {
-                world.check(!tokens.containsValue(migration.token()), "%s began twice", migration.token());
-                tokens.put(migration.id(), migration.token());
-                if (migration
-                        .plan()
-                        .next()
-                        .sources()
-                        .equals(commit.before().journal().live().sources())) {
-                    world.check(anySetAside, "%s changes nothing", migration.token());
-                    requested.putIfAbsent(migration.token(), live());
+                world.check(begun.add(migration.id()), "migration %d began twice", migration.id());
+                if (migration.edits().isEmpty()) {
+                    world.check(anySetAside, "%s changes nothing", migration.submission());
+                    requested.putIfAbsent(migration.submission().token(), live());
+                }
+                note(
+                        migration.id(),
+                        migration.submission(),
+                        live().differencesFrom(
+                                        requested.get(migration.submission().token())));
+                if (!commit.before().journal().running().isEmpty()) {
+                    world.count("migration: began beside another");
                 }
                 if (migration.hold()) {
                     world.check(migration.plan().rebuild().isEmpty(), "a hold stops views");
                     awaitingPromotion.add(migration.id());
-                    heldVersions.put(
-                            migration.id(),
-                            versions.getLast().followedBy(definitionOf(migration.id()), versions.size()));
+                    holds.add(migration.id());
                 }
                 if (migration.plan().rebuild().isPresent()) {
                     rebuilds.add(migration.id());
@@ -162,7 +200,7 @@ public final class MigrationAudit implements Observer {
                 }
                 world.trace(
                         "migrating to",
-                        requested.get(migration.token()),
+                        requested.get(migration.submission().token()),
                         migration.plan().tables());
             }
             case Step.Swap(long migration, var _) ->
@@ -172,7 +210,8 @@ public final class MigrationAudit implements Observer {
                 rolledBack.add(step.migration());
                 world.check(
                         cancelled.contains(step.migration())
-                                || definitionOf(step.migration()).has(Feature.FAILING),
+                                || (anySetAside && edited.get(step.migration()).isEmpty())
+                                || madeTo(live(), step.migration()).has(Feature.FAILING),
                         "%s without cause",
                         step);
             }
@@ -186,22 +225,37 @@ public final class MigrationAudit implements Observer {
 
     private void swapped(long migration, long version) {
         world.check(!awaitingPromotion.contains(migration), "migration %d went live without a promotion", migration);
-        if (heldVersions.containsKey(migration)) {
+        if (holds.contains(migration)) {
             world.count("swap: promoted");
         }
         world.check(
                 !rolledBack.contains(migration) || rebuilds.contains(migration),
                 "migration %d was swapped in after its rollback",
                 migration);
-        Definition definition = rolledBack.contains(migration) ? live() : definitionOf(migration);
+        Definition definition = rolledBack.contains(migration) ? live() : madeTo(live(), migration);
         world.count(rolledBack.contains(migration) ? "swap: back from a rebuild" : "swap: forward");
         world.check(!definition.has(Feature.FAILING), "a failing view went live");
         world.check(versionByMigration.put(migration, version) == null, "migration %d was swapped twice", migration);
         world.check(version == versions.size(), "version %d is out of turn", version);
         versions.add(versions.getLast().followedBy(definition, version));
+        // Views that another migration has stopped stay so in this version.
+        if (!versionByMigration.keySet().containsAll(rebuilds)) {
+            publishedAtFreeze.put(version, publishedAtFreeze.get(version - 1));
+            stoppedByVersion.put(version, stoppedByVersion.get(version - 1));
+        }
     }
 
-    private Definition definitionOf(long migration) {
-        return requested.get(tokens.get(migration));
+    /** The first time that a migration is seen, be it queued or begun. */
+    private void note(long migration, Submission submission, Set<String> definitions) {
+        if (!tokens.containsKey(migration)) {
+            world.check(!tokens.containsValue(submission.token()), "%s began twice", submission.token());
+            tokens.put(migration, submission.token());
+            edited.put(migration, definitions);
+            versionsWhenAsked.put(migration, versions.size());
+        }
+    }
+
+    private Definition madeTo(Definition live, long migration) {
+        return live.taking(edited.get(migration), requested.getOrDefault(tokens.get(migration), live));
     }
 }

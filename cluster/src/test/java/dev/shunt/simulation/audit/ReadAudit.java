@@ -80,7 +80,7 @@ public final class ReadAudit {
         }
         world.count("read: of a held version");
         return migrations
-                .expectedOfHeld(publication.held().orElseThrow())
+                .expectedOfHeld(publication.held().orElseThrow(), publication.version())
                 .rows(relation.substring(heldSchema.length()), base);
     }
 

@@ -3,9 +3,12 @@ package dev.shunt.simulation.model;
 import dev.shunt.algebra.SourceFile;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One definition of the graph, as SQL. {@link Expected} says the same in Java. */
 public record Definition(SortedSet<Feature> features) {
@@ -23,6 +26,21 @@ public record Definition(SortedSet<Feature> features) {
             next.add(feature);
         }
         return new Definition(next);
+    }
+
+    /** Those of {@link Feature#definition} that the other has another text for. */
+    public Set<String> differencesFrom(Definition other) {
+        return Stream.of(Feature.values())
+                .filter(feature -> has(feature) != other.has(feature))
+                .map(Feature::definition)
+                .collect(Collectors.toSet());
+    }
+
+    /** This one, with the other's text for these definitions. */
+    public Definition taking(Set<String> definitions, Definition other) {
+        return new Definition(Stream.of(Feature.values())
+                .filter(feature -> definitions.contains(feature.definition()) ? other.has(feature) : has(feature))
+                .collect(Collectors.toCollection(TreeSet::new)));
     }
 
     public List<SourceFile> sources() {

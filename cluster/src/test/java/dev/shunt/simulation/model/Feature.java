@@ -17,5 +17,16 @@ public enum Feature {
     /** A new base column with a default, and a view over it. */
     WEIGHTS,
     /** A view that divides by zero on an old row, and so must never go live. */
-    FAILING
+    FAILING;
+
+    /** The table or view whose text it changes. Two edits of one text are not merged: the later wins. */
+    public String definition() {
+        return switch (this) {
+            case DOUBLED_COUNT, LARGEST_AMOUNT, HIGHER_FLOOR, OTHER_KEY -> "by_customer";
+            case COARSE_SPREAD -> "spread";
+            case NOTES -> "notes";
+            case WEIGHTS -> "orders";
+            case FAILING -> "shares";
+        };
+    }
 }

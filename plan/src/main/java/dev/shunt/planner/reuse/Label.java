@@ -25,6 +25,11 @@ public record Label(StoreId store, Identity id, String view, Optional<Identity> 
         return rows.supplying(List.of()).id();
     }
 
+    /** Whether the two differ at most in their view. */
+    public boolean hasContentsOf(Label other) {
+        return id.equals(other.id) && grouped.equals(other.grouped) && columns.equals(other.columns);
+    }
+
     OptionalInt find(Identity content) {
         return columns.stream()
                 .filter(column -> column.id.equals(content))

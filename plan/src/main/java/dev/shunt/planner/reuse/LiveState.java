@@ -12,7 +12,6 @@ import dev.shunt.planner.layout.Blueprint;
 import dev.shunt.planner.layout.GroupKey;
 import dev.shunt.planner.wiring.Circuit;
 import dev.shunt.planner.wiring.Lifting;
-import dev.shunt.planner.wiring.Lowering;
 import dev.shunt.planner.wiring.Part;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -76,13 +75,6 @@ public final class LiveState implements Blueprint.Precedent {
         return holding(index).stream()
                 .anyMatch(label -> columns.stream()
                         .allMatch(column -> label.find(column.id()).isPresent()));
-    }
-
-    public Dataflow dataflowInUse() {
-        return new Lowering(circuit, inUse, () -> {
-                    throw new IllegalStateException("A live version has no fill");
-                })
-                .dataflow();
     }
 
     public List<Label> labelsInUse() {

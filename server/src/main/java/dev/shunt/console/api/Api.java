@@ -68,7 +68,7 @@ public final class Api {
         }
         return switch (name) {
             case "draw" -> Json.write(drawings.of(read(request, Sketch.class)));
-            case "plan_revert" -> Json.write(reverts.plan(cluster));
+            case "plan_revert" -> Json.write(reverts.plan(read(request, MigrationApi.UndoRequest.class), cluster));
             case "revert" -> Json.write(reverts.start(read(request, Token.class).token, cluster));
             case "self" ->
                 Json.write(new Self(

@@ -6,9 +6,8 @@ import dev.shunt.admin.MigrationApi.ApplyReply;
 import dev.shunt.admin.MigrationApi.ApplyRequest;
 import dev.shunt.admin.MigrationApi.Explanation;
 import dev.shunt.admin.MigrationApi.PlanRequest;
-import dev.shunt.admin.Procedure;
-import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Budget;
+import dev.shunt.change.Edits;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.console.http.HttpRefusal;
 import dev.shunt.console.http.Status;
@@ -40,14 +39,19 @@ final class Reverts {
         this.author = author;
     }
 
-    Offer plan(Database cluster) {
-        List<SourceFile> prior = MigrationApi.PRIOR
-                .call(cluster, Procedure.NOTHING)
-                .files()
-                .orElseThrow(() -> new HttpRefusal(Status.CONFLICT, "There is no earlier version."));
-        var request = new PlanRequest(prior, OPTIONS);
+    /** Without a number, it goes back one version. */
+    Offer plan(MigrationApi.UndoRequest wanted, Database cluster) {
+        MigrationApi.Undo undo = MigrationApi.UNDO.call(cluster, wanted);
+        undo.problem().ifPresent(problem -> {
+            throw new HttpRefusal(Status.CONFLICT, problem.message());
+        });
+        var request = new PlanRequest(List.of(), OPTIONS).with(Edits.tracked(undo.edits()));
         Explanation shown = MigrationApi.EXPLAIN.call(cluster, request);
-        return new Offer(shown.plan(), shown.expectation().map(expected -> offer(request, expected)));
+        return new Offer(
+                shown.plan(),
+                shown.expectation()
+                        .map(expected ->
+                                offer(request, expected, wanted.migration().isEmpty(), undo.message())));
     }
 
     /** May be repeated: the token finds the migration that it started. */
@@ -59,12 +63,20 @@ final class Reverts {
         return reply;
     }
 
-    private synchronized String offer(PlanRequest request, Expectation expected) {
+    private synchronized String offer(PlanRequest request, Expectation expected, boolean oneVersion, String message) {
         String token = UUID.randomUUID().toString();
         offered.put(
                 token,
                 new ApplyRequest(
-                        request, token, author, Optional.of(expected), true, Optional.of(expected.lastMigration())));
+                        request,
+                        token,
+                        author,
+                        Optional.of(expected),
+                        oneVersion,
+                        Optional.of(expected.lastMigration()),
+                        Optional.of(message),
+                        Optional.empty(),
+                        false));
         if (offered.size() > PLANS_KEPT) {
             offered.pollFirstEntry();
         }

@@ -136,9 +136,10 @@ public final class Metrics {
                         phase -> Labels.of("phase", lower(phase)))
                 .gauge(
                         "migration_phase",
-                        "Whether a migration is in this phase.",
-                        phase -> one(running.filter(report -> report.phase() == phase)
-                                .isPresent()));
+                        "How many migrations are in this phase.",
+                        phase -> vitals.status().migrations().stream()
+                                .filter(report -> report.phase() == phase)
+                                .count());
         running.ifPresent(report -> {
             long expected = report.estimate().rowsRead() + report.estimate().rowsWritten();
             sheet.gauge("migration_done_rows", "Rows that it has read and written.", report.rowsDone(_ -> true));

@@ -1,0 +1,101 @@
+package dev.shunt.cli.change;
+
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.Edits;
+import dev.shunt.cli.input.GraphInput;
+import dev.shunt.cli.track.BaseFile;
+import dev.shunt.cli.track.Selector;
+import dev.shunt.cli.track.Tracker;
+import dev.shunt.client.AdminClient;
+import dev.shunt.sql.text.DefinitionEdit;
+import dev.shunt.sql.text.GraphText;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import picocli.CommandLine.Option;
+
+/** The flags that say which of a folder's definitions are applied. */
+final class MergeFlags {
+    @Option(
+            names = {"-s", "--select"},
+            arity = "1..*",
+            paramLabel = "SELECTOR",
+            description = "Only these, as in dbt: name, +name, name+, @name, path:DIR, tag:TAG, state:modified.")
+    private List<String> select = List.of();
+
+    @Option(names = "--exclude", arity = "1..*", paramLabel = "SELECTOR", description = "Not these.")
+    private List<String> exclude = List.of();
+
+    @Option(
+            names = "--base",
+            paramLabel = "OLD_GRAPH",
+            description =
+                    "Change only what differs from these definitions. For a checkout that has no base of its own.")
+    private Optional<Path> base = Optional.empty();
+
+    @Option(names = "--overwrite", description = "Where your edits conflict with somebody else's, yours win.")
+    private boolean overwrite;
+
+    /**
+     * @param edits empty if the whole folder is to take the place of the live graph
+     * @param tracker present if the folder has a base of its own, which {@code edits} start from
+     * @param ownFeeds whether the sources in shunt.toml are to be declared
+     */
+    record Scope(Optional<Edits> edits, Optional<Tracker> tracker, boolean ownFeeds) {}
+
+    boolean isAnyGiven() {
+        return selects() || base.isPresent() || overwrite;
+    }
+
+    /** Whether there may be edits in the folder that are not applied, or the other way round. */
+    boolean narrows() {
+        return selects() || base.isPresent();
+    }
+
+    /** @throws dev.shunt.value.SqlException if the folder has a syntax error */
+    Scope scopeOf(GraphInput input, ShuntToml settings, AdminClient client) throws IOException {
+        if (base.isPresent()) {
+            GraphInput old = GraphInput.read(base.get(), client::liveSources);
+            boolean sameFeeds = ShuntToml.beside(old.folder()).sources().equals(settings.sources());
+            return new Scope(since(old.sources(), input, List.of()), Optional.empty(), !selects() && !sameFeeds);
+        }
+        Optional<Tracker> tracker = Tracker.find(input, client);
+        Optional<BaseFile.Contents> own =
+                tracker.map(Tracker::settle).filter(kept -> !kept.files().isEmpty());
+        if (own.isPresent()) {
+            List<Long> pending = own.get().pending().stream()
+                    .map(BaseFile.Pending::migration)
+                    .toList();
+            boolean sameFeeds = own.get().feeds().equals(settings.fingerprintOfSources());
+            return new Scope(since(own.get().files(), input, pending), tracker, !selects() && !sameFeeds);
+        }
+        return selects()
+                ? new Scope(Optional.of(selectedWithoutBase(input, client)), Optional.empty(), false)
+                : new Scope(Optional.empty(), tracker, true);
+    }
+
+    private Optional<Edits> since(List<SourceFile> old, GraphInput input, List<Long> pending) {
+        var folder = new GraphText(input.sources());
+        return Optional.of(
+                new Edits(pick(new GraphText(old).editsTo(folder), folder, input), true, overwrite, pending));
+    }
+
+    /** What is only live may be a colleague's, so nothing is dropped. */
+    private Edits selectedWithoutBase(GraphInput input, AdminClient client) {
+        var folder = new GraphText(input.sources());
+        List<DefinitionEdit> edits = new GraphText(client.liveSources())
+                .editsTo(folder).stream()
+                        .filter(edit -> edit.after().isPresent())
+                        .toList();
+        return new Edits(pick(edits, folder, input), false, overwrite, List.of());
+    }
+
+    private List<DefinitionEdit> pick(List<DefinitionEdit> edits, GraphText folder, GraphInput input) {
+        return selects() ? new Selector(input, folder, edits).pick(select, exclude) : edits;
+    }
+
+    private boolean selects() {
+        return !select.isEmpty() || !exclude.isEmpty();
+    }
+}

@@ -1,0 +1,73 @@
+package dev.shunt.cli.track;
+
+import dev.shunt.admin.Json;
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.sql.text.DefinitionEdit;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+
+/** Where a folder keeps its base for one cluster: in {@code .shunt}, which git is told to ignore. */
+public record BaseFile(Path path) {
+    private static final String FOLDER = ".shunt";
+
+    /**
+     * @param files the folder's own text as far as it has been applied. Empty until the first apply has succeeded
+     * @param pending migrations that the folder started, and whose end it has not seen, oldest first
+     * @param feeds a fingerprint of the sources in shunt.toml, as they were last declared
+     */
+    public record Contents(List<SourceFile> files, List<Pending> pending, Optional<String> feeds) {
+        public static Contents of(List<SourceFile> files) {
+            return new Contents(files, List.of(), Optional.empty());
+        }
+    }
+
+    public record Pending(long migration, List<DefinitionEdit> edits) {}
+
+    /** {@code file} is the graph's name if that is a single file, as a folder may hold several such graphs. */
+    public static BaseFile of(Path folder, Optional<String> file, String graphId) {
+        UUID key = UUID.nameUUIDFromBytes((graphId + file.orElse("")).getBytes(StandardCharsets.UTF_8));
+        return new BaseFile(folder.resolve(FOLDER).resolve("base-" + key + ".json"));
+    }
+
+    /** For any cluster. */
+    static boolean mayExistIn(Path folder) {
+        return Files.isDirectory(folder.resolve(FOLDER));
+    }
+
+    public boolean exists() {
+        return Files.exists(path);
+    }
+
+    /** Two commands may run in one folder at once, so it is read and written under a lock. */
+    public Contents update(UnaryOperator<Contents> change) {
+        try {
+            Path folder = Files.createDirectories(path.getParent());
+            try (var channel = FileChannel.open(
+                            folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                    var _ = channel.lock()) {
+                Contents before = exists() ? Json.read(Files.readString(path), Contents.class) : Contents.of(List.of());
+                Contents after = change.apply(before);
+                if (!after.equals(before)) {
+                    Files.writeString(folder.resolve(".gitignore"), "*\n");
+                    Files.move(
+                            Files.writeString(folder.resolve("next"), Json.write(after)),
+                            path,
+                            StandardCopyOption.ATOMIC_MOVE);
+                }
+                return after;
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot keep the folder's base in " + path + ": " + e, e);
+        }
+    }
+}

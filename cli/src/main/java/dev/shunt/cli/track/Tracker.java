@@ -1,0 +1,107 @@
+package dev.shunt.cli.track;
+
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
+import dev.shunt.cli.input.GraphInput;
+import dev.shunt.cli.track.BaseFile.Contents;
+import dev.shunt.cli.track.BaseFile.Pending;
+import dev.shunt.client.AdminClient;
+import dev.shunt.sql.text.DefinitionEdit;
+import dev.shunt.sql.text.GraphText;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Keeps a folder's base up to date. The base takes an edit once that is live, and never takes anybody else's.
+ *
+ * <p>A command may end before its migration does, as with a hold or Ctrl-C. So each migration is first noted as pending, and
+ * whichever command next finds it in the history settles it.
+ */
+public record Tracker(BaseFile file, AdminClient client) {
+    /** Empty if the folder has no base for this cluster. */
+    public static Optional<Tracker> find(GraphInput input, AdminClient client) {
+        return BaseFile.mayExistIn(input.folder())
+                ? start(input, client).filter(tracker -> tracker.file.exists())
+                : Optional.empty();
+    }
+
+    /** Empty if the cluster has never had a migration. */
+    public static Optional<Tracker> start(GraphInput input, AdminClient client) {
+        return client.graphId().map(id -> new Tracker(BaseFile.of(input.folder(), input.singleFile(), id), client));
+    }
+
+    /** The base, with what has become of its pending migrations. */
+    public Contents settle() {
+        return file.update(base ->
+                base.pending().isEmpty() ? base : settle(base, client.history().migrations()));
+    }
+
+    public void began(long migration, List<DefinitionEdit> edits) {
+        file.update(base -> new Contents(
+                base.files(),
+                Stream.concat(
+                                base.pending().stream().filter(other -> other.migration() != migration),
+                                Stream.of(new Pending(migration, edits)))
+                        .toList(),
+                base.feeds()));
+    }
+
+    public void ended(MigrationReport outcome) {
+        file.update(base -> settle(
+                base,
+                base.pending().size() == 1 && base.pending().getFirst().migration() == outcome.id()
+                        ? List.of(outcome)
+                        : client.history().migrations()));
+    }
+
+    /** For edits that the cluster had nothing to do for. */
+    public void foundLive(List<DefinitionEdit> edits) {
+        if (!edits.isEmpty()) {
+            file.update(base -> new Contents(withThoseLive(base.files(), edits), base.pending(), base.feeds()));
+        }
+    }
+
+    public void declared(String feeds) {
+        file.update(base -> new Contents(base.files(), base.pending(), Optional.of(feeds)));
+    }
+
+    private Contents settle(Contents base, List<MigrationReport> history) {
+        List<SourceFile> files = base.files();
+        var unfinished = new ArrayList<Pending>();
+        for (Pending pending : base.pending()) {
+            Optional<MigrationReport> report = history.stream()
+                    .filter(each -> each.id() == pending.migration())
+                    .findFirst();
+            if (report.isEmpty()
+                    || (report.get().phase() == Phase.DONE
+                            && report.get().tables().isEmpty())) {
+                files = withThoseLive(files, pending.edits());
+            } else if (report.get().phase() == Phase.DONE) {
+                files = new GraphText(files).with(pending.edits());
+            } else if (!report.get().phase().hasEnded()) {
+                unfinished.add(pending);
+            }
+        }
+        return new Contents(files, unfinished, base.feeds());
+    }
+
+    /**
+     * The cluster does not learn of a table that is only reworded, so that stays an edit, which goes along with the next.
+     * A first base starts from the live wording for the same reason.
+     */
+    private List<SourceFile> withThoseLive(List<SourceFile> base, List<DefinitionEdit> edits) {
+        var live = new GraphText(client.liveSources());
+        var taken = new ArrayList<DefinitionEdit>();
+        for (DefinitionEdit edit : edits) {
+            if (base.isEmpty() && live.isTable(edit.name())) {
+                taken.add(new DefinitionEdit(edit.name(), edit.before(), live.get(edit.name())));
+            } else if (base.isEmpty() || live.sqlOf(edit.name()).equals(edit.sqlAfter())) {
+                taken.add(edit);
+            }
+        }
+        return new GraphText(base).with(taken);
+    }
+}

@@ -1,0 +1,225 @@
+package dev.shunt.coordinator.migration;
+
+import dev.shunt.admin.Expectation;
+import dev.shunt.admin.MigrationApi.ApplyReply;
+import dev.shunt.admin.MigrationApi.ApplyRequest;
+import dev.shunt.admin.Problem;
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.Blocker;
+import dev.shunt.change.Edits;
+import dev.shunt.change.Phase;
+import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.estimate.Forecast;
+import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.MigrationQueue;
+import dev.shunt.ledger.QueuedMigration;
+import dev.shunt.ledger.Step;
+import dev.shunt.ledger.Submission;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** Answers {@code apply}: finds the request's migration if it has one, and otherwise begins it, queues it or refuses it. */
+public final class MigrationIntake {
+    private final LeaderTerm term;
+    private final Admissions admissions;
+    private final Starter starter;
+    private final Migrations migrations;
+
+    /** By token. A second copy of a request gets the first one's answer, or the first could still begin after that. */
+    private final Map<String, CompletableFuture<ApplyReply>> underWay = new HashMap<>();
+
+    public MigrationIntake(LeaderTerm term, Admissions admissions, Starter starter, Migrations migrations) {
+        this.term = term;
+        this.admissions = admissions;
+        this.starter = starter;
+        this.migrations = migrations;
+    }
+
+    /** A short migration has ended by the time of the reply. */
+    public CompletableFuture<ApplyReply> apply(ApplyRequest request) {
+        if (underWay.containsKey(request.token())) {
+            return underWay.get(request.token());
+        }
+        Journal journal = term.state().journal();
+        String fingerprint = fingerprintOf(request);
+        Optional<ApplyReply> known = find(request, fingerprint, journal);
+        if (known.isPresent()) {
+            return CompletableFuture.completedFuture(known.get());
+        }
+        if (!request.after().equals(Optional.of(journal.lastMigration()))) {
+            return CompletableFuture.completedFuture(ApplyReply.askAgainAfter(journal.lastMigration()));
+        }
+        CompletableFuture<ApplyReply> reply = starter.untilDecided(() -> attempt(request, fingerprint))
+                .thenComposeAsync(this::awaitBriefly, term.loop())
+                .whenCompleteAsync((_, _) -> underWay.remove(request.token()), term.loop());
+        underWay.put(request.token(), reply);
+        return reply;
+    }
+
+    /** Empty if the journal has moved on meanwhile. If the step took effect, the next attempt finds its migration. */
+    private CompletableFuture<Optional<ApplyReply>> attempt(ApplyRequest request, String fingerprint) {
+        Journal journal = term.state().journal();
+        Optional<ApplyReply> answer = find(request, fingerprint, journal).or(() -> staleGraph(request, journal));
+        if (answer.isPresent()) {
+            return CompletableFuture.completedFuture(answer);
+        }
+        long id = journal.lastMigration() + 1;
+        return admissions
+                .admit(journal, id, request.plan())
+                .thenComposeAsync(
+                        admission -> switch (admission) {
+                            case Admission.Refused(Problem problem) -> answer(ApplyReply.refused(problem));
+                            case Admission.MustWait waiting -> enqueue(id, request, fingerprint, journal, waiting);
+                            case Admission.Admitted(PlannedChange planned, Forecast _)
+                            when planned.plan().tables().isEmpty() -> nothingToDo(journal);
+                            case Admission.Admitted admitted -> begin(id, request, fingerprint, journal, admitted);
+                        },
+                        term.loop());
+    }
+
+    /** Definitions that have only just been swapped in cannot be read from every node yet. */
+    private CompletableFuture<Optional<ApplyReply>> nothingToDo(Journal journal) {
+        return journal.swapping()
+                .map(last -> migrations.watch(last.migration().id()).thenApply(_ -> Optional.<ApplyReply>empty()))
+                .orElseGet(() -> answer(ApplyReply.NOTHING_TO_DO));
+    }
+
+    private CompletableFuture<Optional<ApplyReply>> begin(
+            long id, ApplyRequest request, String fingerprint, Journal journal, Admission.Admitted admitted) {
+        Optional<String> stale = request.expected()
+                .flatMap(expected ->
+                        Staleness.ofPlan(expected, admitted.planned().plan().tables()));
+        if (stale.isPresent()) {
+            return answer(refusal("%s", stale.get()));
+        }
+        Submission submission = submission(request, fingerprint);
+        return record(id, Starter.beginning(id, submission, request.plan(), admitted, journal, submission.atMillis()));
+    }
+
+    private CompletableFuture<Optional<ApplyReply>> enqueue(
+            long id, ApplyRequest request, String fingerprint, Journal journal, Admission.MustWait waiting) {
+        if (request.noWait()) {
+            return answer(refusal(
+                    "Another migration is running. This one would have to wait for%s\nNothing was changed. To queue it, leave out --no-wait.",
+                    waiting.blockers().stream().map(Blocker::inWords).collect(Collectors.joining("\n  ", "\n  ", ""))));
+        }
+        if (journal.queue().entries().size() >= MigrationQueue.CAPACITY) {
+            return answer(refusal(
+                    "%d migrations are queued already. Nothing was changed. shunt status shows what they wait for.",
+                    MigrationQueue.CAPACITY));
+        }
+        PlannedChange planned = waiting.planned();
+        return record(
+                id,
+                new Step.Enqueue(new QueuedMigration(
+                        id,
+                        submission(request, fingerprint),
+                        request.plan().with(planned.requested()),
+                        request.expected(),
+                        planned.plan().tables(),
+                        planned.claim())));
+    }
+
+    private CompletableFuture<Optional<ApplyReply>> record(long id, Step step) {
+        return starter.record(step)
+                .thenApplyAsync(
+                        result -> switch (result) {
+                            case Starter.Result.Applied _ -> Optional.of(ApplyReply.of(migrations.report(id)));
+                            case Starter.Result.Overtaken _ -> Optional.empty();
+                            case Starter.Result.TooLarge(String why) -> Optional.of(refusal("%s", why));
+                        },
+                        term.loop());
+    }
+
+    private CompletableFuture<ApplyReply> awaitBriefly(ApplyReply reply) {
+        return reply.migration()
+                .filter(report -> !report.phase().isAtRest() && report.phase() != Phase.QUEUED)
+                .map(report -> migrations.watch(report.id()).thenApply(ApplyReply::of))
+                .orElseGet(() -> CompletableFuture.completedFuture(reply));
+    }
+
+    /** The migration that this very request started, or an unfinished one with the same definitions. */
+    private Optional<ApplyReply> find(ApplyRequest request, String fingerprint, Journal journal) {
+        var unfinished = new LinkedHashMap<Long, Submission>();
+        journal.running()
+                .forEach(each ->
+                        unfinished.put(each.migration().id(), each.migration().submission()));
+        journal.queue().entries().forEach(each -> unfinished.put(each.id(), each.submission()));
+        return journal.history().entries().stream()
+                .filter(ended -> ended.token().equals(request.token()))
+                .map(ended -> ApplyReply.of(ended.report()))
+                .findFirst()
+                .or(() -> unfinished.entrySet().stream()
+                        .filter(each -> each.getValue().token().equals(request.token()))
+                        .map(each -> ApplyReply.of(migrations.report(each.getKey())))
+                        .findFirst())
+                .or(() -> unfinished.entrySet().stream()
+                        .filter(each -> each.getValue().fingerprint().equals(fingerprint))
+                        .map(each -> attach(request, each.getKey(), each.getValue(), journal))
+                        .findFirst());
+    }
+
+    /** A request to hold must not end up live, and one to go live must not wait for a promotion that may never come. */
+    private ApplyReply attach(ApplyRequest request, long id, Submission other, Journal journal) {
+        boolean awaitsPromotion = other.hold()
+                && journal.running(id).filter(Journal.Running::swapped).isEmpty();
+        if (awaitsPromotion == request.plan().options().hold()) {
+            return ApplyReply.of(migrations.report(id));
+        }
+        return refusal(
+                "Migration %d by %s is running with the same definitions%s",
+                id,
+                other.author(),
+                awaitsPromotion
+                        ? ", and --hold. Nothing was changed. Make it live with shunt promote, or drop it with shunt cancel."
+                        : ". Nothing was changed. Wait for it, or stop it with shunt cancel.");
+    }
+
+    /**
+     * Edits that replace nothing unseen are as good on a later version. And a plan that has been carried out already is not
+     * stale: a command whose outcome was unknown is run again.
+     */
+    private static Optional<ApplyReply> staleGraph(ApplyRequest request, Journal journal) {
+        return request.expected()
+                .filter(_ ->
+                        request.plan().edits().filter(Edits::spareUnseenChanges).isEmpty())
+                .filter(_ -> !journal.live().sources().equals(request.plan().sources()))
+                .flatMap(expected -> Staleness.ofGraph(expected, journal))
+                .map(why -> refusal("%s", why));
+    }
+
+    private Submission submission(ApplyRequest request, String fingerprint) {
+        return new Submission(
+                request.token(),
+                fingerprint,
+                request.author(),
+                request.message(),
+                request.commit(),
+                request.revert(),
+                request.plan().options().hold(),
+                term.loop().wallMillis());
+    }
+
+    private static String fingerprintOf(ApplyRequest request) {
+        return Expectation.fingerprintOf(List.of(
+                request.plan().sources().stream()
+                        .sorted(Comparator.comparing(SourceFile::path))
+                        .toList(),
+                request.plan().edits().map(Edits::definitions).orElse(List.of())));
+    }
+
+    private static CompletableFuture<Optional<ApplyReply>> answer(ApplyReply reply) {
+        return CompletableFuture.completedFuture(Optional.of(reply));
+    }
+
+    private static ApplyReply refusal(String format, Object... arguments) {
+        return ApplyReply.refused(new Problem(Problem.Kind.REFUSED, String.format(Locale.ROOT, format, arguments)));
+    }
+}

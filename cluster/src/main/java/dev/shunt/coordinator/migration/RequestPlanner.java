@@ -1,0 +1,96 @@
+package dev.shunt.coordinator.migration;
+
+import dev.shunt.admin.MigrationApi.PlanRequest;
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.Edits;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.ledger.Claim;
+import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.Migration;
+import dev.shunt.merge.Authorship;
+import dev.shunt.merge.MassDrop;
+import dev.shunt.merge.Merge;
+import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.Plan;
+import dev.shunt.planner.PlanFootprint;
+import dev.shunt.planner.Reversal;
+import dev.shunt.sql.text.DefinitionEdit;
+import dev.shunt.sql.text.GraphText;
+import dev.shunt.value.SqlException;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** Merges a request with the live graph, and plans it. Safe from any thread. */
+final class RequestPlanner {
+    interface Planning {
+        Plan plan(Journal journal, List<SourceFile> sources, PlanOptions options);
+    }
+
+    private final Planning planner;
+
+    /** The last files that were sent are usually the next to be live, or are sent again after their plan was shown. */
+    private volatile GraphText lastFolder = new GraphText(List.of());
+
+    RequestPlanner(Planning planner) {
+        this.planner = planner;
+    }
+
+    /**
+     * @throws SqlException if the request's definitions are not valid
+     * @throws dev.shunt.planner.Refusal if they are, and still must not be applied
+     */
+    PlannedChange plan(Journal journal, PlanRequest request, long nowMillis) {
+        GraphVersion live = journal.live();
+        GraphText liveText = parse(live.sources());
+        GraphText folder = parse(request.sources());
+        lastFolder = folder;
+        Edits requested = request.edits().orElseGet(() -> Edits.untracked(liveText.editsTo(folder)));
+        var merge = new Merge(
+                liveText,
+                Optional.of(folder).filter(_ -> !request.sources().isEmpty()),
+                requested,
+                new Authorship(journal.wentLive(), nowMillis));
+        Plan plan = plan(journal, merge, request);
+        if (!request.allowMassDrop()) {
+            MassDrop.check(live, plan.next());
+        }
+        List<DefinitionEdit> edits = plan.tables().isEmpty() ? List.of() : reversible(merge.edits(), live, plan.next());
+        PlanFootprint footprint = PlanFootprint.of(
+                live, plan, edits.stream().map(DefinitionEdit::name).collect(Collectors.toSet()));
+        boolean hold = request.options().hold();
+        return new PlannedChange(
+                plan,
+                new Claim(footprint, hold || Migration.needsFilling(plan), hold),
+                requested,
+                edits,
+                edits.isEmpty() ? List.of() : merge.undone(),
+                merge.kept());
+    }
+
+    private Plan plan(Journal journal, Merge merge, PlanRequest request) {
+        while (true) {
+            try {
+                return planner.plan(journal, merge.sources(), request.options());
+            } catch (SqlException invalid) {
+                merge.resolve(invalid);
+            }
+        }
+    }
+
+    /** With "renamed from" comments in the tables' earlier text, so that applying that text undoes a rename. */
+    private static List<DefinitionEdit> reversible(List<DefinitionEdit> edits, GraphVersion live, GraphVersion next) {
+        if (live.catalog().tables().equals(next.catalog().tables())) {
+            return edits;
+        }
+        var earlier = new GraphText(Reversal.sources(next, live));
+        return edits.stream()
+                .map(edit -> new DefinitionEdit(edit.name(), earlier.get(edit.name()), edit.after()))
+                .toList();
+    }
+
+    private GraphText parse(List<SourceFile> files) {
+        GraphText known = lastFolder;
+        return known.files().equals(files) ? known : new GraphText(files);
+    }
+}

@@ -1,0 +1,112 @@
+package dev.shunt.coordinator.migration;
+
+import dev.shunt.admin.MigrationApi.PlanRequest;
+import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.estimate.Forecast;
+import dev.shunt.ledger.Entry;
+import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.Migration;
+import dev.shunt.ledger.Step;
+import dev.shunt.ledger.Submission;
+import dev.shunt.log.ReplicatedLog;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Gets migrations into the journal. Requests are planned in parallel, and one whose plan has been overtaken by another
+ * step is planned again. That time nobody else starts planning, so a stream of quick edits cannot starve a slow estimate.
+ */
+public final class Starter {
+    sealed interface Result {
+        record Applied() implements Result {}
+
+        /** The journal is no longer the one that the step was decided on. */
+        record Overtaken() implements Result {}
+
+        record TooLarge(String why) implements Result {}
+    }
+
+    private final LeaderTerm term;
+
+    /** Completes, and never fails, once all that were overtaken have had their turn. */
+    private CompletableFuture<?> turns = CompletableFuture.completedFuture(null);
+
+    public Starter(LeaderTerm term) {
+        this.term = term;
+    }
+
+    /** Runs attempts on the loop until one gives a result. */
+    <T> CompletableFuture<T> untilDecided(Supplier<CompletableFuture<Optional<T>>> attempt) {
+        return turns.thenComposeAsync(_ -> whileInOffice(attempt), term.loop())
+                .thenComposeAsync(
+                        first -> first.map(CompletableFuture::completedFuture).orElseGet(() -> takeTurn(attempt)),
+                        term.loop());
+    }
+
+    /** Fails if the outcome is unknown. */
+    CompletableFuture<Result> record(Step step) {
+        byte[] entry = new Entry(term.number(), step).encode();
+        if (entry.length > ReplicatedLog.MAX_ENTRY_BYTES) {
+            return CompletableFuture.completedFuture(new Result.TooLarge(String.format(
+                    Locale.ROOT,
+                    "The plan takes %,d bytes, and the journal holds at most %,d. Nothing was changed.",
+                    entry.length,
+                    ReplicatedLog.MAX_ENTRY_BYTES)));
+        }
+        return term.append(entry)
+                .thenApplyAsync(
+                        verdict -> {
+                            if (term.hasEnded()) {
+                                throw LeaderTerm.notCoordinator();
+                            }
+                            term.wake();
+                            return verdict.applied() ? new Result.Applied() : new Result.Overtaken();
+                        },
+                        term.loop());
+    }
+
+    static Step beginning(
+            long id,
+            Submission submission,
+            PlanRequest request,
+            Admission.Admitted admitted,
+            Journal journal,
+            long nowMillis) {
+        PlannedChange planned = admitted.planned();
+        Forecast forecast = admitted.forecast();
+        var migration = new Migration(
+                id,
+                submission,
+                planned.plan(),
+                planned.claim().footprint(),
+                planned.edits(),
+                planned.undoes(),
+                forecast.estimate(),
+                forecast.pacing(),
+                forecast.diskToReserve(Admissions.budgetOf(request)),
+                nowMillis);
+        return new Step.BeginMigration(migration, journal.firstFreeNumber());
+    }
+
+    private <T> CompletableFuture<T> takeTurn(Supplier<CompletableFuture<Optional<T>>> attempt) {
+        CompletableFuture<T> result = turns.thenComposeAsync(_ -> repeat(attempt), term.loop());
+        turns = result.handle((_, _) -> null);
+        return result;
+    }
+
+    private <T> CompletableFuture<T> repeat(Supplier<CompletableFuture<Optional<T>>> attempt) {
+        return whileInOffice(attempt)
+                .thenComposeAsync(
+                        result -> result.map(CompletableFuture::completedFuture).orElseGet(() -> repeat(attempt)),
+                        term.loop());
+    }
+
+    private <T> T whileInOffice(Supplier<T> work) {
+        if (term.hasEnded()) {
+            throw LeaderTerm.notCoordinator();
+        }
+        return work.get();
+    }
+}

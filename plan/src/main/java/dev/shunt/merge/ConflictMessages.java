@@ -1,0 +1,81 @@
+package dev.shunt.merge;
+
+import com.github.difflib.DiffUtils;
+import com.github.difflib.UnifiedDiffUtils;
+import dev.shunt.sql.text.DefinitionEdit;
+import dev.shunt.sql.text.GraphText;
+import dev.shunt.value.SqlException;
+import java.util.List;
+import java.util.Optional;
+import java.util.StringJoiner;
+
+/** Says why a merge is refused: who changed what, when, and how it differs from the author's text. */
+record ConflictMessages(GraphText live, Optional<GraphText> folder, Authorship authorship) {
+    private static final int MOST_DIFFS = 5;
+    private static final int LINES_OF_CONTEXT = 2;
+
+    String ofSameDefinitions(List<DefinitionEdit> edits) {
+        var text = new StringJoiner("\n\n");
+        text.add((folder.isPresent()
+                        ? "You and somebody else have both edited %s."
+                        : "A later migration has edited %s again.")
+                .formatted(
+                        Authorship.some(edits.stream().map(DefinitionEdit::name).toList())));
+        edits.stream()
+                .limit(MOST_DIFFS)
+                .forEach(edit -> text.add(describe(edit.name(), "live", edit.sqlBefore(), "yours", edit.sqlAfter())));
+        return text.add(advice()).toString();
+    }
+
+    String ofInvalidGraph(SqlException error, List<String> suspects) {
+        var text = new StringJoiner("\n\n");
+        text.add((folder.isPresent()
+                        ? "Your edits do not make a valid graph with the rest of the live one:\n  "
+                        : "The graph would not be valid, as something later depends on that migration:\n  ")
+                + error.getMessage());
+        suspects.stream().limit(MOST_DIFFS).map(this::describe).forEach(text::add);
+        return text.add(advice()).toString();
+    }
+
+    private String describe(String name) {
+        if (folder.isPresent()) {
+            return describe(
+                    name, "live", live.sqlOf(name), "yours", folder.get().sqlOf(name));
+        }
+        Optional<String> before =
+                authorship.lastToEdit(name).flatMap(last -> last.editOf(name)).flatMap(DefinitionEdit::sqlBefore);
+        return describe(name, "before", before, "live", live.sqlOf(name));
+    }
+
+    private String describe(String name, String fromLabel, Optional<String> from, String toLabel, Optional<String> to) {
+        var text = new StringJoiner("\n  ");
+        text.add(authorship
+                .lastToEdit(name)
+                .map(last -> "%s was %s in %s:"
+                        .formatted(name, verbOf(last.editOf(name).orElseThrow()), last.inWords()))
+                .orElse(name + " differs, and no remembered migration has edited it:"));
+        List<String> old = from.orElse("").lines().toList();
+        UnifiedDiffUtils.generateUnifiedDiff(
+                        fromLabel,
+                        toLabel,
+                        old,
+                        DiffUtils.diff(old, to.orElse("").lines().toList()),
+                        LINES_OF_CONTEXT)
+                .forEach(text::add);
+        return text.toString();
+    }
+
+    private String advice() {
+        return folder.isPresent()
+                ? "Nothing was changed. Bring their change into your files (shunt export shows the live text), and then"
+                        + " apply with --overwrite. That flag makes your text win wherever the two do not go together."
+                : "Nothing was changed. Revert the later migration first.";
+    }
+
+    private static String verbOf(DefinitionEdit edit) {
+        if (edit.after().isEmpty()) {
+            return "dropped";
+        }
+        return edit.before().isEmpty() ? "created" : "changed";
+    }
+}

@@ -1,0 +1,83 @@
+package dev.shunt.planner.reuse;
+
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.planner.wiring.Circuit;
+import dev.shunt.planner.wiring.Lifting;
+import dev.shunt.planner.wiring.Lowering;
+import dev.shunt.planner.wiring.Part;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Frees the state of a version that nothing needs. The version's catalog stays valid. */
+public final class Pruning {
+    private final Circuit circuit;
+    private final List<Label> labels;
+    private final Set<Part> kept = new HashSet<>();
+    private final int used;
+
+    public Pruning(Catalog catalog, Dataflow dataflow, List<Label> labels) {
+        this.labels = labels;
+        circuit = Lifting.lift(dataflow);
+        add(readBy(catalog, circuit));
+        used = kept.size();
+    }
+
+    /** Keeps what is still here of the state that another version reads. */
+    public void keepStateOf(Catalog catalog, Dataflow dataflow) {
+        Circuit other = Lifting.lift(dataflow);
+        add(other.upstreamOf(readBy(catalog, other)).stream()
+                .filter(circuit::has)
+                .toList());
+    }
+
+    /** Keeps all accumulators of these stores. */
+    public void keep(Set<StoreId> stores) {
+        add(stores.stream()
+                .filter(circuit::has)
+                .flatMap(store -> Part.of(circuit.store(store)).stream())
+                .toList());
+    }
+
+    public boolean keepsMoreThanIsUsed() {
+        return kept.size() > used;
+    }
+
+    public Dataflow dataflow() {
+        return new Lowering(circuit, kept, () -> {
+                    throw new IllegalStateException("A live version has no fill");
+                })
+                .dataflow();
+    }
+
+    public List<Label> labels() {
+        return labels.stream()
+                .flatMap(label -> label.within(kept, circuit.store(label.store())).stream())
+                .toList();
+    }
+
+    /** The catalog reads accumulators by position, so one that comes before a kept one is kept too. */
+    private void add(Collection<Part> roots) {
+        Collection<Part> more = roots;
+        while (kept.addAll(circuit.upstreamOf(more))) {
+            more = kept.stream().flatMap(this::earlierInStore).distinct().toList();
+        }
+    }
+
+    private Stream<Part> earlierInStore(Part part) {
+        return Part.of(circuit.store(part.store())).stream().takeWhile(other -> !other.equals(part));
+    }
+
+    private static Set<Part> readBy(Catalog catalog, Circuit circuit) {
+        var parts = new HashSet<Part>();
+        for (Catalog.Readable readable : catalog.relations().values()) {
+            parts.addAll(circuit.readBy(Lifting.lift(readable.flows(), circuit)));
+            readable.checks().forEach(check -> parts.add(Part.whole(check)));
+        }
+        return parts;
+    }
+}

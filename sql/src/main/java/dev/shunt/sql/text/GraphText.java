@@ -1,0 +1,175 @@
+package dev.shunt.sql.text;
+
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.sql.GraphReader;
+import dev.shunt.sql.WrittenDefinition;
+import dev.shunt.sql.scan.TokenKind;
+import dev.shunt.sql.scan.TokenScanner;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A graph's files, cut into definitions. They are parsed, but need not make a valid graph. */
+public final class GraphText {
+    private static final Pattern REST_OF_LINE = Pattern.compile("\\h*(--[^\\r\\n]*)?(\\r\\n?|\\n)");
+    private static final Pattern PLACE_OF_ERROR = Pattern.compile("(.+?):(\\d+):(\\d+): ");
+
+    private final List<SourceFile> files;
+    private final Map<String, DefinitionText> definitions = new LinkedHashMap<>();
+    private final Map<String, WrittenDefinition> statements = new HashMap<>();
+
+    /** @throws dev.shunt.value.SqlException for a syntax error, or a name that is defined twice */
+    public GraphText(List<SourceFile> files) {
+        this.files = List.copyOf(files);
+        files.forEach(this::cut);
+    }
+
+    public List<SourceFile> files() {
+        return files;
+    }
+
+    /** In the order of the files. */
+    public Set<String> names() {
+        return Collections.unmodifiableSet(definitions.keySet());
+    }
+
+    public Optional<DefinitionText> get(String name) {
+        return Optional.ofNullable(definitions.get(name));
+    }
+
+    public Optional<String> sqlOf(String name) {
+        return get(name).map(DefinitionText::sql);
+    }
+
+    /** The names that a view mentions, whether or not they are defined. */
+    public List<String> inputsOf(String name) {
+        return statements.containsKey(name) ? statements.get(name).inputs() : List.of();
+    }
+
+    public boolean isTable(String name) {
+        return statements.containsKey(name) && !statements.get(name).isView();
+    }
+
+    /** Sorted by name. Moving a statement, or changing the comments around it, is no edit. */
+    public List<DefinitionEdit> editsTo(GraphText later) {
+        var names = new TreeSet<>(names());
+        names.addAll(later.names());
+        return names.stream()
+                .filter(name -> !sqlOf(name).equals(later.sqlOf(name)))
+                .map(name -> new DefinitionEdit(name, get(name), later.get(name)))
+                .toList();
+    }
+
+    /** The files with each edit's result in place of whatever they define by that name. Other files stay as they are. */
+    public List<SourceFile> with(List<DefinitionEdit> edits) {
+        var edited = new LinkedHashMap<>(definitions);
+        var rewritten = new TreeMap<String, StringBuilder>();
+        for (DefinitionEdit edit : edits) {
+            get(edit.name()).ifPresent(old -> rewritten.put(old.path(), new StringBuilder()));
+            edit.after().ifPresent(text -> rewritten.put(text.path(), new StringBuilder()));
+            edited.compute(edit.name(), (_, _) -> edit.after().orElse(null));
+        }
+        edited.values().stream()
+                .filter(text -> rewritten.containsKey(text.path()))
+                .forEach(text -> append(rewritten.get(text.path()), text));
+        var result = new ArrayList<>(files);
+        result.removeIf(file -> rewritten.containsKey(file.path()));
+        rewritten.forEach((path, text) -> {
+            if (!text.isEmpty()) {
+                result.add(new SourceFile(path, text.toString()));
+            }
+        });
+        return List.copyOf(result);
+    }
+
+    /** The definition in which an error lies, if its message starts with "path:line:column: ". */
+    public Optional<String> definitionWith(String error) {
+        Matcher place = PLACE_OF_ERROR.matcher(error);
+        return place.lookingAt()
+                ? files.stream()
+                        .filter(file -> file.path().equals(place.group(1)))
+                        .findFirst()
+                        .flatMap(file ->
+                                definitionAt(file, Integer.parseInt(place.group(2)), Integer.parseInt(place.group(3))))
+                : Optional.empty();
+    }
+
+    private Optional<String> definitionAt(SourceFile file, int line, int column) {
+        int offset = 0;
+        for (int passed = 1; passed < line; passed++) {
+            offset = file.text().indexOf('\n', offset) + 1;
+        }
+        offset += column - 1;
+        for (var each : definitions.entrySet()) {
+            if (each.getValue().path().equals(file.path())) {
+                offset -= each.getValue().text().length();
+                if (offset < 0) {
+                    return Optional.of(each.getKey());
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** What came before may end in a comment that runs to the end of its line. */
+    private static void append(StringBuilder file, DefinitionText definition) {
+        if (!file.isEmpty() && file.charAt(file.length() - 1) != '\n') {
+            file.append('\n');
+        }
+        file.append(definition.text());
+    }
+
+    private void cut(SourceFile file) {
+        String text = file.text();
+        List<WrittenDefinition> parsed = WrittenDefinition.allIn(List.of(file));
+        int from = text.startsWith("\uFEFF") ? 1 : 0;
+        for (int i = 0; i < parsed.size(); i++) {
+            WrittenDefinition statement = parsed.get(i);
+            int start = startOfStatement(text, from);
+            int end = start + statement.sql().length();
+            TokenScanner semicolon = tokenAt(text, end);
+            int until = i == parsed.size() - 1 ? text.length() : endOfLine(text, semicolon.end());
+            String trailing = (semicolon.kind() == TokenKind.END ? ";" : "") + text.substring(end, until);
+            add(statement, new DefinitionText(file.path(), text.substring(from, start), statement.sql(), trailing));
+            from = until;
+        }
+    }
+
+    private void add(WrittenDefinition statement, DefinitionText text) {
+        if (definitions.put(statement.name(), text) != null) {
+            // It fails, and its message has both places.
+            new GraphReader().read(files);
+        }
+        statements.put(statement.name(), statement);
+    }
+
+    /** Empty statements may come first. */
+    private static int startOfStatement(String text, int from) {
+        TokenScanner token = tokenAt(text, from);
+        while (token.kind() == TokenKind.PUNCTUATION) {
+            token.advance();
+        }
+        return token.start();
+    }
+
+    private static TokenScanner tokenAt(String text, int offset) {
+        var token = new TokenScanner(text, offset, text.length());
+        token.advance();
+        return token;
+    }
+
+    /** Or the offset itself, if another statement follows on the same line. */
+    private static int endOfLine(String text, int offset) {
+        Matcher rest = REST_OF_LINE.matcher(text).region(offset, text.length());
+        return rest.lookingAt() ? rest.end() : offset;
+    }
+}
