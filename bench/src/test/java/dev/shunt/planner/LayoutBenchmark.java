@@ -66,7 +66,8 @@ final class LayoutBenchmark {
         EpochOutcome outcome = rig.fill(plan.transition(), WHOLE_FILL);
         Predicate<Store.Derived> isWorked = store -> !before.containsKey(store.id())
                 || store.inputs().stream().anyMatch(input -> input.fill().isPresent());
-        List<Store.Derived> worked = derived(plan.transition()).stream().filter(isWorked).toList();
+        List<Store.Derived> worked =
+                derived(plan.transition()).stream().filter(isWorked).toList();
         long patched = written(outcome, worked, store -> store.forkOf().isPresent());
         System.out.printf(
                 "%-40s %3d views, %3d stores, %2d deep; written: %,9d to new stores, %,8d to forks; %,9d scanned%n",
@@ -87,7 +88,8 @@ final class LayoutBenchmark {
     private static long written(EpochOutcome outcome, List<Store.Derived> stores, Predicate<Store.Derived> counted) {
         return stores.stream()
                 .filter(counted)
-                .mapToLong(store -> outcome.rowsWrittenByStore().getOrDefault(store.id().number(), 0L))
+                .mapToLong(store ->
+                        outcome.rowsWrittenByStore().getOrDefault(store.id().number(), 0L))
                 .sum();
     }
 
@@ -106,7 +108,8 @@ final class LayoutBenchmark {
             rows += count;
             if (store instanceof Store.Index) {
                 indexRows += count;
-                indexValues += count * store.inputs().getFirst().flow().columns().size();
+                indexValues +=
+                        count * store.inputs().getFirst().flow().columns().size();
             }
         }
         System.out.printf(

@@ -63,8 +63,12 @@ final class Planning {
 
     Plan plan(List<SourceFile> sources) {
         var state = new LiveState(live.catalog(), live.dataflow(), live.labels());
-        var blueprint = new Blueprint(state, withOtherRows(views));
+        var blueprint = new Blueprint(state, withOtherRows(views), /* allowsSpareLookups= */ true);
         Map<String, Reading> readings = design(blueprint);
+        if (blueprint.hasCycle()) {
+            blueprint = new Blueprint(state, withOtherRows(views), /* allowsSpareLookups= */ false);
+            readings = design(blueprint);
+        }
 
         List<Store.Table> tables =
                 base.tables().values().stream().map(Catalog.Writable::store).toList();

@@ -56,7 +56,12 @@ final class Restoration {
                 new Dataflow(stores(_ -> OptionalInt.empty())),
                 live.labels().stream()
                         .map(label -> new Label(
-                                replacement(label.store()), label.id(), label.view(), label.grouped(), label.columns()))
+                                replacement(label.store()),
+                                label.id(),
+                                label.view(),
+                                label.grouped(),
+                                label.indexed(),
+                                label.columns()))
                         .toList(),
                 live.views(),
                 0);

@@ -98,15 +98,16 @@ public final class Dependencies {
         while (before != equal.size() + fixedInstances.size()) {
             before = equal.size() + fixedInstances.size();
             for (Instance instance : rows.instances()) {
-                if (!fixedInstances.contains(instance)
-                        && instance.key()
-                                .filter(key -> key.stream().allMatch(this::knowsValue))
-                                .isPresent()) {
+                if (!fixedInstances.contains(instance) && (knowsAll(instance.key()) || knowsAll(instance.place()))) {
                     fixedInstances.add(instance);
                 }
             }
             rows.conditions().forEach(this::followEquality);
         }
+    }
+
+    private boolean knowsAll(Optional<List<Term.Leaf>> key) {
+        return key.filter(leaves -> leaves.stream().allMatch(this::knowsValue)).isPresent();
     }
 
     /** An equality with a constant is not followed, so that a change of filter does not change what is a key. */

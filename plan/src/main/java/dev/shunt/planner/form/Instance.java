@@ -1,10 +1,12 @@
 package dev.shunt.planner.form;
 
+import dev.shunt.algebra.RankKind;
 import dev.shunt.planner.form.Attribute.Measure;
 import dev.shunt.value.Type;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.stream.Stream;
 
 /** One use of an atom within some rows. {@code occurrence} tells the sides of a self-join apart. */
 public record Instance(Atom atom, int occurrence, Identity id) implements Identity.Bearer {
@@ -25,6 +27,19 @@ public record Instance(Atom atom, int occurrence, Identity id) implements Identi
 
     public Optional<List<Term.Leaf>> key() {
         return atom.key().map(key -> key.stream().map(this::leaf).toList());
+    }
+
+    /** For rows numbered by ROW_NUMBER, their partition and their number, which are a key too. */
+    Optional<List<Term.Leaf>> place() {
+        if (!(atom instanceof Atom.Ranked ranked)
+                || ranked.kind() != RankKind.ROW_NUMBER
+                || !ranked.partition().stream().allMatch(Term.Leaf.class::isInstance)) {
+            return Optional.empty();
+        }
+        return Optional.of(Stream.<Attribute>concat(
+                        ranked.partition().stream().map(Attribute.Passed::new), Stream.of(new Attribute.Rank()))
+                .map(this::leaf)
+                .toList());
     }
 
     public boolean isAttachment() {

@@ -1,5 +1,6 @@
 package dev.shunt.planner.form;
 
+import dev.shunt.value.Lists;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -7,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -101,6 +103,22 @@ public record Rows(List<Instance> instances, List<List<Term.Leaf>> classes, List
                 : where(conditions.stream()
                         .filter(condition -> !filter.contains(condition))
                         .toList());
+    }
+
+    /** The same product under some of its conditions. */
+    public Rows keeping(Predicate<Term> kept) {
+        return of(instances, classes, conditions.stream().filter(kept).toList());
+    }
+
+    /** The same rows, with the lookups of others that have the same {@link #innerId}. */
+    public Rows withLookupsOf(Rows others) {
+        return of(Lists.concatenate(instances, others.instances), classes, conditions);
+    }
+
+    /** The identity of the joins that decide which rows there are: all but the lookups, and without the conditions. */
+    public Identity innerId() {
+        return of(instances.stream().filter(instance -> !instance.isLookup()).toList(), classes, List.of())
+                .id();
     }
 
     /** The conditions that {@code wider} does not have. */

@@ -8,6 +8,7 @@ import dev.shunt.expression.Function;
 import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Attribute;
 import dev.shunt.planner.form.Instance;
+import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.Terms;
@@ -18,19 +19,22 @@ import dev.shunt.planner.wiring.Port;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * One join, for which this finds two stores whose matching rows share a shard. A table or groups serves as it is if its
  * key suits; any other side is copied into an index.
- *
- * @param shared leaves that both sides give, and that must be equal
- * @param condition the other conjuncts that decide a match
- * @param filter the conjuncts that apply after an outer join
  */
-record BinaryJoin(
-        JoinKind kind, Operand left, Operand right, List<Term> shared, List<Term> condition, List<Term> filter) {
+final class BinaryJoin {
+    /**
+     * @param shared leaves that both sides give, and that must be equal
+     * @param condition the other conjuncts that decide a match
+     * @param filter the conjuncts that apply after an outer join
+     */
+    record Conjuncts(List<Term> shared, List<Term> condition, List<Term> filter) {}
+
     /** Each term is over its own side's rows. */
     private record Equality(Function function, Term left, Term right) {
         Term of(int side) {
@@ -42,25 +46,72 @@ record BinaryJoin(
 
     private record Side(StoreId store, Expression filter, java.util.function.Function<Term, Expression> read) {}
 
-    List<Tap> taps(Blueprint blueprint) {
-        var equalities = new ArrayList<Equality>();
-        var others = new ArrayList<Term>();
-        shared.forEach(
-                leaf -> equalities.add(equality(Function.EQUAL, leaf, leaf).orElseThrow()));
-        condition.forEach(conjunct -> equality(conjunct).ifPresentOrElse(equalities::add, () -> others.add(conjunct)));
-        equalities.sort(Comparator.comparing(Equality::left, GroupKey.USUAL_ORDER.thenComparing(Term.ORDER)));
+    private final JoinKind kind;
+    private final Operand left;
+    private final Operand right;
+    private final List<Equality> equalities = new ArrayList<>();
+    private final List<Term> others = new ArrayList<>();
+    private final List<Term> filter;
+    private final Key key;
+    /** For each side, whether its own store has that key. */
+    private final List<Boolean> asStored;
 
-        Optional<Key> leftKey = ownKey(blueprint, Port.LEFT, equalities);
-        Optional<Key> rightKey = ownKey(blueprint, Port.RIGHT, equalities);
-        Key key = leftKey.or(() -> rightKey).orElseGet(() -> new Key(equalities, equalities.size()));
-        Side first = side(blueprint, Port.LEFT, key, leftKey.equals(Optional.of(key)));
-        Side second = side(blueprint, Port.RIGHT, key, rightKey.equals(Optional.of(key)));
+    BinaryJoin(
+            JoinKind kind,
+            Operand left,
+            Operand right,
+            Conjuncts conjuncts,
+            java.util.function.Function<Atom.Group, GroupKey> groupKeys) {
+        this.kind = kind;
+        this.left = left;
+        this.right = right;
+        this.filter = conjuncts.filter;
+        conjuncts.shared.forEach(
+                leaf -> equalities.add(equality(Function.EQUAL, leaf, leaf).orElseThrow()));
+        conjuncts.condition.forEach(
+                conjunct -> equality(conjunct).ifPresentOrElse(equalities::add, () -> others.add(conjunct)));
+        equalities.sort(Comparator.comparing(Equality::left, GroupKey.USUAL_ORDER.thenComparing(Term.ORDER)));
+        Optional<Key> leftKey = ownKey(groupKeys, Port.LEFT);
+        Optional<Key> rightKey = ownKey(groupKeys, Port.RIGHT);
+        this.key = leftKey.or(() -> rightKey).orElseGet(() -> new Key(equalities, equalities.size()));
+        this.asStored = List.of(leftKey.equals(Optional.of(key)), rightKey.equals(Optional.of(key)));
+    }
+
+    /** The index that a side needs for these columns of the joined rows to be read. Empty if it needs none. */
+    Optional<IndexRequest> request(int side, List<Term> columns) {
+        if (asStored.get(side)) {
+            return Optional.empty();
+        }
+        var read = new LinkedHashSet<Term>();
+        equalities.forEach(equality -> read.add(equality.of(side)));
+        for (List<Term> terms : List.of(others, filter, columns)) {
+            Terms.leaves(terms).stream()
+                    .filter(leaf -> left.supplies().test(leaf) == (side == Port.LEFT))
+                    .map(operand(side).restate())
+                    .filter(own -> !(own instanceof Term.Literal))
+                    .forEach(read::add);
+        }
+        List<Term> terms = key.parts.stream().map(part -> part.of(side)).toList();
+        return Optional.of(new IndexRequest(operand(side).rows(), terms, key.partitionWidth, List.copyOf(read)));
+    }
+
+    Likeness likeness(int side) {
+        return request(side, List.of())
+                .map(request -> request.indexed().likeness())
+                .orElseGet(() -> Likeness.of(
+                        operand(side).rows().soleAtom().orElseThrow().id()));
+    }
+
+    /** {@code indexes} has, for each side that needs one, an index that covers its {@link #request}. */
+    List<Tap> taps(Blueprint blueprint, List<Optional<IndexDesign>> indexes) {
+        Side first = side(blueprint, Port.LEFT, indexes.get(Port.LEFT));
+        Side second = side(blueprint, Port.RIGHT, indexes.get(Port.RIGHT));
         java.util.function.Function<Term.Leaf, Expression> leaves = leaf ->
                 left.supplies().test(leaf) ? read(leaf, left, first, Port.LEFT) : read(leaf, right, second, Port.RIGHT);
 
         var matching = new ArrayList<Expression>();
         others.forEach(conjunct -> matching.add(Terms.toExpression(conjunct, leaves)));
-        equalities.forEach(equality -> matching.add(leftToTest(equality, key, first, second)));
+        equalities.forEach(equality -> matching.add(leftToTest(equality, first, second)));
         var join = new Input.Join(kind, key.parts.size(), first.store, second.store, Expressions.and(matching));
         return filtered(join, first.filter, second.filter, leaves).stream()
                 .map(tap -> tap.where(filter))
@@ -90,7 +141,7 @@ record BinaryJoin(
     }
 
     /** The engine pairs rows by the key, but pairs NULL with NULL too. */
-    private static Expression leftToTest(Equality equality, Key key, Side first, Side second) {
+    private Expression leftToTest(Equality equality, Side first, Side second) {
         if (!key.parts.contains(equality)) {
             return new Expression.Call(
                     equality.function,
@@ -128,27 +179,26 @@ record BinaryJoin(
     }
 
     /** The key on which the side's own store could be joined, without pairing many rows only to reject them. */
-    private Optional<Key> ownKey(Blueprint blueprint, int side, List<Equality> equalities) {
-        Operand operand = side == Port.LEFT ? left : right;
+    private Optional<Key> ownKey(java.util.function.Function<Atom.Group, GroupKey> groupKeys, int side) {
+        Operand operand = operand(side);
         if (operand.rows().instances().size() != 1) {
             return Optional.empty();
         }
         Instance instance = operand.rows().instances().getFirst();
         if (instance.atom() instanceof Atom.Table table) {
-            return prefix(instance.key().orElseThrow(), table.primaryKey().size(), side, equalities);
+            return prefix(instance.key().orElseThrow(), table.primaryKey().size(), side);
         }
         if (instance.atom() instanceof Atom.Group group) {
-            GroupKey key = blueprint.groups(group).key();
-            List<Term.Leaf> leaves = key.terms().stream()
+            GroupKey stored = groupKeys.apply(group);
+            List<Term.Leaf> leaves = stored.terms().stream()
                     .map(term -> instance.leaf(new Attribute.Passed(term)))
                     .toList();
-            return prefix(leaves, key.partitionWidth(), side, equalities);
+            return prefix(leaves, stored.partitionWidth(), side);
         }
         return Optional.empty();
     }
 
-    private static Optional<Key> prefix(
-            List<Term.Leaf> storeKey, int partitionWidth, int side, List<Equality> equalities) {
+    private Optional<Key> prefix(List<Term.Leaf> storeKey, int partitionWidth, int side) {
         var parts = new ArrayList<Equality>();
         for (Term.Leaf column : storeKey) {
             Optional<Equality> part = equalities.stream()
@@ -165,18 +215,21 @@ record BinaryJoin(
                 : Optional.empty();
     }
 
-    private Side side(Blueprint blueprint, int side, Key key, boolean asStored) {
-        Operand operand = side == Port.LEFT ? left : right;
-        if (asStored) {
-            Tap tap = blueprint.taps(operand.rows()).getFirst();
+    private Side side(Blueprint blueprint, int side, Optional<IndexDesign> index) {
+        Rows rows = operand(side).rows();
+        if (index.isEmpty()) {
+            Tap tap = blueprint.taps(rows, List.of()).getFirst();
             return new Side(tap.input().stores().getFirst(), on(side, tap.filter()), term -> on(side, tap.read(term)));
         }
-        List<Term> terms = key.parts.stream().map(part -> part.of(side)).toList();
-        List<Term> onRead = blueprint.conditionsLeftOutOfIndex(operand.rows(), terms, key.partitionWidth);
-        RowDesign index = blueprint.index(operand.rows().without(onRead), terms, key.partitionWidth);
+        RowDesign store = index.get().store();
+        Term onRead = Terms.and(rows.conditionsBeyond(index.get().rows()));
         java.util.function.Function<Term, Expression> read =
-                term -> on(side, index.read(term, blueprint.currentView()));
-        return new Side(index.shape().id(), Terms.toExpression(Terms.and(onRead), read::apply), read);
+                term -> on(side, store.read(term, blueprint.currentView()));
+        return new Side(store.shape().id(), Terms.toExpression(onRead, read::apply), read);
+    }
+
+    private Operand operand(int side) {
+        return side == Port.LEFT ? left : right;
     }
 
     private static Expression on(int side, Expression expression) {

@@ -18,10 +18,11 @@ import dev.shunt.planner.normalize.NormalView.Hazard;
 import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Port;
+import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,33 +33,52 @@ import java.util.function.Supplier;
 
 /** Collects the stores that views need, each once. Edges name base tables by their ids and designs by placeholders. */
 public final class Blueprint {
-    /** Tells what is stored already, which it would be a waste to lay out anew. */
-    public interface Precedent {
-        Optional<GroupKey> keyOf(Atom.Group group);
-
-        boolean holds(Identity index, Collection<Term.Leaf> columns);
-    }
-
     private final Precedent precedent;
     private final Set<String> viewsWithOtherRows;
-    private final Map<Identity, Design> designs = new LinkedHashMap<>();
+    private final JoinLayout joins;
+    private final Map<StoreId, Design> designs = new LinkedHashMap<>();
+    /** All but the indexes, of which several may have the same rows. */
+    private final Map<Identity, Design> byIdentity = new HashMap<>();
+
     private final Map<Identity, List<Tap>> taps = new HashMap<>();
     private int placeholders;
     private String currentView = "";
 
-    public Blueprint(Precedent precedent, Set<String> viewsWithOtherRows) {
+    /** {@code allowsSpareLookups} lets rows be read from a join or an index that has lookups which they do not need. */
+    public Blueprint(Precedent precedent, Set<String> viewsWithOtherRows, boolean allowsSpareLookups) {
         this.viewsWithOtherRows = viewsWithOtherRows;
         this.precedent = precedent;
+        this.joins = new JoinLayout(this, allowsSpareLookups);
     }
 
     public List<Design> designs() {
         return List.copyOf(designs.values());
     }
 
+    /** Whether groups are fed from a join that looks them up, however indirectly. Only a spare lookup can cause that. */
+    public boolean hasCycle() {
+        var finished = new HashSet<StoreId>();
+        return designs.keySet().stream().anyMatch(store -> leadsToCycle(store, new HashSet<>(), finished));
+    }
+
+    private boolean leadsToCycle(StoreId store, Set<StoreId> entered, Set<StoreId> finished) {
+        if (!designs.containsKey(store) || finished.contains(store)) {
+            return false;
+        }
+        boolean found = !entered.add(store)
+                || designs.get(store).inputs().stream()
+                        .flatMap(input -> input.stores().stream())
+                        .anyMatch(input -> leadsToCycle(input, entered, finished));
+        finished.add(store);
+        return found;
+    }
+
     /** The edges whose sum is the block. State that is not yet designed is put down to the view. */
     public List<Edge> read(String view, NormalRelation block) {
         currentView = view;
-        return taps(block.rows()).stream().map(tap -> tap.edge(block.columns())).toList();
+        return taps(block.rows(), block.columns()).stream()
+                .map(tap -> tap.edge(block.columns()))
+                .toList();
     }
 
     /** The check that holds the rows for which the hazard comes true, each with its key and the values at fault. */
@@ -68,10 +88,16 @@ public final class Blueprint {
         Identity id = Identity.of("check").and(hazard.rows().id()).and(failure.id());
         RowDesign check = design(id, RowDesign.class, () -> {
             List<Term> fails = List.of(Terms.present(failure));
-            List<Tap> failing =
-                    taps(hazard.rows()).stream().map(tap -> tap.where(fails)).toList();
+            List<Tap> failing = taps(hazard.rows(), List.of(failure)).stream()
+                    .map(tap -> tap.where(fails))
+                    .toList();
             return new RowDesign(
-                    id, new Store.Check(placeholder(), List.of(), Optional.empty()), view, failing, List.of(failure));
+                    id,
+                    new Store.Check(placeholder(), List.of(), Optional.empty()),
+                    view,
+                    failing,
+                    List.of(failure),
+                    Optional.empty());
         });
         if (hazard.rows().instances().size() == 1) {
             Dependencies.keyOf(hazard.rows()).orElse(List.of()).forEach(key -> check.read(key, view));
@@ -84,57 +110,48 @@ public final class Blueprint {
         return currentView;
     }
 
-    /** One or more ways to read that add up to the rows. */
-    List<Tap> taps(Rows rows) {
-        List<Tap> found = taps.get(rows.id());
+    LiveIndexes liveIndexes() {
+        return new LiveIndexes(precedent, currentView, viewsWithOtherRows.contains(currentView));
+    }
+
+    /**
+     * One or more ways to read that add up to the rows.
+     *
+     * @param columns what is known to be read, which guides the choice. The taps can give any other column too
+     */
+    List<Tap> taps(Rows rows, List<Term> columns) {
+        List<Term> leaves = List.copyOf(Terms.leaves(columns));
+        Identity id = rows.id().andInAnyOrder(leaves);
+        List<Tap> found = taps.get(id);
         if (found == null) {
-            found = rows.instances().size() > 1 || rows.instances().stream().anyMatch(Instance::isAttachment)
-                    ? JoinOrder.lastJoin(rows).taps(this)
-                    : unfiltered(rows).stream()
+            found = JoinOrder.isJoin(rows)
+                    ? joins.join(rows, leaves).tapsFor(rows)
+                    : unfiltered(rows, Lists.concatenate(leaves, rows.conjuncts())).stream()
                             .map(tap -> tap.where(rows.conjuncts()))
                             .toList();
-            taps.put(rows.id(), found);
+            taps.put(id, found);
         }
         return found;
     }
 
     GroupDesign groups(Atom.Group group) {
-        return design(group.id(), GroupDesign.class, () -> {
-            GroupKey key = precedent.keyOf(group).orElseGet(() -> GroupKey.choose(group.keys()));
-            return new GroupDesign(this, group, key, placeholder());
-        });
+        return design(group.id(), GroupDesign.class, () -> new GroupDesign(this, group, keyOf(group), placeholder()));
     }
 
-    RowDesign index(Rows rows, List<Term> key, int partitionWidth) {
-        Identity id = indexId(rows, key, partitionWidth);
-        return design(id, RowDesign.class, () -> {
-            var shape = new Store.Index(placeholder(), key.size(), partitionWidth, List.of(), Optional.empty());
-            return new RowDesign(id, shape, currentView, taps(rows), key);
-        });
+    GroupKey keyOf(Atom.Group group) {
+        return precedent.keyOf(group).orElseGet(() -> GroupKey.choose(group.keys()));
     }
 
-    /**
-     * The conditions to test on reading, because an index without them is stored already. So the parts of a view that
-     * is split by a predicate share its indexes. A view whose own filter has narrowed gets a smaller index instead, as
-     * nothing may need the other rows any more.
-     */
-    List<Term> conditionsLeftOutOfIndex(Rows rows, List<Term> key, int partitionWidth) {
-        if (viewsWithOtherRows.contains(currentView)
-                || precedent.holds(indexId(rows, key, partitionWidth), List.of())) {
-            return List.of();
-        }
-        return rows.filters().stream()
-                .filter(filter ->
-                        precedent.holds(indexId(rows.without(filter), key, partitionWidth), Terms.leaves(filter)))
-                .findFirst()
-                .orElse(List.of());
+    RowDesign addIndex(IndexRequest request, List<Tap> inputs) {
+        var shape = new Store.Index(
+                placeholder(), request.key().size(), request.partitionWidth(), List.of(), Optional.empty());
+        var index =
+                new RowDesign(request.id(), shape, currentView, inputs, request.key(), Optional.of(request.indexed()));
+        designs.put(shape.id(), index);
+        return index;
     }
 
-    private static Identity indexId(Rows rows, List<Term> key, int partitionWidth) {
-        return Identity.of("index").and(rows.id()).andInOrder(key).and(partitionWidth);
-    }
-
-    private List<Tap> unfiltered(Rows rows) {
+    private List<Tap> unfiltered(Rows rows, List<Term> columns) {
         if (rows.instances().isEmpty()) {
             return List.of(unit());
         }
@@ -144,40 +161,50 @@ public final class Blueprint {
                 GroupDesign design = groups(group);
                 yield List.of(new Tap(new Input.Scan(design.shape().id()), leaf -> design.read(leaf.attribute())));
             }
-            case Atom.Union union -> branches(union);
+            case Atom.Union union -> branches(union, columns);
             case Atom.Ranked ranked -> List.of(passing(ranking(ranked)));
-            case Atom.Sealed sealed ->
-                List.of(passing(index(
-                        sealed.input(), sealed.storedBy(), sealed.storedBy().size())));
-            case Atom.Full full ->
-                new BinaryJoin(
-                                JoinKind.FULL,
-                                Operand.within(
-                                        full.left(),
-                                        Attribute.Passed.Side.LEFT,
-                                        rows.instances().getFirst()),
-                                Operand.within(
-                                        full.right(),
-                                        Attribute.Passed.Side.RIGHT,
-                                        rows.instances().getFirst()),
-                                List.of(),
-                                full.condition(),
-                                List.of())
-                        .taps(this);
+            case Atom.Sealed sealed -> List.of(stored(sealed, columns));
+            case Atom.Full full -> joins.taps(fullJoin(full, rows.instances().getFirst()), columns);
             case Atom.Attachment _, Atom.Self _ -> throw new IllegalArgumentException("it has no rows of its own");
         };
+    }
+
+    private BinaryJoin fullJoin(Atom.Full full, Instance instance) {
+        return new BinaryJoin(
+                JoinKind.FULL,
+                Operand.within(full.left(), Attribute.Passed.Side.LEFT, instance),
+                Operand.within(full.right(), Attribute.Passed.Side.RIGHT, instance),
+                new BinaryJoin.Conjuncts(List.of(), full.condition(), List.of()),
+                this::keyOf);
+    }
+
+    private Tap stored(Atom.Sealed sealed, List<Term> columns) {
+        List<Term> passed = Terms.leaves(columns).stream()
+                .map(leaf -> ((Attribute.Passed) leaf.attribute()).term())
+                .toList();
+        IndexDesign index = joins.index(new IndexRequest(
+                sealed.input(), sealed.storedBy(), sealed.storedBy().size(), passed));
+        Tap all = passing(index.store());
+        Expression filter = Terms.toExpression(
+                Terms.and(sealed.input().conditionsBeyond(index.rows())),
+                leaf -> index.store().read(leaf, currentView));
+        return new Tap(all.input(), filter, all.copies(), all.leaves());
     }
 
     private static Tap unit() {
         return new Tap(new Input.Unit(), leaf -> new Expression.Constant(null, leaf.type()));
     }
 
-    private List<Tap> branches(Atom.Union union) {
+    private List<Tap> branches(Atom.Union union, List<Term> columns) {
+        Set<Term.Leaf> leaves = Terms.leaves(columns);
         var branches = new ArrayList<Tap>();
         for (int i = 0; i < union.branches().size(); i++) {
             int position = i;
             Atom.Union.Branch branch = union.branches().get(position);
-            for (Tap tap : taps(branch.rows())) {
+            List<Term> read = leaves.stream()
+                    .map(leaf -> ((Attribute.Choice) leaf.attribute()).terms().get(position))
+                    .toList();
+            for (Tap tap : taps(branch.rows(), read)) {
                 Expression copies = branch.copies().equals(Terms.ONE) ? tap.copies() : tap.read(branch.copies());
                 branches.add(new Tap(
                         tap.input(),
@@ -216,15 +243,16 @@ public final class Blueprint {
                     OptionalLong.empty(),
                     List.of(),
                     Optional.empty());
-            return new RowDesign(id, shape, currentView, taps(ranked.input()), fixed);
+            return new RowDesign(id, shape, currentView, taps(ranked.input(), fixed), fixed, Optional.empty());
         });
     }
 
     private <D extends Design> D design(Identity id, Class<D> type, Supplier<D> create) {
-        Design design = designs.get(id);
+        Design design = byIdentity.get(id);
         if (design == null) {
             design = create.get();
-            designs.put(id, design);
+            byIdentity.put(id, design);
+            designs.put(design.shape().id(), design);
         }
         return type.cast(design);
     }

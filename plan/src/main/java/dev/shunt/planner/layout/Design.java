@@ -2,6 +2,8 @@ package dev.shunt.planner.layout;
 
 import dev.shunt.dataflow.Store;
 import dev.shunt.planner.form.Identity;
+import dev.shunt.planner.wiring.Input;
+import java.util.List;
 
 /** A store that the graph needs. Its id, and those of its accumulators, are placeholders. */
 public sealed interface Design extends Identity.Bearer permits GroupDesign, RowDesign {
@@ -9,4 +11,7 @@ public sealed interface Design extends Identity.Bearer permits GroupDesign, RowD
 
     /** The first view that needed it. */
     String view();
+
+    /** What it is fed from. */
+    List<Input> inputs();
 }

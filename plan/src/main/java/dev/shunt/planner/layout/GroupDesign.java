@@ -16,6 +16,7 @@ import dev.shunt.planner.form.Terms;
 import dev.shunt.planner.form.TotalLimits;
 import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Input;
+import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -66,6 +67,14 @@ public final class GroupDesign implements Design {
     @Override
     public String view() {
         return view;
+    }
+
+    @Override
+    public List<Input> inputs() {
+        return columns.stream()
+                .flatMap(column -> column.edges.stream())
+                .map(Edge::input)
+                .toList();
     }
 
     public Rows input() {
@@ -190,14 +199,14 @@ public final class GroupDesign implements Design {
         Rows rows =
                 cell.levels().isEmpty() ? group.input() : Rows.of(cell.levels().getLast());
         List<Term> filter = cell.levels().size() == 1 ? filterOver(cell.levels().getFirst()) : List.of();
-        return blueprint.taps(rows.including(terms)).stream()
+        return blueprint.taps(rows.including(terms), Lists.concatenate(terms, filter)).stream()
                 .map(tap -> tap.where(filter).edge(terms))
                 .toList();
     }
 
     private List<Edge> fromFinerGroups(Cell cell) {
         Atom.Group finer = cell.route().getFirst();
-        Tap groups = blueprint.taps(Rows.of(finer)).getFirst();
+        Tap groups = blueprint.taps(Rows.of(finer), List.of()).getFirst();
         GroupDesign source = blueprint.groups(finer);
         Cell wanted = cell.finer();
         Pivot pivot = source.positions.containsKey(wanted.id()) ? Pivot.none(wanted) : Pivot.of(wanted, finer);

@@ -5,23 +5,27 @@ import dev.shunt.expression.Function;
 import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Attribute;
 import dev.shunt.planner.form.Dependencies;
+import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.form.Instance;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * Orders joins from the normal form alone, so that the same meaning gets the same stores.
+ * Suggests in which order to join some rows, from their normal form and the parts of them that are joined already.
  *
  * <p>Every result but the last is stored, so small ones come first. There are no statistics, but keys tell much: what
  * finds its row of many others is at least as large as each. So the tips of a snowflake are joined first, and the facts
@@ -38,71 +42,142 @@ final class JoinOrder {
     private record Step(Cost cost, int size, Set<Instance> left, Set<Instance> right, Optional<Instance> attached) {
         /** An aggregate changes whenever any of its rows does, so it should pass through few stores. */
         int derived() {
-            int derived = 0;
-            for (Set<Instance> side : List.of(left, right)) {
-                for (Instance instance : side) {
-                    derived += instance.atom() instanceof Atom.Table ? 0 : 1;
-                }
-            }
-            return derived;
+            return (int) Stream.concat(left.stream(), right.stream())
+                    .filter(instance -> !(instance.atom() instanceof Atom.Table))
+                    .count();
         }
     }
 
+    /** A guess at the size of a side that is looked up, as a share of the rows that look it up. */
+    private static final double LOOKED_UP_SHARE = 0.125;
+
+    private static final int MOST_INSTANCES_TO_CUT = 12;
+    private static final int MOST_CUTS = 64;
+
     private final Rows rows;
-    private final List<Set<Instance>> joined = new ArrayList<>();
-    private final List<Instance> unattached = new ArrayList<>();
+    private final java.util.function.Function<Atom.Group, GroupKey> groupKeys;
+    private final List<Instance> inner;
+    private final List<Instance> attachments;
     /** For each instance, those of which one of its rows meets at most one row. */
     private final Map<Instance, Set<Instance>> reaches = new HashMap<>();
 
     /** By the left side and then the right, as most candidates outlive a step. */
     private final IdentityHashMap<Set<Instance>, Map<Set<Instance>, Step>> joins = new IdentityHashMap<>();
 
-    private JoinOrder(Rows rows) {
+    private final Map<Identity, Set<Atom>> tables = new HashMap<>();
+    private final Map<List<Set<Instance>>, Split> lastJoins = new HashMap<>();
+
+    JoinOrder(Rows rows, java.util.function.Function<Atom.Group, GroupKey> groupKeys) {
         this.rows = rows;
+        this.groupKeys = groupKeys;
+        this.inner =
+                rows.instances().stream().filter(each -> !each.isAttachment()).toList();
+        this.attachments =
+                rows.instances().stream().filter(Instance::isAttachment).toList();
         Set<Term.Leaf> tested = Terms.leaves(rows.conditions());
         rows.classes().forEach(tested::addAll);
-        for (Instance instance : rows.instances()) {
-            if (instance.isAttachment()) {
-                unattached.add(instance);
-            } else {
-                joined.add(Set.of(instance));
-                reaches.put(instance, reachOf(instance, tested));
-            }
-        }
-        if (joined.isEmpty()) {
-            joined.add(Set.of());
-        }
+        inner.forEach(instance -> reaches.put(instance, reachOf(instance, tested)));
     }
 
-    static BinaryJoin lastJoin(Rows rows) {
-        var order = new JoinOrder(rows);
-        Step step;
-        do {
-            step = order.takeCheapestStep();
-        } while (order.joined.size() > 1 || !order.unattached.isEmpty());
+    static boolean isJoin(Rows rows) {
+        return rows.instances().size() > 1 || rows.instances().stream().anyMatch(Instance::isAttachment);
+    }
 
+    /** Whether there may be more joined rows than any one instance has. */
+    boolean multiplies() {
+        return attachments.stream().anyMatch(each -> attachment(each).multiplies())
+                || reaches.values().stream().noneMatch(reach -> reach.size() == inner.size());
+    }
+
+    /** The last join of the best order that begins with these disjoint parts. */
+    Split lastJoin(List<Set<Instance>> parts) {
+        return lastJoins.computeIfAbsent(parts, _ -> {
+            var joined = new ArrayList<>(inner.stream()
+                    .map(instance -> parts.stream()
+                            .filter(part -> part.contains(instance))
+                            .findFirst()
+                            .orElse(Set.of(instance)))
+                    .distinct()
+                    .toList());
+            if (joined.isEmpty()) {
+                joined.add(Set.of());
+            }
+            var unattached = new ArrayList<>(attachments);
+            parts.forEach(unattached::removeAll);
+            Step step;
+            do {
+                step = takeCheapestStep(joined, unattached);
+            } while (joined.size() > 1 || !unattached.isEmpty());
+            return split(step);
+        });
+    }
+
+    /** The last joins that other orders could have, good or bad. */
+    List<Split> otherSplits() {
+        var steps = new LinkedHashSet<Step>();
+        for (Instance last : attachments) {
+            var host = new HashSet<>(rows.instances());
+            host.remove(last);
+            if (attachments.stream().allMatch(each -> supplies(host, each.anchors()))) {
+                steps.add(attach(host, last));
+            }
+        }
+        for (Set<Instance> part : cuts()) {
+            var first = new HashSet<>(part);
+            var second = new HashSet<>(inner);
+            second.removeAll(part);
+            attachAll(first, List.of());
+            attachAll(second, first);
+            if (first.size() + second.size() == rows.instances().size()) {
+                steps.addAll(List.of(join(first, second), join(second, first)));
+            }
+        }
+        return steps.stream().map(this::split).toList();
+    }
+
+    /** The sets of inner instances that, like the rest of them, need no more cross products than the whole does. */
+    private List<Set<Instance>> cuts() {
+        if (inner.size() > MOST_INSTANCES_TO_CUT) {
+            return List.of();
+        }
+        var graph = new JoinGraph(inner, (one, other) -> connected(Set.of(one), Set.of(other)));
+        return graph.cuts().limit(MOST_CUTS).toList();
+    }
+
+    /** Adds every attachment that can hang on the host, but for those taken. */
+    private void attachAll(Set<Instance> host, Collection<Instance> taken) {
+        int before;
+        do {
+            before = host.size();
+            attachments.stream()
+                    .filter(each -> !taken.contains(each) && supplies(host, each.anchors()))
+                    .forEach(host::add);
+        } while (host.size() > before);
+    }
+
+    private Split split(Step step) {
         Operand left = Operand.part(rows, step.left);
-        Operand right = step.attached.isPresent()
-                ? Operand.within(
-                        attachment(step.attached.get()).right(), Attribute.Passed.Side.RIGHT, step.attached.get())
-                : Operand.part(rows, step.right);
         List<Term> rest =
                 rows.conditions().stream().filter(term -> !left.covers(term)).toList();
         if (step.attached.isPresent()) {
             Atom.Attachment attachment = attachment(step.attached.get());
-            return new BinaryJoin(attachment.kind(), left, right, List.of(), attachment.condition(), rest);
+            Operand right = Operand.within(attachment.right(), Attribute.Passed.Side.RIGHT, step.attached.get());
+            var conjuncts = new BinaryJoin.Conjuncts(List.of(), attachment.condition(), rest);
+            return new Split(new BinaryJoin(attachment.kind(), left, right, conjuncts, groupKeys), 1, LOOKED_UP_SHARE);
         }
+        Operand right = Operand.part(rows, step.right);
         List<Term> shared = rows.classes().stream()
                 .<Term>map(List::getFirst)
                 .filter(leaf -> left.covers(leaf) && right.covers(leaf))
                 .toList();
-        return new BinaryJoin(
-                JoinKind.INNER,
-                left,
-                right,
-                shared,
-                rest.stream().filter(term -> !right.covers(term)).toList(),
-                List.of());
+        var conjuncts = new BinaryJoin.Conjuncts(
+                shared, rest.stream().filter(term -> !right.covers(term)).toList(), List.of());
+        return new Split(
+                new BinaryJoin(JoinKind.INNER, left, right, conjuncts, groupKeys), share(step.left), share(step.right));
+    }
+
+    private double share(Set<Instance> side) {
+        return reach(side).size() == inner.size() ? 1 : LOOKED_UP_SHARE;
     }
 
     private static Atom.Attachment attachment(Instance instance) {
@@ -119,7 +194,7 @@ final class JoinOrder {
     }
 
     /** Candidates are listed in canonical order, and the first of the cheapest wins. */
-    private Step takeCheapestStep() {
+    private Step takeCheapestStep(List<Set<Instance>> joined, List<Instance> unattached) {
         var steps = new ArrayList<Step>();
         for (Set<Instance> left : joined) {
             Map<Set<Instance>, Step> known = joins.computeIfAbsent(left, _ -> new IdentityHashMap<>());
@@ -136,6 +211,7 @@ final class JoinOrder {
                 .min(Comparator.comparing(Step::cost)
                         .thenComparingInt(Step::size)
                         .thenComparingInt(Step::derived)
+                        .thenComparingInt(this::tablesBeneath)
                         .thenComparingInt(each -> -reach(each.right).size()))
                 .orElseThrow();
         var result = new HashSet<>(step.left);
@@ -158,6 +234,37 @@ final class JoinOrder {
                 ? Cost.CROSS_PRODUCT
                 : attachment(instance).multiplies() ? Cost.MANY_MATCHES : Cost.LOOKUP;
         return new Step(cost, reach(host).size(), host, Set.of(instance), Optional.of(instance));
+    }
+
+    /** The more tables a side is made of, the likelier a write or an edit is to change it, so the later it comes. */
+    private int tablesBeneath(Step step) {
+        return Stream.concat(step.left.stream(), step.right.stream())
+                .mapToInt(instance -> tables(instance.atom()).size())
+                .sum();
+    }
+
+    private Set<Atom> tables(Atom atom) {
+        Set<Atom> found = tables.get(atom.id());
+        if (found == null) {
+            List<Rows> inputs = switch (atom) {
+                case Atom.Table _, Atom.Self _ -> List.of();
+                case Atom.Group group -> List.of(group.input());
+                case Atom.Union union ->
+                    union.branches().stream().map(Atom.Union.Branch::rows).toList();
+                case Atom.Ranked ranked -> List.of(ranked.input());
+                case Atom.Attachment attachment -> List.of(attachment.right());
+                case Atom.Full full -> List.of(full.left(), full.right());
+                case Atom.Sealed sealed -> List.of(sealed.input());
+            };
+            found = atom instanceof Atom.Table
+                    ? Set.of(atom)
+                    : inputs.stream()
+                            .flatMap(input -> input.instances().stream())
+                            .flatMap(instance -> tables(instance.atom()).stream())
+                            .collect(Collectors.toSet());
+            tables.put(atom.id(), found);
+        }
+        return found;
     }
 
     private Set<Instance> reach(Set<Instance> instances) {

@@ -5,9 +5,11 @@ import dev.shunt.expression.Expression;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.wiring.Edge;
+import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Port;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** An index, a ranking or a check: a store that holds rows as they are fed. */
@@ -19,10 +21,18 @@ public final class RowDesign implements Design {
     private final Store.Derived shape;
     private final String view;
     private final List<Tap> taps;
+    private final Optional<IndexedRows> indexed;
     private final int fixedWidth;
     private final List<Column> columns = new ArrayList<>();
 
-    RowDesign(Identity id, Store.Derived shape, String view, List<Tap> taps, List<Term> fixed) {
+    RowDesign(
+            Identity id,
+            Store.Derived shape,
+            String view,
+            List<Tap> taps,
+            List<Term> fixed,
+            Optional<IndexedRows> indexed) {
+        this.indexed = indexed;
         this.id = id;
         this.shape = shape;
         this.view = view;
@@ -53,6 +63,20 @@ public final class RowDesign implements Design {
 
     public List<Column> columns() {
         return List.copyOf(columns);
+    }
+
+    public List<Identity> columnIds() {
+        return columns.stream().map(Column::id).toList();
+    }
+
+    /** Present for an index. */
+    public Optional<IndexedRows> indexed() {
+        return indexed;
+    }
+
+    @Override
+    public List<Input> inputs() {
+        return taps.stream().map(Tap::input).toList();
     }
 
     public List<Edge> edges() {

@@ -125,10 +125,16 @@ final class Alignment {
         if (!(edge.input() instanceof Input.Join join)) {
             return List.of(() -> withoutIndex(edge));
         }
-        if (join.kind() == JoinKind.FULL) {
-            return List.of(() -> Optional.of(JoinLaws.inHalves(edge, join)));
-        }
         var steps = new ArrayList<Supplier<Optional<Restatement>>>();
+        for (Edge model : models) {
+            if (model.input() instanceof Input.Join other && other.kind() == join.kind()) {
+                steps.add(() -> IndexExchange.towards(other, edge, join, reuse));
+            }
+        }
+        if (join.kind() == JoinKind.FULL) {
+            steps.add(() -> Optional.of(JoinLaws.inHalves(edge, join)));
+            return steps;
+        }
         steps.add(() -> JoinLaws.withoutJoin(edge, join, reuse));
         for (Edge model : models) {
             if (model.input() instanceof Input.Join other && other.keyWidth() == join.keyWidth()) {

@@ -283,6 +283,7 @@ final class GroupPlacer {
                         design.id(),
                         design.view(),
                         Optional.of(Label.grouped(design.input())),
+                        Optional.empty(),
                         List.copyOf(contents)));
         IntStream accumulators = Arrays.stream(placed).mapToInt(accumulator -> keyWidth + accumulator.id());
         return new PlacedStore(

@@ -4,6 +4,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.form.Rows;
+import dev.shunt.planner.layout.IndexedRows;
 import dev.shunt.planner.wiring.Part;
 import java.util.List;
 import java.util.Optional;
@@ -15,8 +16,15 @@ import java.util.Set;
  *
  * @param view the first view that needs it
  * @param grouped for groups, the rows that they group
+ * @param indexed for an index, the rows that it holds
  */
-public record Label(StoreId store, Identity id, String view, Optional<Identity> grouped, List<Column> columns) {
+public record Label(
+        StoreId store,
+        Identity id,
+        String view,
+        Optional<Identity> grouped,
+        Optional<IndexedRows> indexed,
+        List<Column> columns) {
     /** {@code number} is as in an edge's ports. */
     public record Column(int number, Identity id) {}
 
@@ -38,7 +46,7 @@ public record Label(StoreId store, Identity id, String view, Optional<Identity> 
     }
 
     Label withColumns(List<Column> others) {
-        return new Label(store, id, view, grouped, List.copyOf(others));
+        return new Label(store, id, view, grouped, indexed, List.copyOf(others));
     }
 
     /** What is left of it if only these parts are. */

@@ -8,9 +8,14 @@ import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
-import dev.shunt.planner.layout.Blueprint;
 import dev.shunt.planner.layout.GroupKey;
+import dev.shunt.planner.layout.IndexedRows;
+import dev.shunt.planner.layout.Likeness;
+import dev.shunt.planner.layout.Precedent;
+import dev.shunt.planner.layout.RowDesign;
 import dev.shunt.planner.wiring.Circuit;
+import dev.shunt.planner.wiring.Edge;
+import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Lifting;
 import dev.shunt.planner.wiring.Part;
 import java.util.ArrayList;
@@ -27,7 +32,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The live stores, to be searched. */
-public final class LiveState implements Blueprint.Precedent {
+public final class LiveState implements Precedent {
     private final Catalog catalog;
     private final Circuit circuit;
     /** The others are retained from the version before. */
@@ -36,6 +41,8 @@ public final class LiveState implements Blueprint.Precedent {
     private final Map<StoreId, Label> labels = new LinkedHashMap<>();
     private final Map<Identity, List<Label>> byIdentity = new HashMap<>();
     private final Map<Identity, List<Label>> byGroupedRows = new HashMap<>();
+    private final Map<Long, List<Label>> indexesByOutline = new HashMap<>();
+    private final Map<String, Set<LiveJoin>> joinsBehindViews = new HashMap<>();
     private final Map<List<StoreId>, List<Store.Derived>> byInput = new HashMap<>();
     private final Map<String, Set<StoreId>> behindViews = new HashMap<>();
 
@@ -49,6 +56,10 @@ public final class LiveState implements Blueprint.Precedent {
             label.grouped()
                     .ifPresent(rows -> byGroupedRows
                             .computeIfAbsent(rows, _ -> new ArrayList<>())
+                            .add(label));
+            label.indexed()
+                    .ifPresent(rows -> indexesByOutline
+                            .computeIfAbsent(rows.likeness().outline(), _ -> new ArrayList<>())
                             .add(label));
             Store.Derived store = store(label);
             circuit.edgesInto(Part.first(store)).stream()
@@ -71,10 +82,34 @@ public final class LiveState implements Blueprint.Precedent {
     }
 
     @Override
-    public boolean holds(Identity index, Collection<Term.Leaf> columns) {
-        return holding(index).stream()
-                .anyMatch(label -> columns.stream()
-                        .allMatch(column -> label.find(column.id()).isPresent()));
+    public List<LiveIndex> indexesLike(IndexedRows rows) {
+        return indexesByOutline.getOrDefault(rows.likeness().outline(), List.of()).stream()
+                .map(label -> new LiveIndex(
+                        label.store(),
+                        label.indexed().orElseThrow(),
+                        label.columns().stream().map(Label.Column::id).toList()))
+                .toList();
+    }
+
+    @Override
+    public Set<LiveJoin> joinsBehind(String view) {
+        return joinsBehindViews.computeIfAbsent(view, _ -> {
+            List<Catalog.Readable> readables =
+                    Stream.ofNullable(catalog.relations().get(view)).toList();
+            return Stream.concat(
+                            readables.stream().flatMap(readable -> Lifting.lift(readable.flows(), circuit).stream()),
+                            partsBehind(readables).stream().flatMap(part -> circuit.edgesInto(part).stream()))
+                    .map(Edge::input)
+                    .filter(Input.Join.class::isInstance)
+                    .map(Input.Join.class::cast)
+                    .map(join -> new LiveJoin(likeness(join.left()), likeness(join.right())))
+                    .collect(Collectors.toSet());
+        });
+    }
+
+    @Override
+    public boolean hasIndexes() {
+        return !indexesByOutline.isEmpty();
     }
 
     public List<Label> labelsInUse() {
@@ -106,6 +141,17 @@ public final class LiveState implements Blueprint.Precedent {
                 .toList();
     }
 
+    /** The stores that have the design's rows, though perhaps not its columns. Those with its very lookups come first. */
+    List<Label> holdingRowsOf(RowDesign design) {
+        Stream<Label> withOtherLookups = design.indexed().stream()
+                .flatMap(rows -> indexesByOutline.getOrDefault(rows.likeness().outline(), List.of()).stream())
+                .filter(label -> label.indexed().equals(design.indexed()))
+                .sorted(Comparator.comparingInt(label -> -label.store().number()));
+        return Stream.concat(holding(design.id()).stream(), withOtherLookups)
+                .distinct()
+                .toList();
+    }
+
     List<Label> grouping(Rows rows) {
         return byGroupedRows.getOrDefault(Label.grouped(rows), List.of());
     }
@@ -114,8 +160,8 @@ public final class LiveState implements Blueprint.Precedent {
         return byInput.getOrDefault(input, List.of());
     }
 
-    /** Whether the live view of that name, if there is one, depends on the store. */
-    boolean serves(StoreId store, String view) {
+    @Override
+    public boolean serves(StoreId store, String view) {
         return behindViews.computeIfAbsent(view, this::storesBehind).contains(store);
     }
 
@@ -138,6 +184,13 @@ public final class LiveState implements Blueprint.Precedent {
                 .filter(part -> !(circuit.store(part.store()) instanceof Store.Check))
                 .flatMap(part -> circuit.edgesInto(part).stream())
                 .anyMatch(edge -> edge.input().stores().contains(store));
+    }
+
+    private Likeness likeness(StoreId store) {
+        Label label = labels.get(store);
+        return label == null
+                ? Likeness.of(new Atom.Table(store, List.of()).id())
+                : label.indexed().map(IndexedRows::likeness).orElseGet(() -> Likeness.of(label.id()));
     }
 
     private Set<StoreId> storesBehind(String view) {

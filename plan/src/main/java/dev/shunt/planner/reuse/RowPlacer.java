@@ -40,7 +40,7 @@ final class RowPlacer {
     }
 
     static Optional<Label> holderOf(RowDesign design, LiveState live) {
-        return live.holding(design.id()).stream()
+        return live.holdingRowsOf(design).stream()
                 .filter(label -> design.columns().stream()
                         .allMatch(column -> label.find(column.id()).isPresent()))
                 .findFirst();
@@ -175,12 +175,13 @@ final class RowPlacer {
     }
 
     private PlacedStore replace() {
-        for (Label narrower : reuse.live().holding(design.id())) {
-            for (RowDesign.Column column : columns) {
-                if (narrower.find(column.id()).isEmpty()) {
-                    return create(Method.WIDEN, column.view());
-                }
-            }
+        Optional<List<RowDesign.Column>> missing = reuse.live().holdingRowsOf(design).stream()
+                .map(narrower -> columns.stream()
+                        .filter(column -> narrower.find(column.id()).isEmpty())
+                        .toList())
+                .min(Comparator.comparingInt(List::size));
+        if (missing.isPresent()) {
+            return create(Method.WIDEN, missing.get().getFirst().view());
         }
         boolean overBuiltState = edges.stream()
                 .flatMap(edge -> edge.input().stores().stream())
@@ -207,6 +208,6 @@ final class RowPlacer {
         List<Label.Column> contents = IntStream.range(0, columns.size())
                 .mapToObj(i -> new Label.Column(positions.get(i), columns.get(i).id()))
                 .toList();
-        return new Label(store, design.id(), design.view(), Optional.empty(), contents);
+        return new Label(store, design.id(), design.view(), Optional.empty(), design.indexed(), contents);
     }
 }

@@ -57,7 +57,7 @@ public record Edge(Input input, Expression filter, List<Expression> columns, Exp
     }
 
     /** Every use of a column, some perhaps more than once. */
-    List<Expression.Column> reads() {
+    public List<Expression.Column> reads() {
         var reads = new ArrayList<Expression.Column>();
         if (input instanceof Input.Join join) {
             Port.collect(join.condition(), reads);

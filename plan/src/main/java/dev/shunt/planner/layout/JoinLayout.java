@@ -1,0 +1,80 @@
+package dev.shunt.planner.layout;
+
+import dev.shunt.planner.form.Identity;
+import dev.shunt.planner.form.Rows;
+import dev.shunt.planner.form.Term;
+import dev.shunt.planner.layout.LayoutSearch.IndexChoice;
+import dev.shunt.planner.layout.LayoutSearch.JoinChoice;
+import dev.shunt.planner.wiring.Port;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Lays out a blueprint's joins and their indexes, as {@link LayoutSearch} advises. */
+final class JoinLayout {
+    private final Blueprint blueprint;
+    private final SharedDesigns shared;
+    private final Map<Identity, JoinOrder> orders = new HashMap<>();
+
+    JoinLayout(Blueprint blueprint, boolean allowsSpareLookups) {
+        this.blueprint = blueprint;
+        this.shared = new SharedDesigns(allowsSpareLookups);
+    }
+
+    /** A join that covers the rows. {@code columns} are those that are known to be read. */
+    JoinDesign join(Rows rows, List<Term> columns) {
+        return switch (search().join(rows, columns)) {
+            case JoinChoice.Shared(double _, JoinDesign join) -> join;
+            case JoinChoice.Own(double _, Split split) -> {
+                List<Optional<IndexDesign>> indexes = indexes(split.join(), columns);
+                var join = new JoinDesign(rows, split, indexes, split.join().taps(blueprint, indexes));
+                shared.add(join, order(rows).multiplies());
+                yield join;
+            }
+        };
+    }
+
+    /** For a join that is not shared, though its indexes may be. */
+    List<Tap> taps(BinaryJoin join, List<Term> columns) {
+        return join.taps(blueprint, indexes(join, columns));
+    }
+
+    /** An index that covers the request. */
+    IndexDesign index(IndexRequest request) {
+        IndexDesign index = switch (search().index(request)) {
+            case IndexChoice.Shared(double _, IndexDesign found) -> found;
+            case IndexChoice.Own(double _, Rows rows) ->
+                create(new IndexRequest(rows, request.key(), request.partitionWidth(), request.columnsWithin(rows)));
+        };
+        request.columnsWithin(index.rows()).forEach(column -> index.store().read(column, blueprint.currentView()));
+        return index;
+    }
+
+    private List<Optional<IndexDesign>> indexes(BinaryJoin join, List<Term> columns) {
+        return List.of(
+                join.request(Port.LEFT, columns).map(this::index),
+                join.request(Port.RIGHT, columns).map(this::index));
+    }
+
+    /** It offers every lookup that its input has, which costs nothing until a column is read, so that more can share it. */
+    private IndexDesign create(IndexRequest request) {
+        Rows rows = request.rows();
+        Optional<JoinDesign> input =
+                JoinOrder.isJoin(rows) ? Optional.of(join(rows, request.keyAndColumns())) : Optional.empty();
+        List<Tap> taps =
+                input.map(join -> join.tapsFor(rows)).orElseGet(() -> blueprint.taps(rows, request.keyAndColumns()));
+        Rows offered = input.map(join -> rows.withLookupsOf(join.rows())).orElse(rows);
+        var index = new IndexDesign(offered, blueprint.addIndex(request.of(offered), taps), input);
+        shared.add(index);
+        return index;
+    }
+
+    private LayoutSearch search() {
+        return new LayoutSearch(shared, blueprint.liveIndexes(), this::order);
+    }
+
+    private JoinOrder order(Rows rows) {
+        return orders.computeIfAbsent(rows.id(), _ -> new JoinOrder(rows, blueprint::keyOf));
+    }
+}

@@ -1,0 +1,179 @@
+package dev.shunt.planner.layout;
+
+import dev.shunt.planner.form.Identity;
+import dev.shunt.planner.form.Instance;
+import dev.shunt.planner.form.Rows;
+import dev.shunt.planner.form.Term;
+import dev.shunt.planner.layout.LiveIndexes.Price;
+import dev.shunt.planner.wiring.Port;
+import dev.shunt.value.Lists;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.DoubleSupplier;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+
+/**
+ * Finds the way to read some rows that builds the least, given what is laid out already and what is live. It changes
+ * nothing. Every candidate gives the same rows, so the search decides only cost.
+ *
+ * <p>A cost is the rows to be indexed, as a share of the rows that are asked for. Of equal costs the first wins, and
+ * sharing is tried first: so a reader moves to an index that is being built anyway, and its old one can be freed.
+ */
+final class LayoutSearch {
+    sealed interface JoinChoice {
+        double cost();
+
+        record Shared(double cost, JoinDesign join) implements JoinChoice {}
+
+        record Own(double cost, Split split) implements JoinChoice {}
+    }
+
+    sealed interface IndexChoice {
+        double cost();
+
+        record Shared(double cost, IndexDesign index) implements IndexChoice {}
+
+        /** {@code rows} are those requested, or have fewer conditions. */
+        record Own(double cost, Rows rows) implements IndexChoice {}
+    }
+
+    private final SharedDesigns shared;
+    private final LiveIndexes live;
+    private final Function<Rows, JoinOrder> orders;
+    /** So that the parts which candidates have in common are searched once. */
+    private final Map<Identity, Double> joinCosts = new HashMap<>();
+
+    LayoutSearch(SharedDesigns shared, LiveIndexes live, Function<Rows, JoinOrder> orders) {
+        this.shared = shared;
+        this.live = live;
+        this.orders = orders;
+    }
+
+    /** What is live may have been laid out for another graph, in an order that nothing would now suggest. */
+    JoinChoice join(Rows rows, List<Term> columns) {
+        JoinChoice best = sharedOrSuggested(rows, columns);
+        if (best.cost() == 0 || !live.precedent().hasIndexes()) {
+            return best;
+        }
+        for (Split split : orders.apply(rows).otherSplits()) {
+            double cost = cost(split, columns, this::costUnlessNew);
+            if (cost < best.cost()) {
+                best = new JoinChoice.Own(cost, split);
+            }
+        }
+        return best;
+    }
+
+    IndexChoice index(IndexRequest request) {
+        return index(request, () -> Price.NEW.share + costOfJoining(request));
+    }
+
+    private JoinChoice sharedOrSuggested(Rows rows, List<Term> columns) {
+        var choices = new ArrayList<JoinChoice>();
+        for (JoinDesign join : shared.joinsCovering(rows)) {
+            List<Term> read = Lists.concatenate(columns, rows.conditionsBeyond(join.rows()));
+            choices.add(new JoinChoice.Shared(
+                    costOfWidening(join, read)
+                            + live.costOfDeparting(join.split().join()),
+                    join));
+            if (choices.getLast().cost() == 0) {
+                return choices.getLast();
+            }
+        }
+        for (List<Set<Instance>> parts : Stream.of(shared.partsOf(rows), List.<Set<Instance>>of())
+                .distinct()
+                .toList()) {
+            Split split = orders.apply(rows).lastJoin(parts);
+            choices.add(new JoinChoice.Own(
+                    cost(split, columns, request -> index(request).cost()), split));
+            if (choices.getLast().cost() == 0) {
+                return choices.getLast();
+            }
+        }
+        return Collections.min(choices, Comparator.comparingDouble(JoinChoice::cost));
+    }
+
+    private IndexChoice index(IndexRequest request, DoubleSupplier costIfNew) {
+        var choices = new ArrayList<IndexChoice>();
+        for (IndexDesign index : shared.indexesCovering(request)) {
+            choices.add(new IndexChoice.Shared(costOfWidening(index, request.columnsWithin(index.rows())), index));
+            if (choices.getLast().cost() == 0) {
+                return choices.getLast();
+            }
+        }
+        Price price = live.price(request.indexed(), LiveIndexes.ids(request.columns()));
+        Optional<Rows> wider = price == Price.LIVE ? Optional.empty() : live.widerThan(request);
+        choices.add(
+                wider.isPresent()
+                        ? new IndexChoice.Own(0, wider.get())
+                        : new IndexChoice.Own(
+                                price == Price.NEW ? costIfNew.getAsDouble() : price.share, request.rows()));
+        return Collections.min(choices, Comparator.comparingDouble(IndexChoice::cost));
+    }
+
+    /** Any order of joins is right, but only one that was chosen before is known not to be huge. */
+    private double costUnlessNew(IndexRequest request) {
+        return index(request, () -> Double.POSITIVE_INFINITY).cost();
+    }
+
+    private double cost(Split split, List<Term> columns, ToDoubleFunction<IndexRequest> costOfIndex) {
+        double cost = live.costOfDeparting(split.join());
+        for (int side = Port.LEFT; side <= Port.RIGHT && Double.isFinite(cost); side++) {
+            Optional<IndexRequest> request = split.join().request(side, columns);
+            cost += request.isEmpty() ? 0 : split.share(side) * costOfIndex.applyAsDouble(request.get());
+        }
+        return cost;
+    }
+
+    private double costOfJoining(IndexRequest request) {
+        if (!JoinOrder.isJoin(request.rows())) {
+            return 0;
+        }
+        Double cost = joinCosts.get(request.rows().id());
+        if (cost == null) {
+            cost = sharedOrSuggested(request.rows(), request.keyAndColumns()).cost();
+            joinCosts.put(request.rows().id(), cost);
+        }
+        return cost;
+    }
+
+    private double costOfWidening(JoinDesign join, List<Term> columns) {
+        if (!live.precedent().hasIndexes()) {
+            return 0;
+        }
+        double cost = 0;
+        for (int side = Port.LEFT; side <= Port.RIGHT; side++) {
+            Optional<IndexDesign> index = join.indexes().get(side);
+            if (index.isPresent()) {
+                List<Term> read =
+                        join.split().join().request(side, columns).orElseThrow().columns();
+                cost += join.split().share(side) * costOfWidening(index.get(), read);
+            }
+        }
+        return cost;
+    }
+
+    /** More columns are free in an index that has to be built anyway, but for what they need further up. */
+    private double costOfWidening(IndexDesign index, List<Term> columns) {
+        List<Identity> held = index.store().columnIds();
+        List<Term> missing =
+                columns.stream().filter(column -> !held.contains(column.id())).toList();
+        if (missing.isEmpty()) {
+            return 0;
+        }
+        IndexedRows rows = index.store().indexed().orElseThrow();
+        Price price = live.price(rows, Lists.concatenate(held, LiveIndexes.ids(missing)));
+        double upstream = price == Price.NEW && index.input().isPresent()
+                ? costOfWidening(index.input().get(), missing)
+                : 0;
+        return price.share - live.price(rows, held).share + upstream;
+    }
+}

@@ -1,0 +1,28 @@
+package dev.shunt.planner.layout;
+
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.planner.form.Atom;
+import dev.shunt.planner.form.Identity;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Tells what is stored already, which it would be a waste to lay out anew. */
+public interface Precedent {
+    record LiveIndex(StoreId store, IndexedRows rows, List<Identity> columns) {}
+
+    record LiveJoin(Likeness left, Likeness right) {}
+
+    Optional<GroupKey> keyOf(Atom.Group group);
+
+    /** The live indexes that have the same {@link Likeness#outline}. */
+    List<LiveIndex> indexesLike(IndexedRows rows);
+
+    /** The joins that the live view of that name depends on, if there is one. */
+    Set<LiveJoin> joinsBehind(String view);
+
+    /** Whether the live view of that name, if there is one, depends on the store. */
+    boolean serves(StoreId store, String view);
+
+    boolean hasIndexes();
+}
