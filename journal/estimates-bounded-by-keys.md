@@ -9,7 +9,7 @@ memory) showed exact doubling instead: 128,619, 257,239, 514,477, 1,028,954, whe
 | Cause | Now |
 |---|---|
 | Each entry written counted as two changes below, also where the entries were already a retraction and an insert | `WorkCount` follows changed rows, and charges two steps for each |
-| A join added the changes of its sides, though both came from one filter | `Changes` keeps them by cause, and paths from one cause count once |
+| A join added the changes of its sides, though both came from one filter | `ChangedRows` keeps them by cause, and paths from one cause count once |
 | Nothing stopped the changes at the number of rows | They stop there, and a fill's rows set off no more than the whole fill does |
 | A join to a unique index could give more rows than its left side | `ProvenKeys` asks the planner's own `Uniqueness` |
 | A load's epochs were taken for the rate of traffic | They are not counted |

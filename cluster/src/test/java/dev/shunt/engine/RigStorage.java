@@ -4,7 +4,7 @@ import dev.shunt.replica.DiskReplicas;
 import dev.shunt.replica.LocalNetwork;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.ShardState;
-import dev.shunt.testing.MemoryState;
+import dev.shunt.storage.memory.MemoryState;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import java.nio.file.Path;

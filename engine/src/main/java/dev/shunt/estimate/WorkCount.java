@@ -77,9 +77,9 @@ final class WorkCount {
         double changesPerSecond;
 
         /** The rows that the migration changes, which the stores below then take. */
-        private Changes migrated = Changes.NONE;
+        private ChangedRows migrated = ChangedRows.NONE;
         /** The rows that writers change each second. */
-        private Changes traffic = Changes.NONE;
+        private ChangedRows traffic = ChangedRows.NONE;
 
         /** How many times its even share the fullest shard gets. */
         double skew = 1;
@@ -105,7 +105,7 @@ final class WorkCount {
     private final Map<StoreId, StoreWork> stores = new LinkedHashMap<>();
     private final Map<Integer, ExpectedContents.Supply> fills = new LinkedHashMap<>();
 
-    private Changes stepsBelowFills = Changes.NONE;
+    private ChangedRows stepsBelowFills = ChangedRows.NONE;
 
     WorkCount(Scope scope, Observations observed) {
         this.scope = scope;
@@ -193,12 +193,12 @@ final class WorkCount {
         OptionalInt fill = edge.input.fill();
         fill.ifPresent(number -> fills.put(number, edge.supply));
         // However the changes above add up, each row of the source changes at most once.
-        Changes migrated = fill.isPresent()
-                ? Changes.of(fill.getAsInt(), edge.sourceRows())
+        ChangedRows migrated = fill.isPresent()
+                ? ChangedRows.of(fill.getAsInt(), edge.sourceRows())
                 : changes(edge, this::migrated).atMost(edge.sourceRows());
         double rows = migrated.rows();
         double probes = edge.source() instanceof Source.Joined ? Steps.PROBE : 0;
-        Changes written = migrated.times(fill.isPresent() ? edge.writes.entries() : entriesOfEach(edge, rows));
+        ChangedRows written = migrated.times(fill.isPresent() ? edge.writes.entries() : entriesOfEach(edge, rows));
         work.steps += rows * (fill.isPresent() ? edge.steps() : ROWS_OF_A_CHANGE * (edge.steps() + probes));
         if (fill.isEmpty()) {
             stepsBelowFills = stepsBelowFills.plus(migrated.times(ROWS_OF_A_CHANGE * (edge.steps() + probes)));
@@ -208,7 +208,7 @@ final class WorkCount {
         work.valueBytes += rows * edge.writes.extremes().keptBytes();
         work.spools = work.spools.plus(Spools.of(edge.writes, rows, work.entryBytes));
 
-        Changes arriving = changes(edge, this::traffic);
+        ChangedRows arriving = changes(edge, this::traffic);
         work.upkeepSteps += arriving.rows() * (edge.inputSteps + edge.writes.ofAChange() * Steps.WRITE + probes);
         work.traffic = combined(edge, work.traffic, arriving.times(edge.writes.ofAChange() * edge.sharers));
     }
@@ -224,27 +224,27 @@ final class WorkCount {
     }
 
     /** The inputs of groups mostly give the same keys, each for other accumulators. */
-    private Changes combined(InputWork edge, Changes soFar, Changes more) {
+    private ChangedRows combined(InputWork edge, ChangedRows soFar, ChangedRows more) {
         return scope.store(edge.target) instanceof Store.Groups ? soFar.alongWith(more) : soFar.plus(more);
     }
 
     /** A source changes by the same share of its rows as its stores do. */
-    private Changes changes(InputWork edge, Function<StoreId, Changes> changesOfStore) {
+    private ChangedRows changes(InputWork edge, Function<StoreId, ChangedRows> changesOfStore) {
         return Scope.storesOf(edge.source()).stream()
                 .map(store -> changesOfStore.apply(store).times(edge.sourceRows() / Math.max(1, rowsOf(store))))
-                .reduce(Changes.NONE, Changes::alongWith);
+                .reduce(ChangedRows.NONE, ChangedRows::alongWith);
     }
 
-    private Changes migrated(StoreId store) {
-        return stores.containsKey(store) ? stores.get(store).migrated : Changes.NONE;
+    private ChangedRows migrated(StoreId store) {
+        return stores.containsKey(store) ? stores.get(store).migrated : ChangedRows.NONE;
     }
 
-    private Changes traffic(StoreId store) {
+    private ChangedRows traffic(StoreId store) {
         return stores.containsKey(store) ? stores.get(store).traffic : trafficOf(store);
     }
 
-    private Changes trafficOf(StoreId live) {
-        return Changes.of(live.number(), observed.traffic().of(live));
+    private ChangedRows trafficOf(StoreId live) {
+        return ChangedRows.of(live.number(), observed.traffic().of(live));
     }
 
     /** Inputs of one source into the same groups mostly add to the same partial aggregates. */

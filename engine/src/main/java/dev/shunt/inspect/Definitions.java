@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Facts about a view's query. */
-final class Definitions {
+public final class Definitions {
     private Definitions() {}
 
     /** The relation and all within it, from left to right. */
@@ -32,7 +32,7 @@ final class Definitions {
     }
 
     /** For each order that numbers rows or cuts them off, a query that has a row if that order leaves a choice. */
-    static Stream<Relation> ties(Relation query) {
+    public static Stream<Relation> ties(Relation query) {
         return parts(query).flatMap(part -> switch (part) {
             case Relation.Rank rank
             when rank.kind() == RankKind.ROW_NUMBER ->

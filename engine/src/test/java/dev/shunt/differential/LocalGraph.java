@@ -29,13 +29,16 @@ import dev.shunt.query.QueryRunner;
 import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.query.spill.Spill;
 import dev.shunt.query.spill.SpillSpace;
+import dev.shunt.rehearsal.RehearsalOutcome;
+import dev.shunt.rehearsal.Rehearser;
 import dev.shunt.sql.GraphReader;
+import dev.shunt.storage.memory.MemoryState;
 import dev.shunt.testing.EngineRig;
-import dev.shunt.testing.MemoryState;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.ValueText;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -79,6 +82,9 @@ final class LocalGraph implements AutoCloseable {
 
     Plan begin(Schema desired, PlanOptions options) {
         Plan plan = plan(planner, live, desired, options);
+        assertThat(new Rehearser(live, plan, planner.read(plan.next().sources())).rehearse(Duration.ofSeconds(20)))
+                .as("the rehearsal of a plan that is right")
+                .isInstanceOf(RehearsalOutcome.Passed.class);
         if (rig.dataflow().equals(live.dataflow())) {
             for (int times : List.of(1, 1_000)) {
                 assertThat(EstimateRig.enlarged(rig, live.dataflow(), plan, times)

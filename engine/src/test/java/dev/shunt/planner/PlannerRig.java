@@ -15,6 +15,8 @@ import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.query.QueryRunner;
+import dev.shunt.rehearsal.RehearsalOutcome;
+import dev.shunt.rehearsal.Rehearser;
 import dev.shunt.sql.BoundStatement;
 import dev.shunt.sql.GraphReader;
 import dev.shunt.sql.StatementBinder;
@@ -25,6 +27,7 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.ValueText;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -62,6 +65,9 @@ final class PlannerRig implements AutoCloseable {
 
     Plan begin(List<SourceFile> desired, PlanOptions options) {
         Plan plan = planner.plan(Codec.decode(Codec.encode(live), GraphVersion.class), desired, options, freeNumber);
+        assertThat(new Rehearser(live, plan, planner.read(desired)).rehearse(Duration.ofSeconds(20)))
+                .as("the rehearsal of a plan that is right")
+                .isInstanceOf(RehearsalOutcome.Passed.class);
         freeNumber = plan.nextFreeNumber();
         running = plan.transition();
         return plan;

@@ -16,6 +16,7 @@ import dev.shunt.engine.Engine;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.storage.ShardState;
+import dev.shunt.storage.memory.MemoryState;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.value.KeyCodec;

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** One version's tables and views: how each is written, where its columns come from, and what they mean. */
@@ -36,7 +37,7 @@ public final class Outline {
         Graph graph = new GraphReader().read(version.sources());
         graph.tables().forEach(this::add);
         new GraphNormalizer()
-                .normalize(version.catalog().tables(), graph.views(), new SharedGroups(_ -> false))
+                .normalize(version.catalog().tables(), graph.views(), new SharedGroups(_ -> false), Set.of())
                 .forEach(this::add);
     }
 

@@ -62,7 +62,7 @@ public final class Downstream {
     }
 
     /** The stores that it is computed from, or starts as a fork of. */
-    static Stream<StoreId> originsOf(Store store) {
+    public static Stream<StoreId> originsOf(Store store) {
         return store instanceof Store.Derived derived
                 ? Stream.concat(
                         derived.forkOf().stream(),

@@ -35,6 +35,10 @@ public record Plan(
         this(tables, transition, next, nextFreeNumber, work, Optional.empty());
     }
 
+    public Plan withTables(List<TableChange> others) {
+        return new Plan(others, transition, next, nextFreeNumber, work, rebuild);
+    }
+
     /** How many of the live tables and views it does not list. */
     public int untouchedOf(GraphVersion live) {
         var names = new HashSet<>(live.catalog().relations().keySet());

@@ -12,8 +12,29 @@ import java.util.function.Function;
 
 /** Plans changes to the graph. A plan depends only on the arguments. Safe from any thread. */
 public final class Planner {
-    private final GraphReader reader = new GraphReader();
-    private final GraphNormalizer normalizer = new GraphNormalizer();
+    private final GraphReader reader;
+    private final GraphNormalizer normalizer;
+    private final Precautions precautions;
+
+    public Planner() {
+        this(new GraphReader(), new GraphNormalizer(), Precautions.NONE);
+    }
+
+    private Planner(GraphReader reader, GraphNormalizer normalizer, Precautions precautions) {
+        this.reader = reader;
+        this.normalizer = normalizer;
+        this.precautions = precautions;
+    }
+
+    /** A planner that takes these precautions, and shares what this one remembers of the last graph. */
+    public Planner taking(Precautions others) {
+        return new Planner(reader, normalizer, others);
+    }
+
+    /** The definitions in some files. For the files that were last planned, nothing is parsed again. */
+    public Graph read(List<SourceFile> sources) {
+        return reader.read(sources);
+    }
 
     /**
      * Plans the way from the live version to the desired sources.
@@ -25,7 +46,8 @@ public final class Planner {
         if (!desired.equals(live.sources())) {
             Graph graph = reader.read(desired);
             Function<Set<String>, Plan> planning =
-                    stopping -> new Planning(live, graph, normalizer, options, stopping, firstFreeNumber).plan(desired);
+                    stopping -> new Planning(live, graph, normalizer, options, precautions, stopping, firstFreeNumber)
+                            .plan(desired);
             Plan plan = planning.apply(Set.of());
             if (!plan.tables().isEmpty()) {
                 return RebuildPlanning.instead(plan, live, options::letsGoStale, planning)

@@ -27,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** One run through the planner's stages. */
@@ -39,6 +40,7 @@ final class Planning {
     private final List<NormalView> views;
     private final Set<String> refreshed;
     private final Set<String> stopping;
+    private final Precautions precautions;
     private final long retainMillis;
     private int nextNumber;
 
@@ -48,14 +50,17 @@ final class Planning {
             Graph graph,
             GraphNormalizer normalizer,
             PlanOptions options,
+            Precautions precautions,
             Set<String> stopping,
             int firstFreeNumber) {
         this.stopping = stopping;
+        this.precautions = precautions;
         this.live = live;
         this.nextNumber = firstFreeNumber;
         this.base = new BaseTables(live.catalog().tables(), graph, options.allowDataLoss(), this::takeNumber);
         this.views = normalize(graph, normalizer);
-        this.refreshed = options.fullRefresh() ? editedAndBelow() : Set.of();
+        this.refreshed = withDescendants(
+                view -> precautions.rebuilt().contains(view.name()) || (options.fullRefresh() && isEdited(view)));
         // A rebuild stops the old stores, and a table that lost something cannot be gone back to.
         this.retainMillis =
                 !stopping.isEmpty() || !base.keepsAllOf(live.catalog().tables()) ? 0 : options.retainMillis();
@@ -72,7 +77,8 @@ final class Planning {
 
         List<Store.Table> tables =
                 base.tables().values().stream().map(Catalog.Writable::store).toList();
-        var placer = new Placer(state, tables, blueprint.designs(), refreshed, stopping, this::takeNumber);
+        var placer = new Placer(
+                state, tables, blueprint.designs(), refreshed, stopping, precautions.avoided(), this::takeNumber);
         readings.replaceAll((_, reading) -> new Reading(
                 reading.fields,
                 placer.bind(reading.edges),
@@ -101,21 +107,24 @@ final class Planning {
     private List<NormalView> normalize(Graph graph, GraphNormalizer normalizer) {
         Set<Identity> stored = live.labels().stream().map(Label::id).collect(Collectors.toCollection(HashSet::new));
         var sharing = new SharedGroups(stored::contains);
-        List<NormalView> normal = normalizer.normalize(base.tables(), graph.views(), sharing);
+        List<NormalView> normal = normalizer.normalize(base.tables(), graph.views(), sharing, precautions.asWritten());
         Set<String> changed = withOtherRows(normal);
         return stored.removeAll(sharing.onlyNarrowed(
                         view -> changed.contains(view) || !live.views().containsKey(view)))
-                ? normalizer.normalize(base.tables(), graph.views(), new SharedGroups(stored::contains))
+                ? normalizer.normalize(
+                        base.tables(), graph.views(), new SharedGroups(stored::contains), precautions.asWritten())
                 : normal;
     }
 
-    private Set<String> editedAndBelow() {
+    private boolean isEdited(NormalView view) {
+        ViewDigest before = live.views().get(view.name());
+        return before == null || !before.isOf(view.definition());
+    }
+
+    private Set<String> withDescendants(Predicate<NormalView> isChosen) {
         var names = new HashSet<String>();
         for (NormalView view : views) {
-            ViewDigest before = live.views().get(view.name());
-            if (before == null
-                    || !before.isOf(view.definition())
-                    || view.inputs().stream().anyMatch(names::contains)) {
+            if (isChosen.test(view) || view.inputs().stream().anyMatch(names::contains)) {
                 names.add(view.name());
             }
         }

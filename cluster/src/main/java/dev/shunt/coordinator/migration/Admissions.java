@@ -20,10 +20,12 @@ import dev.shunt.estimate.Speed;
 import dev.shunt.estimate.sample.Depth;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
+import dev.shunt.ledger.SetAsides;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
 import dev.shunt.planner.Rebuild;
 import dev.shunt.planner.Refusal;
+import dev.shunt.rehearsal.RehearsingPlanner;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
@@ -37,7 +39,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Plans a change, estimates it and judges it. A change that touches no row is only planned. One without a budget gets a
+ * Plans a change, rehearses it, estimates it and judges it. A change that touches no row is not estimated. One without a budget gets a
  * glance, or the estimate of its preview. A refusal always rests on a close look at the cluster as it is then.
  */
 public final class Admissions {
@@ -150,6 +152,37 @@ public final class Admissions {
         } catch (Refusal refusal) {
             return CompletableFuture.completedFuture(refused(Problem.Kind.REFUSED, refusal.getMessage()));
         }
+        // The survey for the estimate goes on during the rehearsal.
+        CompletableFuture<Admission> estimated = estimate(journal, request, look, blockers, planned);
+        if (!blockers.apply(planned).isEmpty()) {
+            return estimated;
+        }
+        try {
+            return saferThan(planned.plan(), journal, request)
+                    .map(safer ->
+                            estimate(journal, request, look, blockers, planned.carriedOutBy(safer, journal.live())))
+                    .orElse(estimated);
+        } catch (Refusal refusal) {
+            return CompletableFuture.completedFuture(refused(Problem.Kind.REFUSED, refusal.getMessage()));
+        }
+    }
+
+    /** Present if the plan fails its rehearsal. One that mends views which are set aside must go ahead whatever they do. */
+    private Optional<Plan> saferThan(Plan plan, Journal journal, PlanRequest request) {
+        SetAsides setAside = term.ledger().setAside();
+        Function<Planner, Plan> planning =
+                other -> setAside.plan(other, journal, plan.next().sources(), request.options());
+        return setAside.all().isEmpty()
+                ? new RehearsingPlanner(planner, journal.live(), planning).insteadOf(plan)
+                : Optional.empty();
+    }
+
+    private CompletableFuture<Admission> estimate(
+            Journal journal,
+            PlanRequest request,
+            Look look,
+            Function<PlannedChange, List<Blocker>> blockers,
+            PlannedChange planned) {
         Plan plan = planned.plan();
         Optional<String> tooNew = term.tooNew(plan);
         if (tooNew.isPresent()) {

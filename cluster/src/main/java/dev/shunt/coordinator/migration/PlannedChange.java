@@ -2,9 +2,14 @@ package dev.shunt.coordinator.migration;
 
 import dev.shunt.change.Edits;
 import dev.shunt.ledger.Claim;
+import dev.shunt.ledger.Migration;
+import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
+import dev.shunt.planner.PlanFootprint;
 import dev.shunt.sql.text.DefinitionEdit;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * A request that has been merged with the live graph and planned, but not yet estimated.
@@ -14,4 +19,14 @@ import java.util.List;
  * @param undoes and {@code keeps} are as in {@link dev.shunt.change.Notices}
  */
 record PlannedChange(
-        Plan plan, Claim claim, Edits requested, List<DefinitionEdit> edits, List<String> undoes, List<String> keeps) {}
+        Plan plan, Claim claim, Edits requested, List<DefinitionEdit> edits, List<String> undoes, List<String> keeps) {
+    static Claim claimOf(Plan plan, GraphVersion live, List<DefinitionEdit> edits, boolean hold) {
+        Set<String> names = edits.stream().map(DefinitionEdit::name).collect(Collectors.toSet());
+        return new Claim(PlanFootprint.of(live, plan, names), hold || Migration.needsFilling(plan), hold);
+    }
+
+    /** The same change, by another plan. */
+    PlannedChange carriedOutBy(Plan other, GraphVersion live) {
+        return new PlannedChange(other, claimOf(other, live, edits, claim.hold()), requested, edits, undoes, keeps);
+    }
+}

@@ -4,22 +4,18 @@ import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Edits;
 import dev.shunt.change.PlanOptions;
-import dev.shunt.ledger.Claim;
 import dev.shunt.ledger.Journal;
-import dev.shunt.ledger.Migration;
 import dev.shunt.merge.Authorship;
 import dev.shunt.merge.MassDrop;
 import dev.shunt.merge.Merge;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
-import dev.shunt.planner.PlanFootprint;
 import dev.shunt.planner.Reversal;
 import dev.shunt.sql.text.DefinitionEdit;
 import dev.shunt.sql.text.GraphText;
 import dev.shunt.value.SqlException;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
 
 /** Merges a request with the live graph, and plans it. Safe from any thread. */
 final class RequestPlanner {
@@ -56,12 +52,9 @@ final class RequestPlanner {
             MassDrop.check(live, plan.next());
         }
         List<DefinitionEdit> edits = plan.tables().isEmpty() ? List.of() : reversible(merge.edits(), live, plan.next());
-        PlanFootprint footprint = PlanFootprint.of(
-                live, plan, edits.stream().map(DefinitionEdit::name).collect(Collectors.toSet()));
-        boolean hold = request.options().hold();
         return new PlannedChange(
                 plan,
-                new Claim(footprint, hold || Migration.needsFilling(plan), hold),
+                PlannedChange.claimOf(plan, live, edits, request.options().hold()),
                 requested,
                 edits,
                 edits.isEmpty() ? List.of() : merge.undone(),

@@ -6,7 +6,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.simulation.disk.SimulatedDisk;
 import dev.shunt.simulation.disk.SimulatedReplicas;
-import dev.shunt.testing.MemoryState;
+import dev.shunt.storage.memory.MemoryState;
 import dev.shunt.topology.NodeId;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -5,7 +5,7 @@ import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StateSnapshot;
 import dev.shunt.storage.StorageException;
-import dev.shunt.testing.MemoryState;
+import dev.shunt.storage.memory.MemoryState;
 import dev.shunt.topology.ShardId;
 import java.util.List;
 import java.util.NavigableMap;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.shunt.storage.StateSnapshot;
-import dev.shunt.testing.MemoryState;
+import dev.shunt.storage.memory.MemoryState;
 import dev.shunt.value.KeyCodec;
 import java.util.Arrays;
 import java.util.List;

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Brings a graph to the normal form, in time that is linear in its size. An instance remembers the last graph, so that an
@@ -30,7 +31,11 @@ public final class GraphNormalizer {
 
     /** A view's normal form, with all that it depended on. {@code readable} is how other views see it. */
     private record Derived(
-            NormalView view, NormalRelation readable, List<NormalRelation> inputs, SharedGroups.Dealings dealings) {
+            NormalView view,
+            NormalRelation readable,
+            List<NormalRelation> inputs,
+            SharedGroups.Dealings dealings,
+            boolean literal) {
         /** What has not changed is the same object, and comparing terms would cost much of what is saved. */
         @SuppressWarnings("ReferenceEquality")
         boolean holdsFor(ViewDefinition definition, Map<String, NormalRelation> blocks, SharedGroups sharedGroups) {
@@ -43,9 +48,12 @@ public final class GraphNormalizer {
         }
     }
 
-    /** Each view must come after those that it reads. */
+    /** Each view must come after those that it reads. No rewrite reaches into the inputs of those {@code asWritten}. */
     public synchronized List<NormalView> normalize(
-            Map<String, Catalog.Writable> tables, List<ViewDefinition> views, SharedGroups sharedGroups) {
+            Map<String, Catalog.Writable> tables,
+            List<ViewDefinition> views,
+            SharedGroups sharedGroups,
+            Set<String> asWritten) {
         var readable = new HashMap<String, NormalRelation>();
         var blocks = new HashMap<Catalog.Writable, NormalRelation>();
         tables.forEach((name, table) -> {
@@ -56,8 +64,9 @@ public final class GraphNormalizer {
         var normal = new ArrayList<NormalView>();
         for (ViewDefinition definition : views) {
             Derived form = derivedViews.get(definition.name());
-            if (form == null || !form.holdsFor(definition, readable, sharedGroups)) {
-                form = derive(definition, readable, sharedGroups);
+            boolean literal = asWritten.contains(definition.name());
+            if (form == null || form.literal != literal || !form.holdsFor(definition, readable, sharedGroups)) {
+                form = derive(definition, readable, sharedGroups, literal);
             }
             sharedGroups.add(form.dealings);
             derived.put(definition.name(), form);
@@ -70,14 +79,18 @@ public final class GraphNormalizer {
     }
 
     private static Derived derive(
-            ViewDefinition definition, Map<String, NormalRelation> readable, SharedGroups sharedGroups) {
+            ViewDefinition definition,
+            Map<String, NormalRelation> readable,
+            SharedGroups sharedGroups,
+            boolean literal) {
         SharedGroups own = sharedGroups.forOneView();
-        NormalView view = new ViewNormalizer(definition, readable, own).normalize();
+        NormalView view = new ViewNormalizer(definition, readable, own, literal).normalize();
         return new Derived(
                 view,
                 isLarge(view.block()) ? sealed(view.block()) : view.block(),
                 view.inputs().stream().map(readable::get).toList(),
-                own.dealings());
+                own.dealings(),
+                literal);
     }
 
     public static NormalRelation blockOf(Catalog.Writable table) {
@@ -127,7 +140,7 @@ public final class GraphNormalizer {
                         && choice.terms().stream().anyMatch(GraphNormalizer::isLarge));
     }
 
-    private static NormalRelation sealed(NormalRelation block) {
+    static NormalRelation sealed(NormalRelation block) {
         var atom = Atom.Sealed.of(block.rows(), block.columns());
         Instance instance = Instance.of(atom);
         return new NormalRelation(

@@ -28,11 +28,16 @@ final class ViewNormalizer {
     private final ViewDefinition view;
     private final Map<String, NormalRelation> readable;
     private final SharedGroups sharedGroups;
+    /** Whether inputs, groups and rankings are stored as they stand, so that nothing is merged with them. */
+    private final boolean literal;
+
     private final List<Hazard> hazards = new ArrayList<>();
     private final Set<String> inputs = new LinkedHashSet<>();
     private final AntiJoins antiJoins = new AntiJoins();
 
-    ViewNormalizer(ViewDefinition view, Map<String, NormalRelation> readable, SharedGroups sharedGroups) {
+    ViewNormalizer(
+            ViewDefinition view, Map<String, NormalRelation> readable, SharedGroups sharedGroups, boolean literal) {
+        this.literal = literal;
         this.view = view;
         this.readable = readable;
         this.sharedGroups = sharedGroups;
@@ -45,6 +50,22 @@ final class ViewNormalizer {
     }
 
     private Draft draft(Relation relation) {
+        Draft draft = rewritten(relation);
+        return literal && standsAlone(relation, draft) ? Draft.safe(GraphNormalizer.sealed(evaluated(draft))) : draft;
+    }
+
+    /** A join may have yet to meet the conditions of a WHERE, and be far too large to store. A table is stored anyway. */
+    private static boolean standsAlone(Relation relation, Draft draft) {
+        return switch (relation) {
+            case Relation.Aggregate _, Relation.Rank _, Relation.SetOperation _, Relation.Sort _ -> true;
+            case Relation.Scan _ ->
+                draft.block().rows().isFiltered()
+                        || !(draft.block().rows().soleAtom().orElse(null) instanceof Atom.Table);
+            case Relation.Values _, Relation.Filter _, Relation.Project _, Relation.Join _ -> false;
+        };
+    }
+
+    private Draft rewritten(Relation relation) {
         return switch (relation) {
             case Relation.Scan scan -> {
                 inputs.add(scan.name());

@@ -69,7 +69,8 @@ final class GroupPlacer {
         return nearestOf(predecessors.stream().map(Predecessor::store).toList())
                 .map(this::patch)
                 .or(() -> Recomputation.of(design, predecessors, reuse.live())
-                        .filter(_ -> rolledUp(0).isEmpty())
+                        .filter(_ ->
+                                reuse.mayUse(Shortcut.RECOMPUTE) && rolledUp(0).isEmpty())
                         .map(this::recompute))
                 .orElseGet(() -> create(true));
     }
@@ -200,7 +201,7 @@ final class GroupPlacer {
     /** False if it cannot be done, or if a plain roll-up will do. */
     private boolean addPatchedRollUp(StoreId store, int i) {
         Optional<List<Edge>> during = RollUp.patched(design, columns.get(i).cell(), edges.get(i), reuse)
-                .filter(_ -> rolledUp(i).isEmpty());
+                .filter(_ -> reuse.mayUse(Shortcut.ROLL_UP) && rolledUp(i).isEmpty());
         if (during.isPresent()) {
             place(i, new Accumulator(reuse.nextNumber(), columns.get(i).cell().kind()));
             var part = new Part(store, placed[i].id());
@@ -224,7 +225,8 @@ final class GroupPlacer {
     }
 
     private Optional<List<Edge>> rolledUp(int column) {
-        return RollUp.of(design, columns.get(column).cell(), edges.get(column), reuse.live());
+        return RollUp.of(design, columns.get(column).cell(), edges.get(column), reuse.live())
+                .filter(_ -> reuse.mayUse(Shortcut.ROLL_UP));
     }
 
     private Optional<Match> match(Store.Groups store, Accumulator accumulator, int column) {

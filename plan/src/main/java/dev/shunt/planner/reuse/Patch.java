@@ -33,6 +33,9 @@ record Patch(List<Edge> edges, int distance, boolean isEmpty) {
      * @param changeable how many leading columns may take other values
      */
     static Optional<Patch> between(List<Edge> before, List<Edge> after, int changeable, ReuseState reuse, String view) {
+        if (!reuse.mayUse(Shortcut.PATCH)) {
+            return Optional.empty();
+        }
         Alignment.Sides aligned = Alignment.of(before, after, reuse, view);
         return paired(aligned.before().main(), aligned.after().main(), changeable, reuse)
                 .map(patch -> patch.unaligned(before, aligned, reuse));

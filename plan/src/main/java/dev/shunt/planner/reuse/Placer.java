@@ -30,8 +30,9 @@ public final class Placer {
             List<Design> all,
             Set<String> refreshed,
             Set<String> unpatched,
+            Set<Shortcut> avoided,
             IntSupplier numbers) {
-        this.reuse = new ReuseState(live, unpatched, numbers);
+        this.reuse = new ReuseState(live, unpatched, avoided, numbers);
         this.refreshed = refreshed;
         for (Store.Table table : tables) {
             reuse.circuit().put(table);

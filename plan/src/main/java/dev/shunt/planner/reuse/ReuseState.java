@@ -28,6 +28,7 @@ final class ReuseState {
 
     private final LiveState live;
     private final Set<String> unpatched;
+    private final Set<Shortcut> avoided;
     private final IntSupplier numbers;
     /** Live parts have their live edges, and new parts those that they will have after the swap. */
     private final Circuit circuit;
@@ -39,7 +40,8 @@ final class ReuseState {
     private final Set<StoreId> filling = new HashSet<>();
     private final Map<Aside, StoreId> setAside = new HashMap<>();
 
-    ReuseState(LiveState live, Set<String> unpatched, IntSupplier numbers) {
+    ReuseState(LiveState live, Set<String> unpatched, Set<Shortcut> avoided, IntSupplier numbers) {
+        this.avoided = avoided;
         this.unpatched = unpatched;
         this.live = live;
         this.numbers = numbers;
@@ -142,6 +144,10 @@ final class ReuseState {
                 .filter(store -> Stores.sameShape(store, design.shape()))
                 .filter(store -> !isClaimed(store.id()) || live.serves(store.id(), design.view()))
                 .toList();
+    }
+
+    boolean mayUse(Shortcut shortcut) {
+        return !avoided.contains(shortcut);
     }
 
     boolean mayFork(String view) {

@@ -39,6 +39,7 @@ class EdgePremisesTest {
     private final ReuseState reuse = new ReuseState(
             new LiveState(Catalog.EMPTY, new Dataflow(List.of(orders, shops)), List.of()),
             Set.of(),
+            Set.of(),
             new AtomicInteger(10)::incrementAndGet);
 
     @Test

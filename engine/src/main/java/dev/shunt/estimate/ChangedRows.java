@@ -10,11 +10,11 @@ import java.util.function.BinaryOperator;
  * <p>Where two paths from one cause meet again, as when an order's totals are joined back to its parcels, they change the
  * same rows. Adding them up would double the count at every such join.
  */
-record Changes(Map<Integer, Double> rowsByCause) {
-    static final Changes NONE = new Changes(Map.of());
+record ChangedRows(Map<Integer, Double> rowsByCause) {
+    static final ChangedRows NONE = new ChangedRows(Map.of());
 
-    static Changes of(int cause, double rows) {
-        return rows > 0 ? new Changes(Map.of(cause, rows)) : NONE;
+    static ChangedRows of(int cause, double rows) {
+        return rows > 0 ? new ChangedRows(Map.of(cause, rows)) : NONE;
     }
 
     double rows() {
@@ -22,28 +22,28 @@ record Changes(Map<Integer, Double> rowsByCause) {
     }
 
     /** With changes to other rows, as of another branch of a union. */
-    Changes plus(Changes other) {
+    ChangedRows plus(ChangedRows other) {
         return merged(other, Double::sum);
     }
 
     /** With changes that reach the same rows by another path. */
-    Changes alongWith(Changes other) {
+    ChangedRows alongWith(ChangedRows other) {
         return merged(other, Math::max);
     }
 
-    Changes times(double factor) {
+    ChangedRows times(double factor) {
         var scaled = new TreeMap<>(rowsByCause);
         scaled.replaceAll((_, rows) -> rows * factor);
-        return new Changes(scaled);
+        return new ChangedRows(scaled);
     }
 
-    Changes atMost(double most) {
+    ChangedRows atMost(double most) {
         return rows() > most ? times(most / rows()) : this;
     }
 
-    private Changes merged(Changes other, BinaryOperator<Double> combine) {
+    private ChangedRows merged(ChangedRows other, BinaryOperator<Double> combine) {
         var both = new TreeMap<>(rowsByCause);
         other.rowsByCause.forEach((cause, rows) -> both.merge(cause, rows, combine));
-        return new Changes(both);
+        return new ChangedRows(both);
     }
 }

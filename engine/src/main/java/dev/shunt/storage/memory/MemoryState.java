@@ -1,4 +1,4 @@
-package dev.shunt.testing;
+package dev.shunt.storage.memory;
 
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StateSnapshot;
@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** A shard's state on the heap. It is quick to make, and throws at every misuse that the interface forbids. */
+/** A shard's state on the heap, for rehearsals and tests. It is quick to make, and throws at every misuse that the interface forbids. */
 public final class MemoryState implements ShardState {
     private final Map<Integer, Space> spaces = new TreeMap<>();
     private final Map<Integer, AtomicLong> reads = new HashMap<>();

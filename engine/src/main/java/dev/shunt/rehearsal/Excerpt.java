@@ -1,0 +1,128 @@
+package dev.shunt.rehearsal;
+
+import dev.shunt.algebra.Graph;
+import dev.shunt.algebra.ViewDefinition;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Source;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.dataflow.StoreInput;
+import dev.shunt.planner.Downstream;
+import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.Plan;
+import dev.shunt.planner.explain.ViewDigest;
+import dev.shunt.planner.wiring.Stores;
+import dev.shunt.value.Lists;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * The part of a plan that is rehearsed: the views whose answers it could alter, and the stores that those need.
+ *
+ * @param views the edited ones first
+ * @param before the live dataflow, with a fill on every input so that it can be built from the tables
+ */
+record Excerpt(List<ViewDefinition> views, Dataflow before, Dataflow transition, Dataflow after) {
+    static Excerpt of(GraphVersion live, Plan plan, Graph desired, int mostViews) {
+        GraphVersion next = plan.next();
+        List<ViewDefinition> views =
+                affected(live, next, desired).stream().limit(mostViews).toList();
+        Set<StoreId> needed = upstreamOf(
+                views.stream()
+                        .flatMap(view ->
+                                Stream.concat(Stream.of(view.name()), next.views().get(view.name()).inputs().stream()))
+                        .flatMap(name -> next.catalog().relations().get(name).stores())
+                        .toList(),
+                List.of(live.dataflow(), plan.transition(), next.dataflow()));
+        return new Excerpt(
+                views,
+                withFills(only(needed, live.dataflow()), plan.nextFreeNumber()),
+                only(needed, plan.transition()),
+                only(needed, next.dataflow()));
+    }
+
+    /** The live tables alone. */
+    Dataflow tables() {
+        return new Dataflow(
+                before.stores().stream().filter(Store.Table.class::isInstance).toList());
+    }
+
+    /** A view can go wrong though the plan does not list it: when an input changes, or a store above it is fed anew. */
+    private static List<ViewDefinition> affected(GraphVersion live, GraphVersion next, Graph desired) {
+        Map<StoreId, Store> old = live.dataflow().storesById();
+        Set<StoreId> altered = Downstream.of(
+                next.dataflow().stores().stream()
+                        .filter(store -> store instanceof Store.Derived && !store.equals(old.get(store.id())))
+                        .map(Store::id)
+                        .toList(),
+                List.of(next.dataflow()));
+        var edited = new ArrayList<ViewDefinition>();
+        var others = new ArrayList<ViewDefinition>();
+        var redefined = new HashSet<String>();
+        for (ViewDefinition view : desired.views()) {
+            ViewDigest before = live.views().get(view.name());
+            ViewDigest after = next.views().get(view.name());
+            Catalog.Readable readable = next.catalog().relations().get(view.name());
+            if (before == null
+                    || !before.rows().equals(after.rows())
+                    || !before.columns().equals(after.columns())) {
+                redefined.add(view.name());
+            }
+            if (before == null || !before.text().equals(after.text())) {
+                edited.add(view);
+            } else if (after.inputs().stream().anyMatch(redefined::contains)
+                    || !readable.equals(live.catalog().relations().get(view.name()))
+                    || readable.stores().anyMatch(altered::contains)) {
+                others.add(view);
+            }
+        }
+        return Lists.concatenate(edited, others);
+    }
+
+    private static Set<StoreId> upstreamOf(List<StoreId> roots, List<Dataflow> dataflows) {
+        List<Map<StoreId, Store>> versions =
+                dataflows.stream().map(Dataflow::storesById).toList();
+        var found = new HashSet<>(roots);
+        var open = new ArrayDeque<>(found);
+        while (!open.isEmpty()) {
+            StoreId id = open.remove();
+            for (Map<StoreId, Store> stores : versions) {
+                Downstream.originsOf(stores.get(id)).filter(found::add).forEach(open::add);
+            }
+        }
+        return found;
+    }
+
+    private static Dataflow only(Set<StoreId> wanted, Dataflow dataflow) {
+        return new Dataflow(dataflow.stores().stream()
+                .filter(store -> wanted.contains(store.id()))
+                .toList());
+    }
+
+    private static Dataflow withFills(Dataflow dataflow, int firstFreeNumber) {
+        var fills = new HashMap<Source, Integer>();
+        UnaryOperator<StoreInput> filled = input -> new StoreInput(
+                input.flow(),
+                input.accumulators(),
+                OptionalInt.of(fills.computeIfAbsent(input.flow().source(), _ -> firstFreeNumber + fills.size())));
+        return new Dataflow(dataflow.stores().stream()
+                .map(store -> store instanceof Store.Derived derived
+                        ? Stores.like(
+                                derived,
+                                store.id(),
+                                derived.inputs().stream().map(filled).toList(),
+                                Optional.empty())
+                        : store)
+                .toList());
+    }
+}

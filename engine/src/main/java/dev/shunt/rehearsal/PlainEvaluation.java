@@ -1,0 +1,153 @@
+package dev.shunt.rehearsal;
+
+import dev.shunt.algebra.Field;
+import dev.shunt.algebra.Relation;
+import dev.shunt.algebra.ViewDefinition;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Freeze;
+import dev.shunt.database.SetAside;
+import dev.shunt.database.Snapshot;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.RowFailure;
+import dev.shunt.dataflow.Source;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.row.Projection;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
+import dev.shunt.inspect.Definitions;
+import dev.shunt.query.QueryRunner;
+import dev.shunt.query.operator.MemoryAllowance;
+import dev.shunt.value.RowCursor;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+
+/**
+ * Evaluates a view's definition over the rows of the tables and views that it names, with the operators of ad hoc
+ * queries. They share the binder and the scalar functions with the planner, but none of its rewrites.
+ */
+final class PlainEvaluation implements Snapshot {
+    /** A view that gives more than this from a few dozen rows is not worth the wait. */
+    private static final int MOST_ROWS = 20_000;
+
+    private static final long MOST_BYTES = 32 << 20;
+    private static final int OTHER_ORDERS = 12;
+
+    private final ViewDefinition view;
+    private final List<List<Object[]>> contents = new ArrayList<>();
+    private final Map<String, Catalog.Readable> relations = new HashMap<>();
+
+    PlainEvaluation(ViewDefinition view, Catalog catalog, Map<String, List<Object[]>> inputs) {
+        this.view = view;
+        inputs.forEach((name, rows) -> {
+            List<Field> fields = catalog.relations().get(name).fields();
+            List<Expression> columns =
+                    Expressions.identity(fields.stream().map(Field::type).toList());
+            var flow =
+                    new Flow(new Source.Stored(new StoreId(contents.size())), Expression.TRUE, columns, Expression.ONE);
+            relations.put(name, new Catalog.Readable(fields, List.of(flow), List.of()));
+            contents.add(new ArrayList<>(rows));
+        });
+    }
+
+    /** Reads a cursor to its end. Throws a {@link SqlException} if it has too many rows. */
+    static List<Object[]> rowsOf(RowCursor cursor) {
+        try (cursor) {
+            var rows = new ArrayList<Object[]>();
+            for (Object[] row = cursor.next(); row != null; row = cursor.next()) {
+                if (rows.size() == MOST_ROWS) {
+                    throw new SqlException(SqlState.OUT_OF_MEMORY, "too many rows for a rehearsal");
+                }
+                rows.add(row);
+            }
+            return rows;
+        }
+    }
+
+    List<Object[]> rows() {
+        return evaluate(view.query());
+    }
+
+    /** Whether SQL leaves the answer open: an order has ties, or the answer depends on the order in which rows are read. */
+    boolean hasOtherAnswers() {
+        if (Definitions.ties(view.query()).anyMatch(ties -> !evaluate(ties).isEmpty())) {
+            return true;
+        }
+        List<Object[]> first = rows();
+        var random = new Random(1);
+        for (int order = 0; order < OTHER_ORDERS; order++) {
+            contents.forEach(rows -> Collections.shuffle(rows, random));
+            if (!RowDifference.between(first, rows()).isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private List<Object[]> evaluate(Relation query) {
+        return rowsOf(new QueryRunner(new MemoryAllowance(MOST_BYTES)).run(query, List.of(), this));
+    }
+
+    @Override
+    public RowCursor scan(Flow flow, List<Object> keyPrefix) {
+        Projection projection = Projection.of(flow);
+        Iterator<Object[]> rows = contents
+                .get(((Source.Stored) flow.source()).store().number())
+                .stream()
+                .filter(row -> projection.weight(row) > 0)
+                .map(projection::project)
+                .iterator();
+        return new RowCursor() {
+            @Override
+            public Object[] next() {
+                return rows.hasNext() ? rows.next() : null;
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    /** A table without a key, so that no scan asks for a prefix. */
+    @Override
+    public Store store(StoreId id) {
+        return new Store.Table(id, List.of(), List.of());
+    }
+
+    @Override
+    public Catalog catalog() {
+        return new Catalog(Map.of(), relations);
+    }
+
+    @Override
+    public CommitPoint point() {
+        return CommitPoint.START;
+    }
+
+    @Override
+    public List<RowFailure> failures() {
+        return List.of();
+    }
+
+    @Override
+    public Optional<Freeze> freeze() {
+        return Optional.empty();
+    }
+
+    @Override
+    public List<SetAside> setAside() {
+        return List.of();
+    }
+
+    @Override
+    public void close() {}
+}

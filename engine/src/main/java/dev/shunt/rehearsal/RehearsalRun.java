@@ -1,0 +1,136 @@
+package dev.shunt.rehearsal;
+
+import dev.shunt.algebra.ViewDefinition;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.guard.StoreFailure;
+import dev.shunt.planner.GraphVersion;
+import dev.shunt.query.operator.Interrupts;
+import dev.shunt.value.Lists;
+import dev.shunt.value.SqlException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+
+/**
+ * One run of a plan in a {@link Sandbox}: it builds the live version, migrates under writes, and then writes on until the
+ * tables are empty. Each view is compared with its definition over its own inputs, so the blame falls on the first that is wrong.
+ */
+final class RehearsalRun {
+    private final GraphVersion live;
+    private final GraphVersion next;
+    private final Excerpt excerpt;
+    private final RandomRows rows;
+    private final Reproduction reproduction;
+    private final Set<String> compared;
+
+    /** The views that it compares while they have rows are added to {@code compared}. */
+    RehearsalRun(GraphVersion live, GraphVersion next, Excerpt excerpt, ValueMix mix, int keys, Set<String> compared) {
+        this.live = live;
+        this.next = next;
+        this.excerpt = excerpt;
+        this.compared = compared;
+        rows = new RandomRows(mix, keys, TestedValues.of(excerpt, live, next));
+        reproduction = new Reproduction(live, next);
+    }
+
+    /** Throws whatever the engine does on the live version, as that says nothing of the plan. */
+    Optional<RehearsalOutcome.Failed> run() {
+        try (var sandbox = new Sandbox()) {
+            sandbox.write(excerpt.tables(), writes(live, 1, 0));
+            sandbox.fill(excerpt.before(), List.of());
+            try {
+                sandbox.fill(excerpt.transition(), writes(live, 0.15, 0.05));
+                reproduction.swap();
+                return writeAndCompare(sandbox, 0.3, 0.05)
+                        .or(() -> writeAndCompare(sandbox, 0.1, 0.4))
+                        .or(() -> writeAndCompare(sandbox, 0, 1));
+            } catch (CompletionException failure) {
+                if (failure.getCause() instanceof StoreFailure stores && !isThePlansFault(stores)) {
+                    throw failure;
+                }
+                return Optional.of(
+                        failed(excerpt.views().getFirst(), "the engine cannot run the plan: " + rootOf(failure)));
+            }
+        }
+    }
+
+    /** Without a cause there was only too much work. A live store that throws must not stop its own replacement. */
+    private boolean isThePlansFault(StoreFailure failure) {
+        return failure.getCause() != null
+                && !live.dataflow().storesById().keySet().containsAll(failure.stores());
+    }
+
+    private Optional<RehearsalOutcome.Failed> writeAndCompare(Sandbox sandbox, double written, double deleted) {
+        sandbox.write(excerpt.after(), writes(next, written, deleted));
+        var contents = new HashMap<String, Optional<List<Object[]>>>();
+        Function<String, Optional<List<Object[]>>> reader =
+                name -> contents.computeIfAbsent(name, _ -> read(sandbox, name));
+        return excerpt.views().stream()
+                .flatMap(view -> compare(view, reader).map(problem -> failed(view, problem)).stream())
+                .findFirst();
+    }
+
+    private Optional<List<Object[]>> read(Sandbox sandbox, String name) {
+        Interrupts.check();
+        try {
+            return sandbox.read(next.catalog().relations().get(name));
+        } catch (SqlException tooManyRows) {
+            return Optional.empty();
+        }
+    }
+
+    /** Says what is wrong, if anything is known to be. */
+    private Optional<String> compare(ViewDefinition view, Function<String, Optional<List<Object[]>>> reader) {
+        List<String> names = next.views().get(view.name()).inputs();
+        var inputs = new LinkedHashMap<String, List<Object[]>>();
+        names.forEach(name -> reader.apply(name).ifPresent(read -> inputs.put(name, read)));
+        Optional<List<Object[]>> actual = reader.apply(view.name());
+        if (actual.isEmpty() || inputs.size() < names.size()) {
+            return Optional.empty();
+        }
+        var plain = new PlainEvaluation(view, next.catalog(), inputs);
+        try {
+            RowDifference difference = RowDifference.between(plain.rows(), actual.get());
+            if (!difference.isEmpty()) {
+                return plain.hasOtherAnswers() ? Optional.empty() : Optional.of(difference.describe());
+            }
+        } catch (SqlException failure) {
+            // SQL does not say on which rows an expression is evaluated, so one of the two may fail alone.
+            return Optional.empty();
+        }
+        if (!actual.get().isEmpty()) {
+            compared.add(view.name());
+        }
+        return Optional.empty();
+    }
+
+    /** Deletes and then writes about these shares of each table. */
+    private List<RowChange> writes(GraphVersion version, double written, double deleted) {
+        Set<StoreId> used = excerpt.transition().storesById().keySet();
+        var changes = new ArrayList<RowChange>();
+        for (Catalog.Writable table : new TreeMap<>(version.catalog().tables()).values()) {
+            if (used.contains(table.store().id())) {
+                List<RowChange> own = Lists.concatenate(rows.deletes(table, deleted), rows.upserts(table, written));
+                reproduction.write(table, own);
+                changes.addAll(own);
+            }
+        }
+        return changes;
+    }
+
+    private RehearsalOutcome.Failed failed(ViewDefinition view, String problem) {
+        return new RehearsalOutcome.Failed(view.name(), problem, reproduction.of(view.name()));
+    }
+
+    private static Throwable rootOf(Throwable failure) {
+        return failure.getCause() == null ? failure : rootOf(failure.getCause());
+    }
+}

@@ -1,0 +1,90 @@
+package dev.shunt.rehearsal;
+
+import dev.shunt.algebra.Graph;
+import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.Plan;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Rehearses a plan within a time limit, with as many kinds of rows as it takes to compare its views. */
+public final class Rehearser {
+    private static final Logger LOG = LoggerFactory.getLogger(Rehearser.class);
+
+    private static final int KEYS = 28;
+    /** For graphs whose joins make too much of that many. */
+    private static final int FEW_KEYS = 5;
+    /** The first build of a larger graph is rehearsed as far as this. */
+    private static final int MOST_VIEWS = 300;
+
+    private final GraphVersion live;
+    private final Plan plan;
+    private final Excerpt excerpt;
+    private final Set<String> compared = ConcurrentHashMap.newKeySet();
+
+    /** {@code desired} holds the definitions of the plan's next version. */
+    public Rehearser(GraphVersion live, Plan plan, Graph desired) {
+        this.live = live;
+        this.plan = plan;
+        this.excerpt = Excerpt.of(live, plan, desired, MOST_VIEWS);
+    }
+
+    /** What has not been compared when the time is up counts as passed. */
+    public RehearsalOutcome rehearse(Duration limit) {
+        return within(
+                limit,
+                () -> run(ValueMix.AWKWARD).or(() -> hasComparedMost() ? Optional.empty() : run(ValueMix.PLAIN)));
+    }
+
+    /** With only such values as leave no doubt about the right answer. */
+    RehearsalOutcome rehearsePlainly(Duration limit) {
+        return within(limit, () -> run(ValueMix.PLAIN));
+    }
+
+    private boolean hasComparedMost() {
+        return 4 * compared.size() >= 3 * excerpt.views().size();
+    }
+
+    private Optional<RehearsalOutcome.Failed> run(ValueMix mix) {
+        for (int keys : List.of(KEYS, FEW_KEYS)) {
+            try {
+                return new RehearsalRun(live, plan.next(), excerpt, mix, keys, compared).run();
+            } catch (CompletionException failure) {
+                LOG.debug("could not rehearse with {} rows in each table", keys, failure);
+            }
+        }
+        return Optional.empty();
+    }
+
+    private RehearsalOutcome within(Duration limit, Callable<Optional<RehearsalOutcome.Failed>> rehearsal) {
+        if (!excerpt.views().isEmpty()) {
+            var task = new FutureTask<>(rehearsal);
+            Thread.ofPlatform().name("rehearsal").daemon().start(task);
+            try {
+                Optional<RehearsalOutcome.Failed> failed = task.get(limit.toMillis(), TimeUnit.MILLISECONDS);
+                if (failed.isPresent()) {
+                    return failed.get();
+                }
+            } catch (TimeoutException late) {
+                LOG.info("the rehearsal was cut short after {} ms", limit.toMillis());
+            } catch (ExecutionException failure) {
+                LOG.warn("could not rehearse a plan", failure.getCause());
+            } catch (InterruptedException interrupted) {
+                Thread.currentThread().interrupt();
+            } finally {
+                task.cancel(true);
+            }
+        }
+        return new RehearsalOutcome.Passed(excerpt.views().size(), compared.size());
+    }
+}

@@ -1,0 +1,130 @@
+package dev.shunt.rehearsal;
+
+import dev.shunt.change.ChangeClass;
+import dev.shunt.change.TableChange;
+import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.Plan;
+import dev.shunt.planner.Planner;
+import dev.shunt.planner.Precautions;
+import dev.shunt.planner.Refusal;
+import dev.shunt.planner.reuse.Shortcut;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Rehearses a plan. If that fails, it plans again with ever more {@link Precautions}. */
+public final class RehearsingPlanner {
+    private static final Logger LOG = LoggerFactory.getLogger(RehearsingPlanner.class);
+
+    /** A change that touches no row must be live within a second. */
+    private static final Duration LIMIT_WITHOUT_WORK = Duration.ofMillis(500);
+
+    private static final Duration LIMIT = Duration.ofSeconds(2);
+    /** Once a plan has failed, the next is not let through for want of time. */
+    private static final Duration LIMIT_AFTER_A_FAILURE = Duration.ofSeconds(20);
+
+    /** Each round adds the view that failed in the one before. */
+    private static final int ROUNDS_AS_WRITTEN = 4;
+
+    private final Planner planner;
+    private final GraphVersion live;
+    private final Function<Planner, Plan> planning;
+
+    /** {@code planning} plans one and the same change from {@code live}, with whichever planner it is given. */
+    public RehearsingPlanner(Planner planner, GraphVersion live, Function<Planner, Plan> planning) {
+        this.planner = planner;
+        this.live = live;
+        this.planning = planning;
+    }
+
+    /**
+     * Rehearses the plan that {@code planning} gave. Empty if it passed, and otherwise a plan that did.
+     *
+     * @throws Refusal if even the plainest plan gives wrong rows
+     */
+    public Optional<Plan> insteadOf(Plan plan) {
+        return rehearse(plan).flatMap(failed -> instead(plan, failed));
+    }
+
+    private Optional<RehearsalOutcome.Failed> rehearse(Plan plan) {
+        if (plan.tables().isEmpty()) {
+            return Optional.empty();
+        }
+        RehearsalOutcome outcome = rehearser(plan).rehearse(plan.work().isEmpty() ? LIMIT_WITHOUT_WORK : LIMIT);
+        return outcome instanceof RehearsalOutcome.Failed failed ? Optional.of(failed) : Optional.empty();
+    }
+
+    private Optional<Plan> instead(Plan wrong, RehearsalOutcome.Failed failed) {
+        LOG.error(
+                "A rehearsal found a bug in the planner. Please report it with this script, after which {} is wrong: {}\n{}",
+                failed.view(),
+                failed.problem(),
+                failed.reproduction());
+        Optional<Plan> safer = withFewerShortcuts(wrong).or(() -> rebuilding(wrong, failed.view()));
+        if (safer.isPresent()) {
+            return Optional.of(explained(safer.get(), failed.view()));
+        }
+        // When every plan differs in the same way, the odd one out may be the plain evaluation.
+        if (rehearser(wrong).rehearsePlainly(LIMIT_AFTER_A_FAILURE) instanceof RehearsalOutcome.Passed) {
+            return Optional.empty();
+        }
+        throw new Refusal(
+                ("In a rehearsal on made-up rows, every plan for this change gave a wrong answer for %s: %s. This is a bug in Shunt,"
+                                + " and the coordinator's log has a script for the report. Word the view differently, or split it in two. Nothing was changed.")
+                        .formatted(failed.view(), failed.problem()));
+    }
+
+    private Optional<Plan> withFewerShortcuts(Plan wrong) {
+        return Stream.concat(
+                        Stream.of(Shortcut.values()).map(Precautions::avoiding),
+                        Stream.of(Precautions.avoiding(Shortcut.values())))
+                .map(precautions -> planning.apply(planner.taking(precautions)))
+                .filter(plan -> !plan.transition().equals(wrong.transition()))
+                .filter(plan -> rehearser(plan).rehearse(LIMIT_AFTER_A_FAILURE) instanceof RehearsalOutcome.Passed)
+                .findFirst();
+    }
+
+    /** First the failing view and the edited ones lose their state, and then the failing ones their rewrites too. */
+    private Optional<Plan> rebuilding(Plan wrong, String view) {
+        var rebuilt = new HashSet<>(Set.of(view));
+        wrong.tables().forEach(table -> rebuilt.add(table.name()));
+        var asWritten = new HashSet<String>();
+        for (int round = 0; round <= ROUNDS_AS_WRITTEN; round++) {
+            Plan plan = planning.apply(planner.taking(
+                    new Precautions(Set.of(Shortcut.values()), Set.copyOf(rebuilt), Set.copyOf(asWritten))));
+            if (!(rehearser(plan).rehearse(LIMIT_AFTER_A_FAILURE) instanceof RehearsalOutcome.Failed failed)) {
+                return Optional.of(plan);
+            }
+            if (!rebuilt.add(failed.view()) && !asWritten.add(failed.view())) {
+                break;
+            }
+        }
+        return Optional.empty();
+    }
+
+    private Rehearser rehearser(Plan plan) {
+        return new Rehearser(live, plan, planner.read(plan.next().sources()));
+    }
+
+    private static Plan explained(Plan plan, String view) {
+        String obstacle =
+                "a cheaper plan gave wrong rows for %s in a rehearsal; please report the script in the coordinator's log"
+                        .formatted(view);
+        return plan.withTables(plan.tables().stream()
+                .map(table -> table.changeClass() == ChangeClass.METADATA
+                        ? table
+                        : new TableChange(
+                                table.name(),
+                                table.action(),
+                                table.changeClass(),
+                                table.reason(),
+                                obstacle,
+                                table.readsFrom()))
+                .toList());
+    }
+}

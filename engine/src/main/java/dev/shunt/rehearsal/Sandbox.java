@@ -1,0 +1,103 @@
+package dev.shunt.rehearsal;
+
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.FillBudget;
+import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.RowFailure;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.Engine;
+import dev.shunt.engine.EpochOutcome;
+import dev.shunt.engine.FlowReader;
+import dev.shunt.engine.guard.WorkLimit;
+import dev.shunt.query.operator.Interrupts;
+import dev.shunt.storage.ShardState;
+import dev.shunt.storage.memory.MemoryState;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.ShardId;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The real engine over two shards on the heap, run by the calling thread. Nothing else here knows how an engine is driven. */
+final class Sandbox implements AutoCloseable {
+    private static final int SHARDS = 2;
+    private static final NodeId NODE = new NodeId(0);
+    private static final int ROWS_OF_A_PIECE = 2_000;
+    /** Joins of many to many can make millions of rows of a few dozen. */
+    private static final WorkLimit LIMIT = new WorkLimit(0, 4_000_000);
+
+    private final Map<ShardId, ShardState> states = new TreeMap<>();
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private final Engine engine;
+    private long epoch;
+    private Map<StoreId, Store> stores = Map.of();
+    private List<RowFailure> failures = List.of();
+
+    Sandbox() {
+        IntStream.range(0, SHARDS).forEach(shard -> states.put(new ShardId(shard), new MemoryState()));
+        engine = new Engine(NODE, Collections.nCopies(SHARDS, NODE), states, (_, _) -> {}, tasks::add);
+    }
+
+    /** One epoch, in which fills stand still. */
+    void write(Dataflow next, List<RowChange> changes) {
+        run(next, changes, 0);
+    }
+
+    /** Finishes every fill. The changes are written once the fills have begun. */
+    void fill(Dataflow next, List<RowChange> changes) {
+        boolean filled = false;
+        if (!changes.isEmpty()) {
+            run(next, List.of(), 4);
+            filled = run(next, changes, 0);
+        }
+        while (!filled) {
+            filled = run(next, List.of(), ROWS_OF_A_PIECE);
+        }
+    }
+
+    /** All rows of a table or view after the last epoch. Empty if the view fails. */
+    Optional<List<Object[]>> read(Catalog.Readable readable) {
+        if (failures.stream().anyMatch(failure -> readable.checks().contains(failure.check()))) {
+            return Optional.empty();
+        }
+        var rows = new ArrayList<Object[]>();
+        for (Flow flow : readable.flows()) {
+            states.forEach((shard, state) ->
+                    rows.addAll(PlainEvaluation.rowsOf(FlowReader.open(state, shard, stores::get, flow, List.of()))));
+        }
+        return Optional.of(rows);
+    }
+
+    private boolean run(Dataflow next, List<RowChange> changes, long fillRows) {
+        Map<ShardId, List<RowChange>> byShard =
+                changes.stream().collect(Collectors.groupingBy(change -> new ShardId(change.shard(SHARDS))));
+        EpochOutcome outcome = await(engine.run(++epoch, next, byShard, FillBudget.of(fillRows), LIMIT));
+        stores = next.storesById();
+        failures = outcome.failures();
+        return outcome.filled();
+    }
+
+    private <T> T await(CompletableFuture<T> result) {
+        while (!result.isDone()) {
+            Interrupts.check();
+            tasks.remove().run();
+        }
+        return result.join();
+    }
+
+    @Override
+    public void close() {
+        states.values().forEach(ShardState::close);
+    }
+}

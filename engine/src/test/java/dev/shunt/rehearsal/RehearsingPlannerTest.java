@@ -1,0 +1,166 @@
+package dev.shunt.rehearsal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.ChangeClass;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.change.TableChange;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Store;
+import dev.shunt.expression.Expression;
+import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.Plan;
+import dev.shunt.planner.Planner;
+import dev.shunt.planner.Precautions;
+import dev.shunt.planner.Refusal;
+import dev.shunt.planner.reuse.Shortcut;
+import dev.shunt.planner.wiring.Stores;
+import dev.shunt.testing.Postgres;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** A wrong rule is stood in for by planning other SQL than the plan claims to be for, or by damaging its transition. */
+class RehearsingPlannerTest {
+    private static final PlanOptions OPTIONS = new PlanOptions(false, false, false, Optional.empty());
+    private static final String GRAPH = """
+            CREATE TABLE orders (id INT PRIMARY KEY, shop INT NOT NULL, status TEXT NOT NULL, amount NUMERIC(7,2));
+            CREATE TABLE other (id INT PRIMARY KEY);
+            CREATE MATERIALIZED VIEW kept AS SELECT * FROM orders WHERE %s;
+            CREATE MATERIALIZED VIEW totals AS SELECT shop, SUM(amount) AS total FROM kept GROUP BY shop;
+            CREATE MATERIALIZED VIEW spread AS SELECT total, COUNT(*) AS shops FROM totals GROUP BY total;
+            CREATE MATERIALIZED VIEW unrelated AS SELECT COUNT(*) FROM other;
+            """;
+    private static final String EDIT = "status = 'paid' AND amount <> 731.5";
+
+    private final Planner planner = new Planner();
+    private final Plan first = planner.plan(GraphVersion.EMPTY, graph("status = 'paid'"), OPTIONS, 1);
+
+    @Test
+    void aRightPlanPassesWithEveryAffectedViewCompared() {
+        Plan plan = plan(planner, EDIT);
+
+        assertThat(rehearse(plan)).isEqualTo(new RehearsalOutcome.Passed(3, 3));
+        assertThat(insteadOf(other -> plan(other, EDIT))).isEmpty();
+    }
+
+    @Test
+    void aWrongPatchFallsBackToASecondCopy() {
+        Plan wrong = withoutRetractions(plan(planner, EDIT));
+
+        Plan safer = insteadOf(other -> withoutRetractions(plan(other, EDIT))).orElseThrow();
+
+        assertThat(classOf(wrong, "totals")).isEqualTo(ChangeClass.BACKFILL);
+        assertThat(classOf(safer, "totals")).isEqualTo(ChangeClass.GREEN);
+        assertThat(safer.tables()).extracting(TableChange::name).doesNotContain("unrelated");
+        assertThat(safer.tables().getLast().obstacle()).contains("gave wrong rows for totals in a rehearsal");
+    }
+
+    @Test
+    void theReproductionHasOnlyWhatTheWrongViewNeedsAndRunsInPostgres() throws SQLException {
+        var failed = (RehearsalOutcome.Failed) rehearse(withoutRetractions(plan(planner, EDIT)));
+
+        assertThat(failed.reproduction()).contains("731.5").doesNotContain("spread", "other");
+        try (Connection postgres = Postgres.shared().freshDatabase()) {
+            Postgres.execute(
+                    postgres,
+                    failed.reproduction().substring(0, failed.reproduction().lastIndexOf("--: apply")));
+        }
+    }
+
+    @Test
+    void aChangeIsRefusedIfEveryPlanIsWrong() {
+        assertThatThrownBy(() -> insteadOf(other -> claiming(EDIT, plan(other, "status = 'paid' AND amount > 731.5"))))
+                .isInstanceOf(Refusal.class)
+                .hasMessageContaining("wrong answer for kept", "Nothing was changed");
+    }
+
+    @Test
+    void aRewriteThatIsWrongFallsBackToTheViewAsWritten() {
+        var asWritten =
+                new Precautions(Set.of(Shortcut.values()), Set.of("kept", "totals", "spread"), Set.of("totals"));
+        Plan literal = plan(planner.taking(asWritten), EDIT);
+        Plan wrong = withoutRetractions(plan(planner, EDIT));
+
+        Plan safer = insteadOf(other -> plan(other, EDIT).equals(literal) ? literal : wrong)
+                .orElseThrow();
+
+        assertThat(safer.transition()).isEqualTo(literal.transition());
+    }
+
+    @Test
+    void tiesAreNoDifference() {
+        String ties = "id IN (SELECT id FROM (SELECT id FROM orders ORDER BY status DESC LIMIT 5) t)";
+
+        assertThat(rehearse(plan(planner, ties))).isInstanceOf(RehearsalOutcome.Passed.class);
+    }
+
+    @Test
+    void aJoinThatExplodesEndsWithinItsLimits() throws InterruptedException {
+        String product = "EXISTS (SELECT 1 FROM other a, other b, other c, other d, other e, other f, other g"
+                + " WHERE a.id + b.id + c.id + d.id + e.id + f.id + g.id = shop)";
+        Plan plan = plan(planner, product);
+
+        assertThat(new Rehearser(first.next(), plan, planner.read(plan.next().sources()))
+                        .rehearse(Duration.ofSeconds(1)))
+                .isInstanceOf(RehearsalOutcome.Passed.class);
+        for (Thread thread : Thread.getAllStackTraces().keySet()) {
+            assertThat(!thread.getName().equals("rehearsal") || thread.join(Duration.ofMinutes(1)))
+                    .as("its thread ends")
+                    .isTrue();
+        }
+    }
+
+    private Optional<Plan> insteadOf(Function<Planner, Plan> planning) {
+        return new RehearsingPlanner(planner, first.next(), planning).insteadOf(planning.apply(planner));
+    }
+
+    private RehearsalOutcome rehearse(Plan plan) {
+        return new Rehearser(first.next(), plan, planner.read(plan.next().sources())).rehearse(Duration.ofMinutes(1));
+    }
+
+    private Plan plan(Planner with, String filter) {
+        return with.plan(first.next(), graph(filter), OPTIONS, first.nextFreeNumber());
+    }
+
+    private static List<SourceFile> graph(String filter) {
+        return List.of(new SourceFile("graph.sql", GRAPH.formatted(filter)));
+    }
+
+    private static ChangeClass classOf(Plan plan, String view) {
+        return plan.tables().stream()
+                .filter(table -> table.name().equals(view))
+                .findFirst()
+                .orElseThrow()
+                .changeClass();
+    }
+
+    private static Plan claiming(String filter, Plan plan) {
+        GraphVersion next = plan.next();
+        var claimed = new GraphVersion(
+                next.number(), graph(filter), next.catalog(), next.dataflow(), next.labels(), next.views(), 0);
+        return new Plan(plan.tables(), plan.transition(), claimed, plan.nextFreeNumber(), plan.work());
+    }
+
+    private static Plan withoutRetractions(Plan plan) {
+        List<Store> stores = plan.transition().stores().stream()
+                .map(store -> store instanceof Store.Derived derived
+                        ? Stores.like(
+                                derived,
+                                store.id(),
+                                derived.inputs().stream()
+                                        .filter(input -> input.flow().copies().equals(Expression.ONE))
+                                        .toList(),
+                                derived.forkOf())
+                        : store)
+                .toList();
+        return new Plan(plan.tables(), new Dataflow(stores), plan.next(), plan.nextFreeNumber(), plan.work());
+    }
+}
