@@ -7,12 +7,16 @@ import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
+import dev.shunt.dataflow.WindowCalls;
 import dev.shunt.estimate.sample.EntryRun;
 import dev.shunt.estimate.sample.GroupSample;
 import dev.shunt.estimate.sample.JoinSample;
 import dev.shunt.estimate.sample.KeyCounts;
 import dev.shunt.estimate.sample.Sample;
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.builtin.SqlArrays;
+import dev.shunt.value.ArrayValue;
+import dev.shunt.value.Type;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -153,11 +157,23 @@ final class ExpectedContents {
         return new Sample(rows.rows().stream()
                         .map(row -> {
                             Object[] values = Arrays.copyOf(row.values(), row.values().length + 1);
-                            values[values.length - 1] = 1L;
+                            values[values.length - 1] = ranking.window()
+                                    .map(window -> resultsAlone(window, row.values()))
+                                    .orElse(1L);
                             return new Sample.Row(values, row.weight(), row.run());
                         })
                         .toList())
                 .scaled(shown);
+    }
+
+    /** What the calls would give if each frame were the row alone, which has the size and the spread of the real results. */
+    private static Object resultsAlone(WindowCalls window, Object[] row) {
+        return ArrayValue.of(window.calls().stream().map(call -> {
+            Object argument = call.argument() instanceof Expression.Column column
+                    ? row[column.index()]
+                    : ((Expression.Constant) call.argument()).value();
+            return call.type().equals(Type.RECORD) ? SqlArrays.single(argument) : argument;
+        }));
     }
 
     /** A group has at most as many values as rows. */

@@ -4,6 +4,7 @@ import dev.shunt.algebra.AggregateCall;
 import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.SortKey;
+import dev.shunt.algebra.WindowCall;
 import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Function;
@@ -37,6 +38,10 @@ public final class Definitions {
             case Relation.Rank rank
             when rank.kind() == RankKind.ROW_NUMBER ->
                 Stream.of(repeated(rank.input(), Lists.concatenate(rank.partition(), SortKey.values(rank.order()))));
+            case Relation.Window window
+            when window.calls().stream().anyMatch(WindowCall::dependsOnTies) ->
+                Stream.of(repeated(
+                        window.input(), Lists.concatenate(window.partition(), SortKey.values(window.order()))));
             case Relation.Sort sort
             when sort.limit().isPresent() || sort.offset() > 0 ->
                 Stream.of(repeated(sort.input(), SortKey.values(sort.order())));

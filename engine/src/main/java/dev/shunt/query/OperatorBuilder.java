@@ -16,6 +16,7 @@ import dev.shunt.query.operator.JoinKeys;
 import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.query.operator.Ranker;
 import dev.shunt.query.operator.Sorter;
+import dev.shunt.query.operator.WindowCursor;
 import dev.shunt.query.spill.KeyedOperator;
 import dev.shunt.query.spill.KeyedOperator.Holds;
 import dev.shunt.query.spill.Spill;
@@ -101,6 +102,14 @@ final class OperatorBuilder {
                                 List.of(rank.partition()),
                                 rows -> new Ranker(rank, rows.getFirst(), memory)),
                         rank.input());
+            case Relation.Window window ->
+                keyed(
+                        new KeyedOperator(
+                                Holds.ROWS,
+                                List.of(window.partition()),
+                                rows -> new WindowCursor(window, rows.getFirst(), memory)),
+                        window.input());
+            case Relation.Expand expand -> Cursors.expand(build(expand.input()), expand.count());
             case Relation.SetOperation operation -> setOperation(operation);
             case Relation.Sort sort -> sort(sort);
         };

@@ -123,3 +123,45 @@ SELECT id, (SELECT max(p) FROM (VALUES (t.a), (t.b), (3)) x (p)) FROM t
 SELECT id, (SELECT max(r) FROM (SELECT rank() OVER (ORDER BY c) AS r FROM u WHERE u.a = t.a) x), (SELECT sum(r) FROM (SELECT sum(c) OVER (PARTITION BY v) AS r FROM u WHERE u.id > t.a) x) FROM t
 SELECT id FROM t WHERE (SELECT max(k) FROM w WHERE j = t.a) IN (SELECT a FROM u WHERE u.id <= t.id)
 SELECT id FROM t ORDER BY (SELECT count(*) FROM u WHERE u.a = t.a), id -- ordered
+-- Ordered windows
+SELECT id, lag(a) OVER (ORDER BY id), lead(s, 2) OVER (ORDER BY id), lag(n, 1, 0) OVER (PARTITION BY f ORDER BY d DESC, id), lead(a, -1, b) OVER (ORDER BY id), lag(a, NULL) OVER (ORDER BY id) FROM t
+SELECT id, sum(a) OVER w, count(*) OVER w, count(s) OVER w, avg(b) OVER w, min(s) OVER w, max(n) OVER w, bool_and(f) OVER w, sum(n) FILTER (WHERE f) OVER w FROM t WINDOW w AS (ORDER BY a)
+SELECT id, first_value(s) OVER w, last_value(s) OVER w, nth_value(s, 2) OVER w, row_number() OVER w FROM t WINDOW w AS (PARTITION BY f ORDER BY id ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)
+SELECT id, ntile(3) OVER (ORDER BY id), ntile(10) OVER (PARTITION BY f ORDER BY id), percent_rank() OVER (ORDER BY a), cume_dist() OVER (PARTITION BY f ORDER BY a DESC) FROM t
+SELECT id, sum(x) OVER (ORDER BY id ROWS 1 PRECEDING), avg(x) OVER (ORDER BY id), sum(ts - '2023-01-01') OVER (ORDER BY id), count(*) OVER (ORDER BY ts RANGE '1 month' PRECEDING), count(*) OVER (ORDER BY x DESC RANGE BETWEEN 1.5 PRECEDING AND 2 FOLLOWING) FROM u
+SELECT id, array_agg(a) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING), string_agg(s, '|') OVER (ORDER BY id), string_agg(s, '|') OVER (PARTITION BY f ORDER BY id ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING), stddev(n) OVER (ORDER BY d GROUPS 1 PRECEDING) FROM t
+SELECT a, sum(b), sum(sum(b)) OVER (ORDER BY a), lag(count(*)) OVER (ORDER BY a) FROM t GROUP BY a
+SELECT id, (SELECT max(p) FROM (SELECT lag(c) OVER (ORDER BY id) AS p FROM u WHERE u.a = t.a) x), (SELECT sum(p) FROM (SELECT sum(c + t.id) OVER (ORDER BY id) AS p FROM u) x) FROM t
+SELECT * FROM (SELECT a, lag(a) OVER (ORDER BY a) AS p FROM (SELECT a FROM t UNION ALL SELECT a FROM u) x) y WHERE a IS DISTINCT FROM p
+SELECT t.id, u.id, p FROM (SELECT id, lead(a) OVER (ORDER BY id) AS p FROM t) t LEFT JOIN u ON u.a = p
+-- Aggregates that need an order, statistics and grouping sets
+SELECT f, string_agg(s, ', ' ORDER BY id DESC), array_agg(a ORDER BY d, id), array_agg(DISTINCT a), string_agg(DISTINCT s, '-' ORDER BY s DESC), array_agg(id ORDER BY id) FILTER (WHERE a > 1), count(*), jsonb_agg(d ORDER BY id) FROM t GROUP BY f
+SELECT string_agg(s, id::text ORDER BY id), array_agg(a ORDER BY a), mode() WITHIN GROUP (ORDER BY a), percentile_disc(0.5) WITHIN GROUP (ORDER BY s) FROM t WHERE id > 3
+SELECT string_agg(a::text, ','), percentile_cont(0.5) WITHIN GROUP (ORDER BY a), stddev(a) FROM e WHERE id = 2
+SELECT a, percentile_cont(0.25) WITHIN GROUP (ORDER BY n DESC), percentile_disc(0) WITHIN GROUP (ORDER BY d), percentile_cont(0.3) WITHIN GROUP (ORDER BY d::timestamp - '2020-01-01'), mode() WITHIN GROUP (ORDER BY b DESC) FROM t GROUP BY a
+SELECT f, stddev(a), stddev_pop(n), variance(b), var_pop(n), var_samp(id * 0) FROM t GROUP BY f
+SELECT a, round(stddev(x)::numeric, 9), round(var_pop(x)::numeric, 9), round(corr(x, id)::numeric, 9), round(covar_samp(x, id)::numeric, 9), round(regr_slope(x, id)::numeric, 9), round(regr_intercept(x, id)::numeric, 9), sum(x::real) FROM u GROUP BY ROLLUP (a)
+SELECT a, f, sum(b), count(DISTINCT s), grouping(a, f), grouping(f) FROM t GROUP BY ROLLUP (a, f)
+SELECT a + 1, f, d, max(s), string_agg(s, '' ORDER BY id) FROM t GROUP BY d, CUBE (a, f) HAVING grouping(a) = 0 OR count(*) > 1
+SELECT k, j, count(*), rank() OVER (PARTITION BY grouping(k) + grouping(j) ORDER BY sum(z)) FROM w GROUP BY GROUPING SETS ((k, j), k, (), ROLLUP ((j)))
+SELECT a, count(*) FROM e GROUP BY CUBE (a)
+SELECT id, (SELECT count(*) FROM (SELECT c FROM u WHERE u.a = t.a GROUP BY ROLLUP (c)) x) FROM t
+-- Functions that return sets
+SELECT * FROM generate_series(1, 10, 4), generate_series(2.5, 1, -0.5) AS g
+SELECT d::date, d FROM generate_series(date '2024-01-31', date '2024-05-01', '1 month') AS d
+SELECT id, g, o FROM t, generate_series(1, a) WITH ORDINALITY AS x (g, o)
+SELECT id, part FROM t LEFT JOIN LATERAL regexp_split_to_table(nullif(s, ''), 'a') part ON true
+SELECT id, g FROM t LEFT JOIN generate_series(a, 2) g ON g > id - 1
+SELECT a, generate_series(1, a), unnest(ARRAY[s, 'z']), count(*) OVER () FROM t
+SELECT unnest(string_to_array(s, 'p')) AS part, count(*) FROM t GROUP BY 1
+SELECT a, g FROM (SELECT a FROM t INTERSECT ALL SELECT a FROM u) x, generate_series(0, a) g
+SELECT id, e, e.value ->> 'a', kv.* FROM t, jsonb_array_elements(jsonb_build_array(jsonb_build_object('a', a, 's', s), '{}'::jsonb)) e, jsonb_each_text(e) kv
+SELECT id, (SELECT sum(g) FROM generate_series(t.a, t.id) g), EXISTS (SELECT FROM unnest(ARRAY[1, t.a]) x WHERE x = t.id) FROM t
+SELECT * FROM unnest(ARRAY[1, 2], ARRAY['a']) AS x (p, q), upper('x'), regexp_matches('a1b2', '(.)(\d)', 'g')
+SELECT generate_series(min(ts), max(ts), '200 days') FROM u
+-- LIMIT that leaves no choice
+SELECT id, (SELECT v FROM u WHERE u.id = t.a LIMIT 1), (SELECT max(c) FROM u LIMIT 1) FROM t
+SELECT a, NULL::text AS z FROM t LIMIT 0
+-- Everyday types
+SELECT s::char(3) AS k, (d AT TIME ZONE 'Europe/Paris')::time AS h, date_trunc('month', d), min(a::real), max(ARRAY[a]), count(DISTINCT to_jsonb(n)) FROM t GROUP BY 1, 2, 3
+SELECT t.id, u.id FROM t JOIN u ON t.s::char(5) = u.v AND md5(t.s)::uuid = md5(u.v)::uuid AND u.ts::timestamptz >= t.d

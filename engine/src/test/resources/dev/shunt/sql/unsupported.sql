@@ -1,19 +1,11 @@
 -- Valid in PostgreSQL and refused here: the statement with » where the error must point, then the name that it must give.
 »WITH RECURSIVE r AS (SELECT 1) TABLE r -- WITH RECURSIVE
 WITH x AS (»DELETE FROM t RETURNING id) TABLE x -- a write inside WITH
-SELECT a FROM t GROUP BY »ROLLUP (a) -- ROLLUP
-SELECT a FROM t GROUP BY »GROUPING SETS ((a)) -- GROUPING SETS
-SELECT »lag(a) OVER (ORDER BY id) FROM t -- lag()
-SELECT »sum(a) OVER (ORDER BY id) FROM t -- a running sum()
-SELECT sum(a) OVER (»ROWS 1 PRECEDING) FROM t -- window frame
-SELECT »string_agg(s, ',') FROM t -- string_agg()
-SELECT max(s »ORDER BY id) FROM t -- ORDER BY inside max()
 SELECT (SELECT »max(t.a)) FROM t -- enclosing query
 SELECT a FROM t ORDER BY a FETCH FIRST 1 ROW »WITH TIES -- WITH TIES
 SELECT a FROM t »FOR UPDATE -- FOR UPDATE
 SELECT a »INTO copy FROM t -- SELECT INTO
 SELECT a FROM t »TABLESAMPLE SYSTEM (1) -- TABLESAMPLE
-SELECT * FROM »generate_series(1, 2) -- generate_series()
 DELETE FROM »pg_catalog.pg_class -- schema "pg_catalog"
 SELECT s COLLATE »"default" FROM t -- collation
 SELECT »INTERVAL '1-2' YEAR TO MONTH -- INTERVAL with fields
@@ -27,3 +19,9 @@ SELECT »ARRAY(SELECT 1) -- ARRAY of a subquery
 SELECT »ARRAY[[1]] -- more than one dimension
 SELECT '10:00'::»time with time zone -- type "timetz"
 SELECT ''::»bytea -- type "bytea"
+SELECT lag(a, »id) OVER (ORDER BY id) FROM t -- a column in the number that lag() takes
+SELECT sum(a) OVER (ORDER BY id ROWS 1 PRECEDING »EXCLUDE TIES) FROM t -- EXCLUDE
+SELECT count(*) OVER (ORDER BY ts RANGE BETWEEN CURRENT ROW AND »'1 month' FOLLOWING) FROM u -- FOLLOWING a timestamp by months
+SELECT »json_agg(a) FROM t -- json_agg()
+SELECT »stddev(DISTINCT a) FROM t -- DISTINCT in stddev()
+SELECT »unnest(string_to_array(unnest(ARRAY[s]), ',')) FROM t -- another's result

@@ -27,7 +27,14 @@ public sealed interface Store {
             case Index index -> new Index(id, index.keyWidth, index.partitionWidth, List.of(), Optional.empty());
             case Ranking ranking ->
                 new Ranking(
-                        id, ranking.keyWidth, ranking.kind, ranking.order, ranking.limit, List.of(), Optional.empty());
+                        id,
+                        ranking.keyWidth,
+                        ranking.kind,
+                        ranking.window,
+                        ranking.order,
+                        ranking.limit,
+                        List.of(),
+                        Optional.empty());
             case Check _ -> new Check(id, List.of(), Optional.empty());
         };
     }
@@ -85,16 +92,31 @@ public sealed interface Store {
     /**
      * The rows as fed, each followed by its rank among those that share its first {@code keyWidth} columns. Rows ranked
      * beyond {@code limit} are kept but not shown. ROW_NUMBER breaks ties by the rows' bytes, so that it is repeatable.
+     *
+     * @param window if present, a record of these calls' results takes the place of the rank, and there is no limit
      */
     record Ranking(
             StoreId id,
             int keyWidth,
             RankKind kind,
+            Optional<WindowCalls> window,
             List<SortKey> order,
             OptionalLong limit,
             List<StoreInput> inputs,
             Optional<StoreId> forkOf)
             implements Derived {
+        /** One without a window. */
+        public Ranking(
+                StoreId id,
+                int keyWidth,
+                RankKind kind,
+                List<SortKey> order,
+                OptionalLong limit,
+                List<StoreInput> inputs,
+                Optional<StoreId> forkOf) {
+            this(id, keyWidth, kind, Optional.empty(), order, limit, inputs, forkOf);
+        }
+
         @Override
         public List<Integer> keyColumns() {
             return leading(keyWidth);

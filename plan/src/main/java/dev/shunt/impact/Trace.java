@@ -32,6 +32,8 @@ record Trace(List<Set<Origin>> columns, Set<Origin> rows) {
             case Relation.Join join -> join(join, of(join.left(), fields), of(join.right(), fields));
             case Relation.Aggregate aggregate -> of(aggregate.input(), fields).aggregate(aggregate);
             case Relation.Rank rank -> of(rank.input(), fields).rank(rank);
+            case Relation.Window window -> of(window.input(), fields).window(window);
+            case Relation.Expand expand -> of(expand.input(), fields).expand(expand);
             case Relation.SetOperation operation ->
                 combine(operation, of(operation.left(), fields), of(operation.right(), fields));
             case Relation.Sort sort ->
@@ -80,6 +82,22 @@ record Trace(List<Set<Origin>> columns, Set<Origin> rows) {
                 Lists.concatenate(
                         columns, List.of(origins(Lists.concatenate(rank.partition(), SortKey.values(rank.order()))))),
                 rows);
+    }
+
+    private Trace window(Relation.Window window) {
+        List<Expression> arranging = Lists.concatenate(window.partition(), SortKey.values(window.order()));
+        return new Trace(
+                Lists.concatenate(
+                        columns,
+                        window.calls().stream()
+                                .map(call -> origins(Lists.concatenate(arranging, List.of(call.argument()))))
+                                .toList()),
+                rows);
+    }
+
+    private Trace expand(Relation.Expand expand) {
+        List<Expression> count = List.of(expand.count());
+        return new Trace(Lists.concatenate(columns, List.of(origins(count))), selectedBy(count).rows);
     }
 
     private Set<Origin> origins(List<Expression> expressions) {

@@ -218,6 +218,8 @@ final class DataStatements {
             case Relation.Project project -> namesIn(project.input());
             case Relation.Aggregate aggregate -> namesIn(aggregate.input());
             case Relation.Rank rank -> namesIn(rank.input());
+            case Relation.Window window -> namesIn(window.input());
+            case Relation.Expand expand -> namesIn(expand.input());
             case Relation.Sort sort -> namesIn(sort.input());
             case Relation.Join join -> Stream.concat(namesIn(join.left()), namesIn(join.right()));
             case Relation.SetOperation set -> Stream.concat(namesIn(set.left()), namesIn(set.right()));

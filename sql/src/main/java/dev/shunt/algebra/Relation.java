@@ -18,6 +18,8 @@ public sealed interface Relation {
             case Project project -> List.of(project.input);
             case Aggregate aggregate -> List.of(aggregate.input);
             case Rank rank -> List.of(rank.input);
+            case Window window -> List.of(window.input);
+            case Expand expand -> List.of(expand.input);
             case Sort sort -> List.of(sort.input);
             case Join join -> List.of(join.left, join.right);
             case SetOperation set -> List.of(set.left, set.right);
@@ -64,6 +66,28 @@ public sealed interface Relation {
 
     /** Gives the input's columns, then one BIGINT. */
     record Rank(Relation input, RankKind kind, List<Expression> partition, List<SortKey> order) implements Relation {
+        @Override
+        public List<Type> types() {
+            return Lists.concatenate(input.types(), List.of(Type.BIGINT));
+        }
+    }
+
+    /** Gives the input's columns, then the calls. */
+    record Window(Relation input, List<Expression> partition, List<SortKey> order, List<WindowCall> calls)
+            implements Relation {
+        @Override
+        public List<Type> types() {
+            return Lists.concatenate(
+                    input.types(), calls.stream().map(WindowCall::type).toList());
+        }
+
+        public List<Expression> expressions() {
+            return Lists.concatenate(Lists.concatenate(partition, SortKey.values(order)), WindowCall.arguments(calls));
+        }
+    }
+
+    /** Gives each of the input's rows {@code count} times, followed by a BIGINT that counts from 1. NULL is no times. */
+    record Expand(Relation input, Expression count) implements Relation {
         @Override
         public List<Type> types() {
             return Lists.concatenate(input.types(), List.of(Type.BIGINT));

@@ -35,6 +35,8 @@ final class Walk {
             case Relation.Project project -> namesRead(project.input());
             case Relation.Aggregate aggregate -> namesRead(aggregate.input());
             case Relation.Rank rank -> namesRead(rank.input());
+            case Relation.Window window -> namesRead(window.input());
+            case Relation.Expand expand -> namesRead(expand.input());
             case Relation.Sort sort -> namesRead(sort.input());
             case Relation.Join join -> Stream.concat(namesRead(join.left()), namesRead(join.right()));
             case Relation.SetOperation both -> Stream.concat(namesRead(both.left()), namesRead(both.right()));

@@ -11,6 +11,7 @@ import dev.shunt.storage.ShardState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 
 /** Maintains a ranking by listing the shown rows of each touched partition before and after, and comparing. */
@@ -20,10 +21,12 @@ final class RankingOperator implements Operator {
 
     private final Store.Ranking ranking;
     private final RankingLayout layout;
+    private final Optional<WindowMaintenance> window;
 
     RankingOperator(Store.Ranking ranking) {
         this.ranking = ranking;
         this.layout = new RankingLayout(ranking);
+        this.window = ranking.window().map(_ -> new WindowMaintenance(ranking));
     }
 
     @Override
@@ -40,6 +43,9 @@ final class RankingOperator implements Operator {
     public List<Change> apply(ShardState state, List<PartialAggregate> partials, IntUnaryOperator overflowSpaces) {
         int space = ranking.id().number();
         partials.sort(PartialAggregate.KEY_ORDER);
+        if (window.isPresent()) {
+            return window.get().apply(state, partials);
+        }
         byte[][] stored = state.getAll(space, PartialAggregate.keys(partials));
         List<Change> changes = new ArrayList<>();
         int index = 0;

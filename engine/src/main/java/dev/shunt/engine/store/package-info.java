@@ -7,6 +7,7 @@
  * index, check  key                          -> its rows and their counts, while they are few
  *               key, exact row               -> count, once they are many
  * ranking       partition, order, exact row  -> count
+ * window        partition, last row of a page -> the page's rows and their results
  * </pre>
  *
  * <p>Inputs add rows up as {@link PartialAggregate partials}, one for each entry that they touch. Partial aggregates cross the exchange, and

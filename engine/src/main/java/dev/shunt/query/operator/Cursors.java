@@ -1,5 +1,6 @@
 package dev.shunt.query.operator;
 
+import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
 import dev.shunt.value.RowCursor;
 import java.util.ArrayDeque;
@@ -59,6 +60,35 @@ public final class Cursors {
                     return row == null ? null : function.apply(row);
                 },
                 List.of(input));
+    }
+
+    /** Each row as many times as the count says, with the number of the copy. */
+    public static RowCursor expand(RowCursor input, Expression count) {
+        Evaluator copies = Evaluator.strict(count);
+        return new RowCursor() {
+            private Object[] row;
+            private long wanted;
+            private long given;
+
+            @Override
+            public Object[] next() {
+                Interrupts.check();
+                while (given >= wanted) {
+                    row = input.next();
+                    if (row == null) {
+                        return null;
+                    }
+                    wanted = copies.evaluate(row) instanceof Long number ? number : 0;
+                    given = 0;
+                }
+                return RowFunction.concatenate(row, new Object[] {++given});
+            }
+
+            @Override
+            public void close() {
+                input.close();
+            }
+        };
     }
 
     /** The rows from position {@code start} up to, but without, {@code end}. No later row is read. */

@@ -47,7 +47,19 @@ public enum Domain {
             "2024-12-31 08:00:00",
             "2025-01-01 00:00:00"),
     /** None of these equals another, or a difference of timestamps that is written otherwise. */
-    INTERVAL("span", List.of("INTERVAL"), "1 day", "02:30:00", "1 mon 00:00:07", "-3 days");
+    INTERVAL("span", List.of("INTERVAL"), "1 day", "02:30:00", "1 mon 00:00:07", "-3 days"),
+    INSTANT(
+            "when",
+            List.of("TIMESTAMPTZ"),
+            "2024-01-31 23:30:00+00",
+            "2024-02-01 00:30:00+01",
+            "2024-03-10 07:30:00+00",
+            "2024-11-03 06:00:00.5+00"),
+    TIME("time", List.of("TIME"), "00:00", "10:30", "23:59:59.5"),
+    PADDED("code", List.of("CHAR(3)"), "", "a", "ab", "a b"),
+    UUID("uuid", List.of("UUID"), "00000000-0000-0000-0000-000000000001", "80000000-0000-0100-0000-0000000000ff"),
+    JSONB("doc", List.of("JSONB"), "null", "1", "[]", "[1, 2]", "{\"a\": 1}", "{\"a\": \"ab\", \"b\": [2]}"),
+    ARRAY("list", List.of("INT[]"), "{}", "{1}", "{1,2}", "{2,NULL,0}");
 
     private final String prefix;
     private final String[] types;
@@ -71,6 +83,9 @@ public enum Domain {
     /** A domain for a base column. */
     static Domain draw(Dice dice) {
         Domain rare = dice.oneOf(VARIED, MIXED, MIXED, DOUBLE, BOOLEAN, DATE, DATE, TIMESTAMP, TIMESTAMP, INTERVAL);
+        if (dice.percent(dice.tame() ? 4 : 12)) {
+            return dice.oneOf(INSTANT, INSTANT, TIME, PADDED, UUID, JSONB, ARRAY);
+        }
         return dice.percent(55) ? dice.oneOf(INTEGER, INTEGER, INTEGER, MONEY, TEXT, TEXT) : rare;
     }
 
@@ -88,7 +103,8 @@ public enum Domain {
             case INTEGER, MONEY, MIXED, PICKED -> value.startsWith("-") ? "(" + value + ")" : value;
             case BOOLEAN -> value;
             case TEXT -> "'" + value + "'";
-            case VARIED, DOUBLE -> "CAST('%s' AS %s)".formatted(value, types[0]);
+            case VARIED, DOUBLE, INSTANT, TIME, PADDED, UUID, JSONB, ARRAY ->
+                "CAST('%s' AS %s)".formatted(value, types[0]);
             case DATE, TIMESTAMP, INTERVAL -> "%s '%s'".formatted(types[0], value);
         };
     }

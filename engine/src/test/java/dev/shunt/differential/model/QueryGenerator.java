@@ -5,6 +5,8 @@ import dev.shunt.differential.model.Select.Item;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Draws one query over a schema. */
 final class QueryGenerator {
@@ -144,6 +146,9 @@ final class QueryGenerator {
             case 3, 4 -> ranked(select.withItems(items));
             case 5 -> select.withItems(items).withForm(new Form.FirstOfEach());
             case 6 -> select.withItems(select.grouping().isPresent() ? items : Lists.plus(items, windowed(select)));
+            case 7, 8 -> select.withItems(Lists.plus(items, framed(select)));
+            case 9 ->
+                select.withItems(items).withForm(select.grouping().isPresent() ? new Form.RolledUp() : select.form());
             default -> select.withItems(items);
         };
     }
@@ -196,7 +201,59 @@ final class QueryGenerator {
                 .toList();
         String name = dice.tame() && dice.percent(50) ? fitting.getLast() : dice.pick(fitting);
         size = schema.size(name);
+        if (3 * size <= room && dice.percent(dice.tame() ? 1 : 6)) {
+            size *= 3;
+            return Source.derived(expanded(Source.named(name, dice.name("r"))), dice.name("r"));
+        }
         return Source.named(name, dice.name("r"));
+    }
+
+    /** Each row with the values of a set-returning function of it. */
+    private Query expanded(Source source) {
+        Scope row = Scope.of(dice, source.references(schema));
+        String function = dice.percent(50)
+                ? "UNNEST((%s)[1:3])".formatted(row.expression(Domain.ARRAY))
+                : "GENERATE_SERIES(1, LEAST(%s, 3)::INT)".formatted(row.expression(Domain.INTEGER));
+        String column = Domain.INTEGER.newColumn(dice);
+        List<String> names = source.columns(schema).stream()
+                .map(old -> Domain.of(old).newColumn(dice))
+                .toList();
+        String items = IntStream.range(0, names.size())
+                .mapToObj(i -> source.references(schema).get(i) + " AS " + names.get(i))
+                .collect(Collectors.joining(", "));
+        return new Query.Written(
+                "SELECT %s, %s FROM %s %s %s AS %s ON TRUE"
+                        .formatted(items, column, source.sql(true), dice.oneOf("JOIN", "LEFT JOIN"), function, column),
+                Lists.plus(names, column));
+    }
+
+    /** An ordered window. Where the sequence of tied rows would show, they are ordered by all that can be seen of them. */
+    private Item framed(Select select) {
+        Scope scope = outputs(select);
+        String value = scope.expression(Domain.INTEGER);
+        String partition = scope.terms().isEmpty() || dice.percent(30)
+                ? ""
+                : "PARTITION BY " + dice.pick(scope.terms()).sql() + " ";
+        String window = partition + "ORDER BY " + scope.expression(Domain.INTEGER) + direction();
+        String call = dice.percent(50)
+                ? dice.oneOf("COUNT(%s)", "MIN(%s)", "SUM(%s::INT)").formatted("(" + value + ")")
+                        + " OVER (%s %s)"
+                                .formatted(
+                                        window,
+                                        dice.oneOf(
+                                                "",
+                                                "",
+                                                "RANGE BETWEEN 1 PRECEDING AND 1 FOLLOWING",
+                                                "GROUPS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING"))
+                : dice.oneOf("LAG(%s)", "LEAD(%s, 2, 0)", "FIRST_VALUE(%s)", "LAST_VALUE(%s)", "MAX(%s)")
+                                .formatted(value)
+                        + " OVER (%s%s, %s ROWS BETWEEN %s AND 1 FOLLOWING)"
+                                .formatted(
+                                        window,
+                                        Select.TIE_BREAKERS,
+                                        value,
+                                        dice.oneOf("UNBOUNDED PRECEDING", "1 PRECEDING"));
+        return new Item(call, Domain.INTEGER.newColumn(dice));
     }
 
     private Item windowed(Select select) {

@@ -39,7 +39,8 @@ final class Scope {
                     ({INTEGER} + {INTEGER}); ({INTEGER} - {INTEGER}); ({INTEGER} * 2); ({INTEGER} / 2); ({INTEGER} % 3)
                     ABS({INTEGER}); (- {INTEGER}); LENGTH({TEXT}); GREATEST({INTEGER}, {INTEGER}); {MONEY}::BIGINT
                     CAST(EXTRACT(MONTH FROM {DATE}) AS INT); ({DATE} - {DATE}); ({INTEGER} / NULLIF({INTEGER}, 0))
-                    CASE WHEN {@INTEGER} <> 0 THEN 12 / {@INTEGER} ELSE 0 END; CASE WHEN {BOOLEAN} THEN 1 ELSE 0 END"""),
+                    CASE WHEN {@INTEGER} <> 0 THEN 12 / {@INTEGER} ELSE 0 END; CASE WHEN {BOOLEAN} THEN 1 ELSE 0 END
+                    CARDINALITY({ARRAY}); ({ARRAY})[2]"""),
             MONEY,
             templates("""
                     ({MONEY} + {MONEY}); ({MONEY} - {INTEGER}); ({MONEY} * {INTEGER}); ROUND({PICKED}::NUMERIC, 2)
@@ -54,7 +55,8 @@ final class Scope {
             TEXT,
             templates("""
                     ({TEXT}::TEXT || {TEXT}); UPPER({TEXT}); SUBSTRING({TEXT}::TEXT FROM 1 FOR 1); CAST({INTEGER} AS TEXT)
-                    REPLACE({TEXT}, 'a', 'b'); CAST({MIXED} AS TEXT); LEFT({TEXT}, 1); TRIM({TEXT})"""),
+                    REPLACE({TEXT}, 'a', 'b'); CAST({MIXED} AS TEXT); LEFT({TEXT}, 1); TRIM({TEXT})
+                    ({JSONB} ->> 'a'); CAST({PADDED} AS TEXT); REGEXP_REPLACE({TEXT}, '[a-b]+', 'x')"""),
             BOOLEAN,
             templates("""
                     ({*} = {*}); ({*} = {#*}); ({*} <> {#*}); ({*} < {*}); ({*} >= {#*}); ({*} <= {#*}); ({*} > {#*})
@@ -63,26 +65,46 @@ final class Scope {
                     ({BOOLEAN} OR {BOOLEAN}); ({BOOLEAN} OR {BOOLEAN}); ({BOOLEAN} AND {BOOLEAN}); (NOT {BOOLEAN})
                     ({BOOLEAN} IS NOT TRUE); ({TEXT} LIKE 'a%'); ({TEXT} NOT LIKE '_'); ({INTEGER} <= {MONEY})
                     ({@*} < {#*} OR {@*} > {#*}); ({@*} IS NULL OR {@*} = {#*}); ({@*} >= {#*} AND {@*} < {#*})
-                    ({INTEGER} > 1.5); (({@BOOLEAN} AND {BOOLEAN}) OR ({@BOOLEAN} AND {BOOLEAN}))"""),
+                    ({INTEGER} > 1.5); (({@BOOLEAN} AND {BOOLEAN}) OR ({@BOOLEAN} AND {BOOLEAN}))
+                    ({INTEGER} = ANY ({ARRAY})); ({JSONB} @> {JSONB}); ({INSTANT} < {TIMESTAMP})"""),
             DATE,
             templates("({DATE} + 1); {TIMESTAMP}::DATE; CAST(date_trunc('month', {DATE}::TIMESTAMP) AS DATE)"),
             TIMESTAMP,
             templates("""
                     date_trunc('day', {TIMESTAMP}); date_trunc('month', {TIMESTAMP}); date_trunc('hour', {TIMESTAMP})
                     ({TIMESTAMP} + {INTERVAL}); ({DATE} - {INTERVAL}); date_trunc('week', {TIMESTAMP})
-                    date_trunc('year', {TIMESTAMP}); {DATE}::TIMESTAMP"""),
+                    date_trunc('year', {TIMESTAMP}); {DATE}::TIMESTAMP; ({INSTANT} AT TIME ZONE 'America/New_York')"""),
             Domain.INTERVAL,
-            templates("({TIMESTAMP} - {TIMESTAMP})"));
+            templates("({TIMESTAMP} - {TIMESTAMP})"),
+            Domain.INSTANT,
+            templates(
+                    "date_trunc('day', {INSTANT}); date_trunc('month', {DATE}); ({INSTANT} + {INTERVAL}); {TIMESTAMP}::TIMESTAMPTZ"));
 
     private static final Map<Domain, List<String>> AGGREGATES = Map.of(
-            INTEGER, templates("COUNT(*); COUNT(*); COUNT({*}); COUNT(DISTINCT {*}); MIN({INTEGER}); MAX({INTEGER})"),
-            MONEY, templates("SUM({MONEY}); SUM({MONEY}); SUM(DISTINCT {MONEY}); MIN({MONEY}); MAX({MONEY})"),
-            MIXED, templates("""
+            INTEGER,
+            templates(
+                    "COUNT(*); COUNT(*); COUNT({*}); COUNT(DISTINCT {*}); MIN({INTEGER}); MAX({INTEGER}); PERCENTILE_DISC(0.5) WITHIN GROUP (ORDER BY {INTEGER})"),
+            MONEY,
+            templates("SUM({MONEY}); SUM({MONEY}); SUM(DISTINCT {MONEY}); MIN({MONEY}); MAX({MONEY})"),
+            MIXED,
+            templates("""
                     SUM({MIXED}); SUM({INTEGER}); SUM({INTEGER}); AVG({INTEGER}); AVG({MIXED}); AVG({MONEY})
-                    AVG(DISTINCT {INTEGER}); SUM(DISTINCT {VARIED})"""),
-            PICKED, templates("MIN({PICKED}); MAX({PICKED}); SUM(DISTINCT {PICKED}); SUM({PICKED})"),
-            DOUBLE, templates("SUM({DOUBLE}); MIN({DOUBLE}); MAX({DOUBLE})"),
-            BOOLEAN, templates("BOOL_AND({BOOLEAN}); BOOL_OR({BOOLEAN})"));
+                    AVG(DISTINCT {INTEGER}); SUM(DISTINCT {VARIED}); STDDEV({MONEY}); VAR_POP({INTEGER})"""),
+            PICKED,
+            templates("MIN({PICKED}); MAX({PICKED}); SUM(DISTINCT {PICKED}); SUM({PICKED})"),
+            DOUBLE,
+            templates("SUM({DOUBLE}); MIN({DOUBLE}); MAX({DOUBLE})"),
+            BOOLEAN,
+            templates("BOOL_AND({BOOLEAN}); BOOL_OR({BOOLEAN})"),
+            TEXT,
+            templates(
+                    "MIN({TEXT}); MAX({TEXT}); STRING_AGG({@TEXT}::TEXT, '' ORDER BY {@TEXT}::TEXT); STRING_AGG(DISTINCT {@TEXT}::TEXT, '' ORDER BY {@TEXT}::TEXT)"),
+            Domain.ARRAY,
+            templates("MAX({ARRAY}); ARRAY_AGG({@INTEGER}::INT ORDER BY {@INTEGER}::INT DESC)"),
+            Domain.UUID,
+            templates("MODE() WITHIN GROUP (ORDER BY {UUID})"),
+            Domain.JSONB,
+            templates("MODE() WITHIN GROUP (ORDER BY {JSONB})"));
 
     record Term(String sql, Domain domain) {}
 
@@ -121,7 +143,7 @@ final class Scope {
         String template = switch (domainOfKey(key)) {
             case INTEGER -> dice.oneOf("(%s %% 2)", "COALESCE(%s, 0)");
             case TEXT -> "LEFT(%s, 1)";
-            case TIMESTAMP -> "date_trunc('" + dice.pick(PERIODS) + "', %s)";
+            case TIMESTAMP, INSTANT -> "date_trunc('" + dice.pick(PERIODS) + "', %s)";
             case DATE -> "CAST(date_trunc('month', %s::TIMESTAMP) AS DATE)";
             default -> "%s";
         };

@@ -31,6 +31,9 @@ record Select(Form form, List<Item> items, List<Source> from, List<String> where
         /** DISTINCT ON the first item. */
         record FirstOfEach() implements Form {}
 
+        /** GROUP BY ROLLUP, if there are keys and none is a constant. */
+        record RolledUp() implements Form {}
+
         record Top(String direction, int limit, int offset) implements Form {}
     }
 
@@ -110,16 +113,23 @@ record Select(Form form, List<Item> items, List<Source> from, List<String> where
                         .mapToObj(i -> from.get(i).sql(i == 0))
                         .collect(joining("", " FROM ", ""))
                 + clause(" WHERE ", " AND ", where)
-                + grouping.map(it -> clause(" GROUP BY ", ", ", it.keys()) + clause(" HAVING ", " AND ", it.having()))
+                + grouping.map(it -> groupBy(it.keys()) + clause(" HAVING ", " AND ", it.having()))
                         .orElse("")
                 + ordering();
+    }
+
+    private String groupBy(List<String> keys) {
+        boolean rolledUp = form instanceof Form.RolledUp
+                && !keys.isEmpty()
+                && keys.stream().allMatch(key -> key.contains("r_"));
+        return rolledUp ? clause(" GROUP BY ROLLUP (", ", ", keys) + ")" : clause(" GROUP BY ", ", ", keys);
     }
 
     private String keyword() {
         return switch (form) {
             case Form.Distinct _ -> "SELECT DISTINCT ";
             case Form.FirstOfEach _ -> "SELECT DISTINCT ON (1) ";
-            case Form.Plain _, Form.Star _, Form.Top _ -> "SELECT ";
+            case Form.Plain _, Form.Star _, Form.Top _, Form.RolledUp _ -> "SELECT ";
         };
     }
 
@@ -132,7 +142,7 @@ record Select(Form form, List<Item> items, List<Source> from, List<String> where
             case Form.Top(String direction, int limit, int offset) ->
                 " ORDER BY %s%s, %s LIMIT %d OFFSET %d"
                         .formatted(items.getLast().name(), direction, all, limit, offset);
-            case Form.Plain _, Form.Star _, Form.Distinct _ -> "";
+            case Form.Plain _, Form.Star _, Form.Distinct _, Form.RolledUp _ -> "";
         };
     }
 

@@ -2,6 +2,7 @@ package dev.shunt.planner.form;
 
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.algebra.RankKind;
+import dev.shunt.algebra.WindowCall;
 import dev.shunt.dataflow.StoreId;
 import java.util.List;
 import java.util.Optional;
@@ -75,10 +76,11 @@ public sealed interface Atom extends Identity.Bearer {
         }
     }
 
-    /** The input's rows, each with an {@link Attribute.Rank}. */
+    /** The input's rows, each with an {@link Attribute.Rank}, or if there is a window, with an {@link Attribute.WindowResult} for each call. */
     record Ranked(
             Rows input,
             RankKind kind,
+            Optional<Window> window,
             List<Term> partition,
             List<Order> order,
             Optional<List<Attribute>> key,
@@ -95,7 +97,36 @@ public sealed interface Atom extends Identity.Bearer {
             List<Term> sorted = Terms.sorted(partition);
             Identity id = Identity.of(kind).and(input.id()).andInOrder(sorted).andInOrder(order);
             return new Ranked(
-                    input, kind, sorted, order, Dependencies.keyOf(input).map(Atom::passed), id);
+                    input,
+                    kind,
+                    Optional.empty(),
+                    sorted,
+                    order,
+                    Dependencies.keyOf(input).map(Atom::passed),
+                    id);
+        }
+
+        /** The same rows in the same order, with a window's results in place of their numbers. */
+        public Ranked with(Window computed) {
+            return new Ranked(
+                    input,
+                    kind,
+                    Optional.of(computed),
+                    partition,
+                    order,
+                    key,
+                    id.and(computed.peerKeys).andInOrder(computed.calls));
+        }
+
+        /** {@code peerKeys} is how many of the order's keys say which rows are peers. The calls are in canonical order. */
+        public record Window(int peerKeys, List<Call> calls) {}
+
+        /** {@code argument} takes the place of the one in {@code shape}. */
+        public record Call(WindowCall shape, Term argument) implements Identity.Bearer {
+            @Override
+            public Identity id() {
+                return Identity.of(shape.kind()).and(argument.id()).and(shape.frame() + " " + shape.parameter());
+            }
         }
     }
 

@@ -62,6 +62,14 @@ public sealed interface Attribute extends Identity.Bearer {
         }
     }
 
+    /** The result of the call at this position in its atom's window. */
+    record WindowResult(int position, Type type) implements Attribute {
+        @Override
+        public Identity id() {
+            return Identity.of("window").and(position);
+        }
+    }
+
     record Rank() implements Attribute {
         @Override
         public Type type() {

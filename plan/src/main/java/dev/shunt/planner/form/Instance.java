@@ -74,6 +74,7 @@ public record Instance(Atom atom, int occurrence, Identity id) implements Identi
                 !isAttachment() && !(atom instanceof Atom.Full) && TermLogic.neverNull(passed.term());
             case Attribute.Choice choice -> choice.terms().stream().allMatch(TermLogic::neverNull);
             case Attribute.Rank _ -> true;
+            case Attribute.WindowResult _ -> false;
             case Measure measure ->
                 measure.kind() == Measure.Kind.COUNT
                         || measure.kind() == Measure.Kind.TOTAL
@@ -99,6 +100,7 @@ public record Instance(Atom atom, int occurrence, Identity id) implements Identi
                 yield scales.size() == 1 ? scales.getFirst() : OptionalInt.empty();
             }
             case Attribute.Rank _ -> OptionalInt.of(0);
+            case Attribute.WindowResult _ -> OptionalInt.empty();
             case Measure measure ->
                 measure.kind() == Measure.Kind.TOTAL ? OptionalInt.empty() : TermLogic.scale(measure.argument());
         };

@@ -2,9 +2,12 @@ package dev.shunt.planner.layout;
 
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.algebra.SortKey;
+import dev.shunt.algebra.WindowCall;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.dataflow.WindowCalls;
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.Function;
 import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Attribute;
 import dev.shunt.planner.form.Dependencies;
@@ -205,7 +208,13 @@ public final class Blueprint {
                     .map(leaf -> ((Attribute.Choice) leaf.attribute()).terms().get(position))
                     .toList();
             for (Tap tap : taps(branch.rows(), read)) {
-                Expression copies = branch.copies().equals(Terms.ONE) ? tap.copies() : tap.read(branch.copies());
+
+                Expression own = tap.read(branch.copies());
+                Expression copies = branch.copies().equals(Terms.ONE)
+                        ? tap.copies()
+                        : tap.copies().equals(Expression.ONE)
+                                ? own
+                                : new Expression.Call(Function.MULTIPLY, List.of(tap.copies(), own), Type.BIGINT);
                 branches.add(new Tap(
                         tap.input(),
                         tap.filter(),
@@ -222,7 +231,18 @@ public final class Blueprint {
                 new Input.Scan(design.shape().id()),
                 leaf -> leaf.attribute() instanceof Attribute.Passed passed
                         ? design.read(passed.term(), currentView)
-                        : new Port(Port.LEFT, Port.EXTRA).read(Type.BIGINT));
+                        : computedBy(leaf.attribute()));
+    }
+
+    /** A ranking's own column is its rank, or a record of its window's results. */
+    private static Expression computedBy(Attribute attribute) {
+        var own = new Port(Port.LEFT, Port.EXTRA);
+        return attribute instanceof Attribute.WindowResult(int position, Type type)
+                ? new Expression.Call(
+                        Function.ELEMENT,
+                        List.of(own.read(Type.RECORD), new Expression.Constant(position + 1L, Type.INT)),
+                        type)
+                : own.read(Type.BIGINT);
     }
 
     private RowDesign ranking(Atom.Ranked ranked) {
@@ -235,16 +255,35 @@ public final class Blueprint {
                         new Expression.Column(fixed.size(), key.value().type()), key.descending(), key.nullsFirst()));
                 fixed.add(key.value());
             }
+            Optional<WindowCalls> window = ranked.window().map(computed -> stored(computed, fixed));
             var shape = new Store.Ranking(
                     placeholder(),
                     ranked.partition().size(),
                     ranked.kind(),
+                    window,
                     order,
                     OptionalLong.empty(),
                     List.of(),
                     Optional.empty());
             return new RowDesign(id, shape, currentView, taps(ranked.input(), fixed), fixed, Optional.empty());
         });
+    }
+
+    /** Adds the arguments that are missing to the store's leading columns. */
+    private static WindowCalls stored(Atom.Ranked.Window window, List<Term> fixed) {
+        var calls = new ArrayList<WindowCall>();
+        for (Atom.Ranked.Call call : window.calls()) {
+            Term argument = call.argument();
+            if (!(argument instanceof Term.Literal) && !fixed.contains(argument)) {
+                fixed.add(argument);
+            }
+            calls.add(call.shape()
+                    .over(
+                            argument instanceof Term.Literal literal
+                                    ? literal.constant()
+                                    : new Expression.Column(fixed.indexOf(argument), argument.type())));
+        }
+        return new WindowCalls(window.peerKeys(), List.copyOf(calls));
     }
 
     private <D extends Design> D design(Identity id, Class<D> type, Supplier<D> create) {

@@ -99,7 +99,7 @@ public final class GroupDesign implements Design {
                 switch (attribute) {
                     case Attribute.Passed passed -> constant(passed.term());
                     case Measure measure -> measure(measure);
-                    case Attribute.Slot _, Attribute.Choice _, Attribute.Rank _ ->
+                    case Attribute.Slot _, Attribute.Choice _, Attribute.Rank _, Attribute.WindowResult _ ->
                         throw new IllegalArgumentException(
                                 "groups have no " + attribute.getClass().getSimpleName());
                 });

@@ -65,6 +65,10 @@ final class LimitChecks {
             case Atom.Ranked ranked -> {
                 visit(ranked.input(), ranked.partition());
                 visit(ranked.order().stream().map(Atom.Ranked.Order::value).toList());
+                ranked.window()
+                        .ifPresent(window -> visit(window.calls().stream()
+                                .map(Atom.Ranked.Call::argument)
+                                .toList()));
             }
             case Atom.Attachment attachment -> visit(attachment.right(), attachment.condition());
             case Atom.Full full -> {
@@ -80,7 +84,7 @@ final class LimitChecks {
             if (seen.add(idOf(leaf))) {
                 visit(leaf.instance().atom());
                 switch (leaf.attribute()) {
-                    case Attribute.Slot _, Attribute.Rank _ -> {}
+                    case Attribute.Slot _, Attribute.Rank _, Attribute.WindowResult _ -> {}
                     case Attribute.Passed passed -> visit(List.of(passed.term()));
                     case Attribute.Choice choice -> visit(choice.terms());
                     case Measure measure -> visit((Atom.Group) leaf.instance().atom(), measure);

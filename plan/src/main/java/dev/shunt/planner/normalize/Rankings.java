@@ -6,6 +6,7 @@ import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Atom.Ranked.Order;
 import dev.shunt.planner.form.Attribute;
 import dev.shunt.planner.form.Dependencies;
+import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.form.Instance;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
@@ -14,22 +15,72 @@ import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 
-/** The normal form of window ranks and of LIMIT. */
+/** The normal form of ranks, windows, LIMIT and repeated rows. */
 final class Rankings {
     private Rankings() {}
 
     /** Gives the input's columns, then the rank. */
     static NormalRelation rank(NormalRelation input, RankKind kind, List<Term> partition, List<Order> order) {
         List<Order> complete = kind == RankKind.ROW_NUMBER ? withoutTies(input, partition, order) : order;
-        var atom = Atom.Ranked.of(input.rows(), kind, partition, complete);
+        return extended(input, Atom.Ranked.of(input.rows(), kind, partition, complete), List.of(new Attribute.Rank()));
+    }
+
+    /** Gives the input's columns, then the calls. */
+    static NormalRelation window(
+            NormalRelation input, List<Term> partition, List<Order> order, List<Atom.Ranked.Call> calls) {
+        List<Identity> ids = calls.stream().map(Atom.Ranked.Call::id).toList();
+        List<Identity> sorted = ids.stream().distinct().sorted().toList();
+        var window = new Atom.Ranked.Window(
+                order.size(),
+                sorted.stream().map(id -> calls.get(ids.indexOf(id))).toList());
+        return extended(
+                input,
+                Atom.Ranked.of(input.rows(), RankKind.ROW_NUMBER, partition, withoutTies(input, partition, order))
+                        .with(window),
+                calls.stream()
+                        .<Attribute>map(call -> new Attribute.WindowResult(
+                                sorted.indexOf(call.id()), call.shape().type()))
+                        .toList());
+    }
+
+    /**
+     * Gives the input's columns, then the number of the copy. A ranking stores a row once with its count, and numbers the
+     * copies as it is read. Each row is a partition of its own, but equal rows without a key share one, and take turns.
+     */
+    static NormalRelation expand(NormalRelation input, Term count) {
+        int width = input.columns().size();
+        Optional<List<Term>> key = Dependencies.keyOf(input.rows());
+        NormalRelation counted = input.with(
+                        Lists.concatenate(input.columns(), Lists.concatenate(key.orElse(List.of()), List.of(count))))
+                .where(Terms.test(Function.LESS, Terms.ZERO, count));
+        NormalRelation repeated = Unions.repeated(counted, counted.columns().getLast());
+        List<Term> partition = repeated.columns()
+                .subList(key.isPresent() ? width : 0, repeated.columns().size());
+        NormalRelation ranked = extended(
+                repeated,
+                Atom.Ranked.of(repeated.rows(), RankKind.ROW_NUMBER, partition, List.of()),
+                List.of(new Attribute.Rank()));
+        Term rank = ranked.columns().getLast();
+        Term turn = Terms.call(
+                Function.MODULO,
+                Type.BIGINT,
+                Terms.call(Function.SUBTRACT, Type.BIGINT, rank, Terms.ONE),
+                ranked.columns().get(repeated.columns().size() - 1));
+        return ranked.with(Lists.concatenate(
+                ranked.columns().subList(0, width),
+                List.of(key.isPresent() ? rank : Terms.call(Function.ADD, Type.BIGINT, turn, Terms.ONE))));
+    }
+
+    private static NormalRelation extended(NormalRelation input, Atom.Ranked atom, List<Attribute> added) {
         Instance instance = Instance.of(atom);
         var columns = new ArrayList<Term>();
         for (Term column : input.columns()) {
             columns.add(Terms.replaceLeaves(column, leaf -> instance.leaf(new Attribute.Passed(leaf))));
         }
-        columns.add(instance.leaf(new Attribute.Rank()));
+        added.forEach(attribute -> columns.add(instance.leaf(attribute)));
         return new NormalRelation(Rows.of(atom), columns);
     }
 

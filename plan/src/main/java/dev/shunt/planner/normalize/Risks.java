@@ -86,7 +86,7 @@ final class Risks {
         }
         return term instanceof Term.Leaf leaf
                 && switch (leaf.attribute()) {
-                    case Attribute.Slot _, Attribute.Choice _ -> false;
+                    case Attribute.Slot _, Attribute.Choice _, Attribute.WindowResult _ -> false;
                     case Attribute.Rank _ -> true;
                     case Attribute.Passed passed -> isPositive(passed.term());
                     case Measure measure ->
@@ -103,7 +103,7 @@ final class Risks {
             return OptionalInt.empty();
         }
         return switch (leaf.attribute()) {
-            case Attribute.Slot _, Attribute.Choice _ -> OptionalInt.empty();
+            case Attribute.Slot _, Attribute.Choice _, Attribute.WindowResult _ -> OptionalInt.empty();
             case Attribute.Rank _ ->
                 TotalLimits.countsStoredRows(((Atom.Ranked) leaf.instance().atom()).input())
                         ? OptionalInt.of(TotalLimits.COUNT_DIGITS)

@@ -81,6 +81,11 @@ final class ViewNormalizer {
                         : outerJoin(join);
             case Relation.Aggregate aggregate -> aggregate(aggregate);
             case Relation.Rank rank -> rank(rank);
+            case Relation.Window window -> window(window);
+            case Relation.Expand expand -> {
+                Draft input = Draft.safe(evaluated(expand.input()));
+                yield Draft.safe(Rankings.expand(input.block(), evaluate(expand.count(), input)));
+            }
             case Relation.SetOperation set ->
                 Draft.safe(SetOperations.of(set, evaluated(set.left()), evaluated(set.right())));
             case Relation.Sort sort -> sort(sort);
@@ -176,6 +181,16 @@ final class ViewNormalizer {
         List<Term> partition =
                 rank.partition().stream().map(key -> evaluate(key, input)).toList();
         return Draft.safe(Rankings.rank(input.block(), rank.kind(), partition, order(rank.order(), input)));
+    }
+
+    private Draft window(Relation.Window window) {
+        Draft input = Draft.safe(evaluated(window.input()));
+        List<Term> partition =
+                window.partition().stream().map(key -> evaluate(key, input)).toList();
+        List<Atom.Ranked.Call> calls = window.calls().stream()
+                .map(call -> new Atom.Ranked.Call(call, evaluate(call.argument(), input)))
+                .toList();
+        return Draft.safe(Rankings.window(input.block(), partition, order(window.order(), input), calls));
     }
 
     private Draft sort(Relation.Sort sort) {

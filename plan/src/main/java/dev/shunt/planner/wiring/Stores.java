@@ -20,7 +20,14 @@ public final class Stores {
             case Store.Index index -> new Store.Index(id, index.keyWidth(), index.partitionWidth(), inputs, forkOf);
             case Store.Ranking ranking ->
                 new Store.Ranking(
-                        id, ranking.keyWidth(), ranking.kind(), ranking.order(), ranking.limit(), inputs, forkOf);
+                        id,
+                        ranking.keyWidth(),
+                        ranking.kind(),
+                        ranking.window(),
+                        ranking.order(),
+                        ranking.limit(),
+                        inputs,
+                        forkOf);
             case Store.Check _ -> new Store.Check(id, inputs, forkOf);
         };
     }
@@ -32,7 +39,14 @@ public final class Stores {
 
     static Store.Ranking withLimit(Store.Ranking model, OptionalLong limit) {
         return new Store.Ranking(
-                model.id(), model.keyWidth(), model.kind(), model.order(), limit, model.inputs(), model.forkOf());
+                model.id(),
+                model.keyWidth(),
+                model.kind(),
+                model.window(),
+                model.order(),
+                limit,
+                model.inputs(),
+                model.forkOf());
     }
 
     /** Whether one could be a fork of the other. */

@@ -3,6 +3,7 @@ package dev.shunt.algebra.rewrite;
 import dev.shunt.algebra.AggregateCall;
 import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.SortKey;
+import dev.shunt.algebra.WindowCall;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import java.util.List;
@@ -35,6 +36,10 @@ public final class BindParameters {
                         calls.stream().map(this::bind).toList());
             case Relation.Rank(var input, var kind, var partition, var order) ->
                 new Relation.Rank(bind(input), kind, bindAll(partition), bindOrder(order));
+            case Relation.Window(var input, var partition, var order, var calls) ->
+                new Relation.Window(
+                        bind(input), bindAll(partition), bindOrder(order), WindowCall.rewrite(calls, this::bind));
+            case Relation.Expand(var input, var count) -> new Relation.Expand(bind(input), bind(count));
             case Relation.SetOperation(var operator, var all, var left, var right) ->
                 new Relation.SetOperation(operator, all, bind(left), bind(right));
             case Relation.Sort(var input, var order, var offset, var limit) ->

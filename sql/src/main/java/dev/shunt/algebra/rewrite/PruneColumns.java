@@ -13,6 +13,7 @@ import dev.shunt.algebra.Relation.Sort;
 import dev.shunt.algebra.Relation.Values;
 import dev.shunt.algebra.SetOperator;
 import dev.shunt.algebra.SortKey;
+import dev.shunt.algebra.WindowCall;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import java.util.ArrayList;
@@ -48,6 +49,13 @@ public final class PruneColumns {
             case Join join -> keepOfJoin(join, wanted);
             case Aggregate aggregate -> keepOfAggregate(aggregate, wanted);
             case Rank rank -> keepOfRank(rank, wanted);
+            case Relation.Window window -> keepOfWindow(window, wanted);
+            case Relation.Expand(Relation input, Expression count) -> {
+                BitSet given = with(wanted, Stream.of(count));
+                given.set(input.types().size());
+                BitSet used = given.get(0, input.types().size());
+                yield narrow(new Relation.Expand(keep(input, used), renumber(count, used)), given, wanted);
+            }
             case SetOperation(SetOperator operator, boolean all, Relation left, Relation right) -> {
                 // The other operators compare whole rows.
                 BitSet used = operator == SetOperator.UNION && all
@@ -104,6 +112,27 @@ public final class PruneColumns {
                 rank.kind(),
                 renumber(rank.partition(), used),
                 renumberOrder(rank.order(), used));
+        return narrow(pruned, given, wanted);
+    }
+
+    private static Relation keepOfWindow(Relation.Window window, BitSet wanted) {
+        int inputWidth = window.input().types().size();
+        List<WindowCall> calls = wanted.stream()
+                .filter(column -> column >= inputWidth)
+                .mapToObj(column -> window.calls().get(column - inputWidth))
+                .toList();
+        if (calls.isEmpty()) {
+            return keep(window.input(), wanted);
+        }
+        BitSet given = with(
+                wanted,
+                new Relation.Window(window.input(), window.partition(), window.order(), calls).expressions().stream());
+        BitSet used = given.get(0, inputWidth);
+        var pruned = new Relation.Window(
+                keep(window.input(), used),
+                renumber(window.partition(), used),
+                renumberOrder(window.order(), used),
+                WindowCall.rewrite(calls, argument -> renumber(argument, used)));
         return narrow(pruned, given, wanted);
     }
 

@@ -45,6 +45,20 @@ public final class PushDownFilters {
             case Join join -> intoJoin(join, predicates);
             case Aggregate aggregate -> intoAggregate(aggregate, predicates);
             case Rank rank -> intoRank(rank, predicates);
+            case Relation.Window window ->
+                new Relation.Window(
+                        push(window.input(), takeOnPartition(predicates, window, window.partition())),
+                        window.partition(),
+                        window.order(),
+                        window.calls());
+            case Relation.Expand(Relation input, Expression count) ->
+                new Relation.Expand(
+                        push(
+                                input,
+                                takeSafe(
+                                        predicates,
+                                        column -> column < input.types().size())),
+                        count);
             case SetOperation operation -> intoSetOperation(operation, predicates);
             case Sort sort -> intoSort(sort, predicates);
         };
@@ -73,12 +87,21 @@ public final class PushDownFilters {
         return new Aggregate(push(aggregate.input(), substituted(onKeys, keys)), keys, aggregate.calls());
     }
 
-    /** Removing whole partitions changes no rank in the others. */
     private static Relation intoRank(Rank rank, List<Expression> predicates) {
-        List<Expression> columns = Expressions.identity(rank.types());
-        List<Expression> onPartition =
-                takeSafe(predicates, column -> rank.partition().contains(columns.get(column)));
-        return new Rank(push(rank.input(), onPartition), rank.kind(), rank.partition(), rank.order());
+        return new Rank(
+                push(rank.input(), takeOnPartition(predicates, rank, rank.partition())),
+                rank.kind(),
+                rank.partition(),
+                rank.order());
+    }
+
+    /** Removing whole partitions changes nothing in the others. A predicate that can tell 1.0 from 1.00 might split one. */
+    private static List<Expression> takeOnPartition(
+            List<Expression> predicates, Relation partitioned, List<Expression> partition) {
+        List<Expression> columns = Expressions.identity(partitioned.types());
+        return takeSafe(
+                predicates,
+                column -> partition.contains(columns.get(column)) && Facts.equalMeansSame(columns.get(column)));
     }
 
     private static Relation intoSetOperation(SetOperation operation, List<Expression> predicates) {

@@ -11,6 +11,7 @@ public enum Clause {
     WINDOW("a window function", Allows.AGGREGATES),
     WHERE("WHERE", Allows.SUBQUERIES),
     JOIN("JOIN/ON", Allows.SUBQUERIES),
+    FROM("a function in FROM", Allows.SUBQUERIES),
     GROUP_BY("GROUP BY", Allows.SUBQUERIES),
     AGGREGATE("an aggregate's arguments", Allows.SUBQUERIES),
     VALUES("VALUES", Allows.SUBQUERIES),
@@ -44,7 +45,11 @@ public enum Clause {
         if (value instanceof Deferred.Nested && allows == Allows.SCALARS) {
             throw SourceError.unsupported(offset, "a subquery in " + description);
         }
-        if (value instanceof Deferred.Aggregate && allows.compareTo(Allows.AGGREGATES) < 0) {
+        if (value instanceof Deferred.Numbered && allows != Allows.WINDOWS && this != GROUP_BY) {
+            throw SourceError.unsupported(offset, "a set-returning function in " + description);
+        }
+        if ((value instanceof Deferred.Aggregate || value instanceof Deferred.MissingKeys)
+                && allows.compareTo(Allows.AGGREGATES) < 0) {
             throw new SourceError(
                     offset, SqlState.GROUPING_ERROR, "aggregate functions are not allowed in " + description);
         }

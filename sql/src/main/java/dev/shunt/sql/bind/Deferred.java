@@ -4,6 +4,7 @@ import dev.shunt.algebra.AggregateCall;
 import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.SortKey;
+import dev.shunt.algebra.WindowCall;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Parameter;
 import dev.shunt.sql.decorrelate.Relations;
@@ -30,7 +31,53 @@ sealed interface Deferred {
         }
     }
 
+    /** An aggregate's argument that is computed over the rows of its group in order. */
+    record Gathered(List<SortKey> order, WindowCall call) implements Deferred {
+        @Override
+        public Type type() {
+            return call.type();
+        }
+
+        @Override
+        public List<Expression> inputs() {
+            return Lists.concatenate(SortKey.values(order), List.of(call.argument()));
+        }
+    }
+
+    /** {@code GROUPING(keys)}: a bit for each, which is set in the rows of the grouping sets that lack it. */
+    record MissingKeys(List<Expression> inputs) implements Deferred {
+        @Override
+        public Type type() {
+            return Type.INT;
+        }
+    }
+
+    /** The number of the value that a set-returning function in the select list has reached, or NULL after its last. */
+    record Numbered(Expression count) implements Deferred {
+        @Override
+        public Type type() {
+            return Type.BIGINT;
+        }
+
+        @Override
+        public List<Expression> inputs() {
+            return List.of(count);
+        }
+    }
+
     sealed interface Windowed extends Deferred {}
+
+    record Framed(List<Expression> partition, List<SortKey> order, WindowCall call) implements Windowed {
+        @Override
+        public Type type() {
+            return call.type();
+        }
+
+        @Override
+        public List<Expression> inputs() {
+            return Lists.concatenate(Lists.concatenate(partition, SortKey.values(order)), List.of(call.argument()));
+        }
+    }
 
     record Rank(RankKind kind, List<Expression> partition, List<SortKey> order) implements Windowed {
         @Override

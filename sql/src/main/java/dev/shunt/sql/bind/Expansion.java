@@ -2,6 +2,7 @@ package dev.shunt.sql.bind;
 
 import dev.shunt.algebra.Relation;
 import dev.shunt.expression.Expression;
+import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.value.Lists;
 import dev.shunt.value.SqlException;
@@ -66,9 +67,11 @@ final class Expansion {
             case Relation.Project project -> computed(project.input(), project.columns(), 0);
             case Relation.Aggregate aggregate ->
                 computed(aggregate.input(), aggregate.keys(), aggregate.calls().size());
-            case Relation.Rank rank -> {
-                Size input = sizeOf(rank.input());
-                yield above(input, Lists.concatenate(input.columns, simple(1)));
+            case Relation.Rank _, Relation.Window _, Relation.Expand _ -> {
+                Size input = sizeOf(Relations.inputs(relation).getFirst());
+                yield above(
+                        input,
+                        Lists.concatenate(input.columns, simple(relation.types().size() - input.columns.size())));
             }
             case Relation.Sort sort -> above(sizeOf(sort.input()), sizeOf(sort.input()).columns);
             case Relation.Join join -> {

@@ -7,11 +7,15 @@ import dev.shunt.algebra.TableDefinition;
 import dev.shunt.expression.Expression;
 import dev.shunt.sql.bind.Namespace.Entry;
 import dev.shunt.sql.decorrelate.Relations;
+import dev.shunt.sql.syntax.Expr;
 import dev.shunt.sql.syntax.From;
 import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.value.SqlState;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 
 /** Binds FROM clauses. */
 public final class FromBinder {
@@ -43,6 +47,7 @@ public final class FromBinder {
     private FromClause bind(From item, Environment lateral) {
         return switch (item) {
             case From.Table table -> table(table);
+            case From.Invoked invoked -> function(invoked, lateral);
             case From.Derived derived ->
                 aliased(
                         QueryBinder.bind(derived.query(), derived.lateral() ? lateral : environment),
@@ -80,6 +85,44 @@ public final class FromBinder {
         List<Integer> key =
                 schema.table(name.text()).map(TableDefinition::primaryKey).orElse(List.of());
         return aliased(new BoundQuery(name.offset(), scan, names), alias, key);
+    }
+
+    /** A function that returns no set gives one row. */
+    private static FromClause function(From.Invoked invoked, Environment lateral) {
+        Expr.Invocation call = invoked.call();
+        var scope = new SelectScope(lateral, FromClause.NONE);
+        var terms = new TermBinder(scope);
+        Optional<SetFunction> function = SetFunction.named(call.name()).filter(_ -> call.isPlain());
+        SetFunction.Rows rows = function.map(known -> known.bind(
+                        call,
+                        call.arguments().stream()
+                                .map(term -> terms.bind(term, Clause.FROM))
+                                .toList(),
+                        lateral.binding()))
+                .orElseGet(() -> {
+                    Expression value = terms.settled(call, Clause.FROM);
+                    return new SetFunction.Rows(Expression.ONE, _ -> List.of(value));
+                });
+        var pipeline = new Pipeline(scope);
+        Expression number = scope.defer(new Deferred.Numbered(rows.count()), call.offset());
+        pipeline.expand(List.of(number));
+        var columns = new ArrayList<>(rows.columns().apply(number));
+        From.Alias alias = invoked.alias().orElse(new From.Alias(new Name(call.offset(), call.name()), List.of()));
+        boolean scalar = columns.size() == 1;
+        var names = new ArrayList<>(function.map(SetFunction::columnNames)
+                .filter(own -> !own.isEmpty())
+                .orElse(Collections.nCopies(
+                        columns.size(), scalar ? alias.name().text() : call.name())));
+        if (invoked.numbered()) {
+            columns.add(number);
+            names.add("ordinality");
+        }
+        FromClause result = aliased(new BoundQuery(call.offset(), pipeline.project(columns), names), alias, List.of());
+        return scalar && !invoked.numbered()
+                ? new FromClause(
+                        result.relation(),
+                        Namespace.ofScalar(alias.name(), result.names().columns()))
+                : result;
     }
 
     private static FromClause aliased(BoundQuery query, From.Alias alias, List<Integer> key) {

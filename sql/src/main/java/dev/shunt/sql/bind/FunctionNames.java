@@ -5,7 +5,6 @@ import java.util.Set;
 
 /** PostgreSQL's functions that are not plain scalar ones, so that each is handled or refused for what it is. */
 final class FunctionNames {
-    static final Set<String> RANKS = words("row_number rank dense_rank");
 
     /** With the type that each gives. */
     static final Map<String, String> CLOCKS = Map.of(
@@ -34,13 +33,9 @@ final class FunctionNames {
             """);
 
     static final Set<String> UNSUPPORTED_AGGREGATES = words("""
-            string_agg array_agg json_agg jsonb_agg json_object_agg jsonb_object_agg xmlagg bit_and bit_or bit_xor
-            stddev stddev_pop stddev_samp variance var_pop var_samp corr covar_pop covar_samp regr_slope regr_intercept
-            mode percentile_cont percentile_disc grouping
+            json_agg json_object_agg jsonb_object_agg xmlagg bit_and bit_or bit_xor range_agg regr_avgx regr_avgy regr_count
+            regr_r2 regr_sxx regr_sxy regr_syy
             """);
-
-    static final Set<String> UNSUPPORTED_WINDOWS =
-            words("lag lead first_value last_value nth_value ntile percent_rank cume_dist");
 
     private FunctionNames() {}
 

@@ -4,7 +4,9 @@ import dev.shunt.expression.Expression;
 import dev.shunt.sql.bind.Namespace.Entry;
 import dev.shunt.sql.bind.Namespace.Range;
 import dev.shunt.sql.syntax.SourceError;
+import dev.shunt.value.Lists;
 import dev.shunt.value.SqlState;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,18 +14,31 @@ import java.util.Set;
 /** Checks that what is used after GROUP BY has one value in each group. */
 final class Grouping {
     private final SelectScope block;
-    private final Set<Expression> keys;
+    private final List<List<Expression>> declared;
+    private final Set<Expression> keys = new LinkedHashSet<>();
 
-    private Grouping(SelectScope block, List<Expression> declared) {
+    /** The used columns that a primary key in every set determines. They join every set. */
+    private final List<Expression> determined = new ArrayList<>();
+
+    private Grouping(SelectScope block, List<List<Expression>> declared) {
         this.block = block;
-        this.keys = new LinkedHashSet<>(declared);
+        this.declared = declared;
+        declared.forEach(keys::addAll);
     }
 
-    /** The declared keys, then the used columns that a primary key among them determines. */
-    static List<Expression> keys(SelectScope block, List<Expression> declared, List<Expression> used) {
-        var grouping = new Grouping(block, declared);
+    static Grouping of(SelectScope block, List<List<Expression>> sets, List<Expression> used) {
+        var grouping = new Grouping(block, sets);
         used.forEach(grouping::require);
-        return List.copyOf(grouping.keys);
+        return grouping;
+    }
+
+    /** Those of all the sets. */
+    List<Expression> keys() {
+        return List.copyOf(keys);
+    }
+
+    List<List<Expression>> sets() {
+        return declared.stream().map(set -> Lists.concatenate(set, determined)).toList();
     }
 
     private void require(Expression expression) {
@@ -33,11 +48,19 @@ final class Grouping {
         if (expression instanceof Expression.Call call) {
             call.arguments().forEach(this::require);
         } else if (expression instanceof Expression.Column) {
-            block.deferred(expression).ifPresentOrElse(this::requireInputs, () -> requireDetermined(expression));
+            block.deferred(expression)
+                    .ifPresentOrElse(value -> requireInputs(value, expression), () -> requireDetermined(expression));
         }
     }
 
-    private void requireInputs(Deferred value) {
+    private void requireInputs(Deferred value, Expression mention) {
+        if (value instanceof Deferred.MissingKeys
+                && !declared.stream().flatMap(List::stream).toList().containsAll(value.inputs())) {
+            throw new SourceError(
+                    block.offsetOf(mention),
+                    SqlState.GROUPING_ERROR,
+                    "arguments to GROUPING must be grouping expressions of the associated query level");
+        }
         if (!(value instanceof Deferred.Aggregate)) {
             value.inputs().forEach(this::require);
         }
@@ -48,8 +71,9 @@ final class Grouping {
         for (Range range : block.source().names().ranges()) {
             for (Entry entry : range.columns()) {
                 if (entry.value().equals(column)) {
-                    if (!range.key().isEmpty() && keys.containsAll(range.key())) {
+                    if (!range.key().isEmpty() && declared.stream().allMatch(set -> set.containsAll(range.key()))) {
                         keys.add(column);
+                        determined.add(column);
                         return;
                     }
                     name = "\"%s.%s\" ".formatted(range.name().text(), entry.name());

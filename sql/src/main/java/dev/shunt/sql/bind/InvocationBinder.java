@@ -1,24 +1,17 @@
 package dev.shunt.sql.bind;
 
-import dev.shunt.algebra.AggregateCall;
-import dev.shunt.algebra.RankKind;
-import dev.shunt.algebra.SortKey;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Constant;
 import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.sql.syntax.Expr;
-import dev.shunt.sql.syntax.Name;
-import dev.shunt.sql.syntax.Query;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.sql.syntax.TypeName;
-import dev.shunt.sql.syntax.Window;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
 import dev.shunt.value.ZonedTimestamp;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 
 /** Binds calls of scalar, aggregate and window functions. */
@@ -26,11 +19,15 @@ final class InvocationBinder {
     private final SelectScope block;
     private final Binding binding;
     private final TermBinder terms;
+    private final WindowBinder windows;
+    private final AggregateBinder aggregates;
 
     InvocationBinder(SelectScope block, TermBinder terms) {
         this.block = block;
         this.binding = block.binding();
         this.terms = terms;
+        this.windows = new WindowBinder(block, terms);
+        this.aggregates = new AggregateBinder(block, terms, windows);
     }
 
     Expression bind(Expr.Invocation call) {
@@ -38,22 +35,23 @@ final class InvocationBinder {
         if (FunctionNames.UNSUPPORTED_AGGREGATES.contains(name)) {
             throw SourceError.unsupported(call.offset(), "the aggregate function " + name + "()");
         }
-        if (FunctionNames.UNSUPPORTED_WINDOWS.contains(name)) {
-            throw SourceError.unsupported(call.offset(), "the window function " + name + "()");
+        Optional<Expression> overRows = WindowFunction.named(name)
+                .map(function -> windows.call(function, call))
+                .or(() -> AggregateFunction.named(name).map(function -> aggregates.call(function, call)));
+        if (overRows.isPresent()) {
+            return overRows.get();
         }
-        if (FunctionNames.RANKS.contains(name)) {
-            return block.defer(rank(call), call.offset());
+        if (name.equals("grouping")) {
+            return aggregates.missingKeys(call);
         }
-        Optional<AggregateCall.Kind> kind = Aggregates.named(name);
-        if (kind.isPresent()) {
-            return block.defer(aggregate(kind.get(), call), call.offset());
-        }
-        Expression result = scalar(call);
-        if (call.distinct() || call.filter().isPresent() || call.window().isPresent()) {
+        Expression result = SetFunction.named(name)
+                .map(function -> returningSet(function, call))
+                .orElseGet(() -> scalar(call));
+        if (!call.isPlain()) {
             throw new SourceError(
                     call.offset(),
                     SqlState.WRONG_OBJECT_TYPE,
-                    "DISTINCT, FILTER or OVER specified, but " + name + " is not an aggregate function");
+                    "DISTINCT, ORDER BY, FILTER or OVER specified, but " + name + " is not an aggregate function");
         }
         return result;
     }
@@ -89,97 +87,20 @@ final class InvocationBinder {
         return binding.typing().cast(new Constant(new ZonedTimestamp(micros), Type.TIMESTAMPTZ), type);
     }
 
-    private Deferred rank(Expr.Invocation call) {
-        if (call.window().isEmpty()
-                || !call.arguments().isEmpty()
-                || call.distinct()
-                || call.filter().isPresent()) {
-            throw new SourceError(
-                    call.offset(),
-                    SqlState.WRONG_OBJECT_TYPE,
-                    "window function " + call.name() + " requires an OVER clause, and takes nothing else");
+    /** In a select list. Each of its values makes a row. */
+    private Expression returningSet(SetFunction function, Expr.Invocation call) {
+        List<Expression> arguments = terms.bind(call.arguments());
+        if (arguments.stream()
+                .flatMap(Relations::leaves)
+                .anyMatch(leaf -> block.deferred(leaf).orElse(null) instanceof Deferred.Numbered)) {
+            throw SourceError.unsupported(call.offset(), "a set-returning function of another's result");
         }
-        Window window = spelledOut(call.window().get(), block.windows());
-        RankKind kind = RankKind.valueOf(call.name().toUpperCase(Locale.ROOT));
-        if (kind == RankKind.ROW_NUMBER && window.order().isEmpty()) {
-            binding.refuseInDefinition(call.offset(), "ROW_NUMBER without ORDER BY");
+        SetFunction.Rows rows = function.bind(call, arguments, binding);
+        List<Expression> columns =
+                rows.columns().apply(block.defer(new Deferred.Numbered(rows.count()), call.offset()));
+        if (columns.size() != 1) {
+            throw SourceError.unsupported(call.offset(), call.name() + "() with several columns outside FROM");
         }
-        List<SortKey> order = window.order().stream()
-                .map(key -> new SortKey(terms.settled(key.value(), Clause.WINDOW), key.descending(), key.nullsFirst()))
-                .toList();
-        return new Deferred.Rank(kind, partition(window), order);
-    }
-
-    private Deferred aggregate(AggregateCall.Kind kind, Expr.Invocation call) {
-        if (call.window().isEmpty()) {
-            AggregateCall bound = aggregateCall(kind, call, Clause.AGGREGATE);
-            List<Expression> operands = Relations.operands(bound).toList();
-            List<Expression> used = operands.stream().flatMap(block::sourcesOf).toList();
-            if (used.stream().noneMatch(Expression.Column.class::isInstance)
-                    && used.stream().anyMatch(Binding::isOuterReference)) {
-                throw SourceError.unsupported(call.offset(), "an aggregate of only an enclosing query's columns");
-            }
-            return new Deferred.Aggregate(bound);
-        }
-        Window window = spelledOut(call.window().get(), block.windows());
-        if (!window.order().isEmpty()) {
-            throw SourceError.unsupported(call.offset(), "a running " + call.name() + "() OVER (ORDER BY ...)");
-        }
-        if (call.distinct()) {
-            throw SourceError.unsupported(call.offset(), "DISTINCT in a window function");
-        }
-        return new Deferred.Total(aggregateCall(kind, call, Clause.WINDOW), partition(window));
-    }
-
-    private AggregateCall aggregateCall(AggregateCall.Kind kind, Expr.Invocation call, Clause clause) {
-        if (call.arguments().size() != 1) {
-            throw new SourceError(
-                    call.offset(), SqlState.UNDEFINED_FUNCTION, call.name() + "() takes exactly one argument");
-        }
-        Expr term = call.arguments().getFirst();
-        boolean countsRows = kind == AggregateCall.Kind.COUNT
-                && !call.distinct()
-                && term instanceof Expr.Star star
-                && star.table().isEmpty();
-        Expression given = countsRows ? Expression.ONE : terms.bind(term, clause);
-        Expression argument = given.type().equals(Type.UNKNOWN)
-                ? binding.converted(term.offset(), given, Aggregates.typeOfLiteral(kind))
-                : given;
-        Type type = Aggregates.resultType(kind, argument.type())
-                .orElseThrow(() -> new SourceError(
-                        call.offset(),
-                        SqlState.UNDEFINED_FUNCTION,
-                        "function %s(%s) does not exist"
-                                .formatted(call.name(), given.type().sqlName())));
-        return new AggregateCall(kind, argument, call.distinct(), terms.condition(call.filter(), clause), type);
-    }
-
-    private List<Expression> partition(Window window) {
-        return window.partition().stream()
-                .map(term -> terms.settled(term, Clause.WINDOW))
-                .distinct()
-                .toList();
-    }
-
-    /** A named window can extend only those before it. */
-    private static Window spelledOut(Window window, List<Query.NamedWindow> named) {
-        if (window.base().isEmpty()) {
-            return window;
-        }
-        Name name = window.base().get();
-        int position = named.stream().map(each -> each.name().text()).toList().indexOf(name.text());
-        if (position < 0) {
-            throw new SourceError(
-                    name.offset(), SqlState.UNDEFINED_OBJECT, "window \"" + name.text() + "\" does not exist");
-        }
-        Window base = spelledOut(named.get(position).window(), named.subList(0, position));
-        if (!window.partition().isEmpty()
-                || (!window.order().isEmpty() && !base.order().isEmpty())) {
-            throw new SourceError(
-                    name.offset(),
-                    SqlState.WINDOWING_ERROR,
-                    "cannot override the PARTITION BY or ORDER BY of window \"" + name.text() + "\"");
-        }
-        return new Window(Optional.empty(), base.partition(), window.order().isEmpty() ? base.order() : window.order());
+        return columns.getFirst();
     }
 }

@@ -21,11 +21,15 @@ public record Namespace(List<Entry> columns, List<Range> ranges) {
 
     public record Entry(String name, Expression value) {}
 
-    /** A table under its alias. {@code key} is its primary key, if it has one. */
-    public record Range(Name name, List<Entry> columns, List<Expression> key) {}
+    /** A table under its alias. {@code key} is its primary key, if it has one. The name of a {@code scalar} one, which is a function's, stands for its only column. */
+    public record Range(Name name, List<Entry> columns, List<Expression> key, boolean scalar) {}
 
     static Namespace of(Name name, List<Entry> columns, List<Expression> key) {
-        return new Namespace(columns, List.of(new Range(name, columns, key)));
+        return new Namespace(columns, List.of(new Range(name, columns, key, false)));
+    }
+
+    static Namespace ofScalar(Name name, List<Entry> column) {
+        return new Namespace(column, List.of(new Range(name, column, List.of(), true)));
     }
 
     static List<Entry> entries(List<String> names, List<Expression> values) {
@@ -57,8 +61,11 @@ public record Namespace(List<Entry> columns, List<Range> ranges) {
 
     Namespace shifted(int offset) {
         List<Range> moved = ranges.stream()
-                .map(range ->
-                        new Range(range.name(), shifted(range.columns(), offset), Relations.shift(range.key(), offset)))
+                .map(range -> new Range(
+                        range.name(),
+                        shifted(range.columns(), offset),
+                        Relations.shift(range.key(), offset),
+                        range.scalar()))
                 .toList();
         return new Namespace(shifted(columns, offset), moved);
     }

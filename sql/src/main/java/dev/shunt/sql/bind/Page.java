@@ -2,10 +2,7 @@ package dev.shunt.sql.bind;
 
 import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.SortKey;
-import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
-import dev.shunt.expression.Expressions;
-import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.sql.syntax.Expr;
 import dev.shunt.sql.syntax.Query;
 import dev.shunt.sql.syntax.SourceError;
@@ -25,17 +22,30 @@ record Page(long skip, OptionalLong limit, boolean keepsOrder) {
         Binding binding = environment.binding();
         Optional<Long> skip = query.skip().flatMap(term -> count(term, environment, SqlState.INVALID_OFFSET));
         Optional<Long> limit = query.limit().flatMap(term -> count(term, environment, SqlState.INVALID_LIMIT));
-        if (query.order().isEmpty() && limit.isPresent()) {
-            binding.refuseInDefinition(query.limit().orElseThrow().offset(), "LIMIT without ORDER BY");
-        }
-        if (query.order().isEmpty() && skip.orElse(0L) > 0) {
-            binding.refuseInDefinition(query.skip().orElseThrow().offset(), "OFFSET without ORDER BY");
-        }
         return new Page(
                 skip.orElse(0L), limit.map(OptionalLong::of).orElse(OptionalLong.empty()), !binding.isDefinition());
     }
 
+    /** Without an order, a definition may cut rows off only if that leaves no choice. */
+    void requireDetermined(Query query, Relation result, Binding binding) {
+        Relation top = result instanceof Relation.Project project ? project.input() : result;
+        if (!query.order().isEmpty()
+                || !(top instanceof Relation.Sort cut)
+                || SingleRows.hasAtMostOne(cut.input(), binding.schema())) {
+            return;
+        }
+        if (limit.isPresent()) {
+            binding.refuseInDefinition(query.limit().orElseThrow().offset(), "LIMIT without ORDER BY");
+        }
+        if (skip > 0) {
+            binding.refuseInDefinition(query.skip().orElseThrow().offset(), "OFFSET without ORDER BY");
+        }
+    }
+
     Relation apply(Relation input, List<SortKey> order) {
+        if (limit.equals(OptionalLong.of(0)) && !keepsOrder) {
+            return new Relation.Filter(input, Expression.FALSE);
+        }
         boolean needed = skip > 0 || limit.isPresent() || (keepsOrder && !order.isEmpty());
         return needed ? new Relation.Sort(input, order, skip, limit) : input;
     }
@@ -44,16 +54,8 @@ record Page(long skip, OptionalLong limit, boolean keepsOrder) {
     private static Optional<Long> count(Expr term, Environment environment, SqlState ifNegative) {
         Binding binding = environment.binding();
         Expression given = new TermBinder(new SelectScope(environment, FromClause.NONE)).bind(term, Clause.LIMIT);
-        Expression count = binding.typed(term.offset(), () -> binding.typing().assign(given, Type.BIGINT));
-        if (Relations.leaves(count).anyMatch(Binding::isOuterReference)) {
-            throw SourceError.unsupported(term.offset(), "a column in LIMIT or OFFSET");
-        }
-        Optional<List<Object>> values = Relations.leaves(count).anyMatch(Expression.Parameter.class::isInstance)
-                ? binding.execution().values()
-                : Optional.of(List.of());
-        Optional<Long> result = values.map(known -> (Long) SourceError.at(
-                term.offset(),
-                () -> Evaluator.strict(Expressions.bindParameters(count, known)).evaluate(new Object[0])));
+        Optional<Long> result = Constants.of(term, given, Type.BIGINT, binding, "LIMIT or OFFSET")
+                .map(constant -> (Long) constant.value());
         if (result.orElse(0L) < 0) {
             throw new SourceError(term.offset(), ifNegative, "LIMIT and OFFSET must not be negative");
         }

@@ -1,25 +1,34 @@
 package dev.shunt.sql.bind;
 
 import dev.shunt.algebra.AggregateCall;
+import dev.shunt.algebra.Frame;
 import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.SortKey;
+import dev.shunt.algebra.WindowCall;
+import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Call;
 import dev.shunt.expression.Expression.Column;
+import dev.shunt.expression.Expression.Constant;
 import dev.shunt.expression.Expression.Parameter;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.sql.decorrelate.RelationBuilder;
 import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.sql.decorrelate.Subquery;
+import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Stacks the operators of one {@link SelectScope}. Every expression passed in is over that block's columns. */
 public final class Pipeline {
@@ -30,6 +39,11 @@ public final class Pipeline {
     private final Map<Expression, Expression> computed = new HashMap<>();
 
     private RelationBuilder rows;
+
+    /** While a grouping is built, its keys over the rows. */
+    private List<Expression> groupKeys = List.of();
+
+    private final Set<Deferred> expanded = new HashSet<>();
 
     public Pipeline(SelectScope block) {
         this(block, block.source().relation(), 0);
@@ -62,23 +76,89 @@ public final class Pipeline {
         nested.forEach(conjunct -> keepIf(conjunct, true));
     }
 
-    /** From here on, only the keys and the block's aggregates can be used. */
-    void group(List<Expression> keys) {
-        var outputs = new ArrayList<>(keys);
+    /** From here on, only the keys and the block's aggregates can be used. Several sets are grouped apart, and put together. */
+    void group(List<Expression> keys, List<List<Expression>> sets) {
+        expand(keys);
         List<Expression> resolvedKeys = resolve(keys);
-        var calls = new ArrayList<AggregateCall>();
-        for (Deferred value : block.deferred()) {
-            if (value instanceof Deferred.Aggregate(AggregateCall call)) {
-                outputs.add(block.columnOf(value));
-                calls.add(Relations.rewrite(call, this::resolve));
-            }
+        List<Deferred> aggregates = deferred(Deferred.Aggregate.class::isInstance);
+        List<Deferred> flags = deferred(Deferred.MissingKeys.class::isInstance);
+        Relation input = relation();
+        Map<Expression, Expression> known = Map.copyOf(computed);
+        var parts = new ArrayList<Relation>();
+        for (List<Expression> set : sets) {
+            groupKeys =
+                    set.stream().map(key -> resolvedKeys.get(keys.indexOf(key))).toList();
+            List<AggregateCall> calls = aggregates.stream()
+                    .map(value -> Relations.rewrite(((Deferred.Aggregate) value).call(), this::resolve))
+                    .toList();
+            var grouped = new Relation.Aggregate(relation(), groupKeys, calls);
+            parts.add(set.equals(keys) && flags.isEmpty() ? grouped : withAllKeys(grouped, keys, set, flags));
+            rows = new RelationBuilder(input);
+            computed.clear();
+            computed.putAll(known);
         }
-        rows = new RelationBuilder(new Relation.Aggregate(relation(), resolvedKeys, List.copyOf(calls)));
+        rows = new RelationBuilder(Relations.unionAll(parts));
         computed.clear();
+        List<Expression> outputs = Lists.concatenate(
+                keys,
+                Stream.concat(aggregates.stream(), flags.stream())
+                        .map(block::columnOf)
+                        .toList());
         List<Expression> columns = Relations.columns(relation());
         for (int index = 0; index < outputs.size(); index++) {
             computed.put(outputs.get(index), columns.get(index));
         }
+    }
+
+    /** Makes the rows of the set-returning functions in these values, which go in step until the longest ends. */
+    void expand(List<Expression> values) {
+        List<Deferred> functions = values.stream()
+                .flatMap(Relations::leaves)
+                .flatMap(leaf -> block.deferred(leaf).stream())
+                .filter(value -> value instanceof Deferred.Numbered && expanded.add(value))
+                .toList();
+        if (functions.isEmpty()) {
+            return;
+        }
+        List<Expression> counts = functions.stream()
+                .map(function -> resolve(function.inputs().getFirst()))
+                .toList();
+        Expression number = rows.expand(counts.size() == 1 ? counts.getFirst() : Calls.of(Function.GREATEST, counts));
+        for (int index = 0; index < counts.size(); index++) {
+            Expression within =
+                    counts.size() == 1 ? Expression.TRUE : Calls.of(Function.LESS_OR_EQUAL, number, counts.get(index));
+            computed.put(block.columnOf(functions.get(index)), Aggregator.when(within, number));
+        }
+    }
+
+    /** Windows see the rows as they are before set-returning functions repeat them. */
+    void expandAfterWindows(List<Expression> values) {
+        if (!expanded.containsAll(deferred(Deferred.Numbered.class::isInstance))) {
+            deferred(Deferred.Windowed.class::isInstance).forEach(value -> resolve(block.columnOf(value)));
+            expand(values);
+        }
+    }
+
+    /** The rows of one grouping set, with NULL for the keys that it lacks, and the value of each GROUPING. */
+    private static Relation withAllKeys(
+            Relation grouped, List<Expression> keys, List<Expression> set, List<Deferred> flags) {
+        List<Expression> own = Relations.columns(grouped);
+        var columns = new ArrayList<Expression>();
+        keys.forEach(
+                key -> columns.add(set.contains(key) ? own.get(set.indexOf(key)) : new Constant(null, key.type())));
+        columns.addAll(own.subList(set.size(), own.size()));
+        for (Deferred flag : flags) {
+            columns.add(new Constant(
+                    flag.inputs().stream()
+                            .mapToLong(key -> set.contains(key) ? 0 : 1)
+                            .reduce(0, (bits, bit) -> 2 * bits + bit),
+                    Type.INT));
+        }
+        return new Relation.Project(grouped, columns);
+    }
+
+    private List<Deferred> deferred(Predicate<Deferred> wanted) {
+        return block.deferred().stream().filter(wanted).toList();
     }
 
     /** Keeps the first row of each partition. */
@@ -111,7 +191,24 @@ public final class Pipeline {
 
     private Expression compute(Deferred value) {
         Expression result = switch (value) {
-            case Deferred.Aggregate _ -> throw new IllegalStateException("an aggregate before its grouping");
+            case Deferred.Aggregate _, Deferred.MissingKeys _, Deferred.Numbered _ ->
+                throw new IllegalStateException(value + " is used before its rows are made");
+            case Deferred.Gathered gathered ->
+                addWindow(
+                        value,
+                        groupKeys,
+                        gathered.order(),
+                        other -> other instanceof Deferred.Gathered(List<SortKey> order, WindowCall call)
+                                        && order.equals(gathered.order())
+                                ? call
+                                : null);
+            case Deferred.Framed framed -> addWindow(value, framed.partition(), framed.order());
+            case Deferred.Rank rank
+            when rank.kind() == RankKind.ROW_NUMBER
+                    && block.deferred().stream()
+                            .anyMatch(other -> other instanceof Deferred.Framed
+                                    && callOver(other, rank.partition(), rank.order()) != null) ->
+                addWindow(value, rank.partition(), rank.order());
             case Deferred.Rank rank -> rows.addRank(rank.kind(), resolve(rank.partition()), resolveOrder(rank.order()));
             case Deferred.Total total ->
                 rows.addTotal(Relations.rewrite(total.call(), this::resolve), resolve(total.partition()));
@@ -121,6 +218,38 @@ public final class Pipeline {
         };
         computed.put(block.columnOf(value), result);
         return result;
+    }
+
+    private Expression addWindow(Deferred wanted, List<Expression> partition, List<SortKey> order) {
+        return addWindow(wanted, resolve(partition), order, value -> callOver(value, partition, order));
+    }
+
+    /** Computes all values over one window at once, so that they share one sort and see ties in one sequence. */
+    private Expression addWindow(
+            Deferred wanted,
+            List<Expression> resolvedPartition,
+            List<SortKey> order,
+            java.util.function.Function<Deferred, WindowCall> callOf) {
+        List<Deferred> together = deferred(value -> callOf.apply(value) != null);
+        List<WindowCall> calls =
+                WindowCall.rewrite(together.stream().map(callOf).toList(), this::resolve);
+        List<Expression> results = rows.addWindow(resolvedPartition, resolveOrder(order), calls);
+        for (int index = 0; index < results.size(); index++) {
+            computed.put(block.columnOf(together.get(index)), results.get(index));
+        }
+        return results.get(together.indexOf(wanted));
+    }
+
+    /** Null unless the value can be computed over that window. A row's number is a running count. */
+    private static WindowCall callOver(Deferred value, List<Expression> partition, List<SortKey> order) {
+        if (value instanceof Deferred.Framed framed
+                && framed.partition().equals(partition)
+                && framed.order().equals(order)) {
+            return framed.call();
+        }
+        return value.equals(new Deferred.Rank(RankKind.ROW_NUMBER, partition, order))
+                ? new WindowCall(WindowCall.Kind.SUM, Expression.ONE, Frame.UP_TO_ROW, null, Type.BIGINT)
+                : null;
     }
 
     private void keepIf(Expression condition, boolean wanted) {

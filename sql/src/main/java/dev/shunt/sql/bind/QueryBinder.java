@@ -33,6 +33,7 @@ public final class QueryBinder {
             case Query.Values values -> ordered(new ValuesBinder(values, environment).bind(), query.order(), page);
         };
         outer.binding().expansion().check(bound.offset(), bound.relation());
+        page.requireDetermined(query, bound.relation(), outer.binding());
         return bound;
     }
 

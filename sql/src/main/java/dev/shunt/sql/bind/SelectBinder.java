@@ -3,19 +3,24 @@ package dev.shunt.sql.bind;
 import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.SortKey;
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expression.Constant;
 import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.sql.syntax.Expr;
 import dev.shunt.sql.syntax.Ordering;
 import dev.shunt.sql.syntax.Query;
 import dev.shunt.sql.syntax.SourceError;
+import dev.shunt.value.Lists;
 import dev.shunt.value.SqlState;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Binds one SELECT with its ORDER BY and LIMIT. */
 final class SelectBinder {
+    private static final int MOST_GROUPING_SETS = 4096;
+
     private final Query.Select select;
     private final SelectScope block;
     private final TermBinder terms;
@@ -38,10 +43,7 @@ final class SelectBinder {
                 .toList();
         List<Expression> distinctOn =
                 select.distinctOn().stream().map(this::sortKey).toList();
-        List<Expression> keys = select.groupBy().stream()
-                .flatMap(term -> ComparisonBinder.parts(term).stream())
-                .map(this::groupKey)
-                .toList();
+        List<List<Expression>> sets = groupingSets();
 
         pipeline.keep(where);
         if (isGrouped()) {
@@ -49,9 +51,12 @@ final class SelectBinder {
             used.addAll(SortKey.values(order));
             used.addAll(distinctOn);
             used.add(having);
-            pipeline.group(Grouping.keys(block, keys, used));
+            Grouping grouping = Grouping.of(block, sets, used);
+            pipeline.group(grouping.keys(), grouping.sets());
             pipeline.keep(having);
         }
+        pipeline.expandAfterWindows(
+                Lists.concatenate(outputs.values(), Lists.concatenate(SortKey.values(order), distinctOn)));
         Relation result = select.distinct() ? distinct(orderBy, order, page) : project(distinctOn, order, page);
         return new BoundQuery(select.offset(), result, outputs.names());
     }
@@ -59,7 +64,35 @@ final class SelectBinder {
     private boolean isGrouped() {
         return !select.groupBy().isEmpty()
                 || select.having().isPresent()
-                || block.deferred().stream().anyMatch(Deferred.Aggregate.class::isInstance);
+                || block.deferred().stream()
+                        .anyMatch(
+                                value -> value instanceof Deferred.Aggregate || value instanceof Deferred.MissingKeys);
+    }
+
+    /** Each way to take one set from each item of GROUP BY. */
+    private List<List<Expression>> groupingSets() {
+        List<List<Expression>> sets = List.of(List.of());
+        for (Query.GroupingSets item : select.groupBy()) {
+            if ((long) sets.size() * item.sets().size() > MOST_GROUPING_SETS) {
+                throw new SourceError(
+                        item.offset(),
+                        SqlState.LIMIT_EXCEEDED,
+                        "a query may have " + MOST_GROUPING_SETS + " grouping sets");
+            }
+            List<List<Expression>> own = item.sets().stream()
+                    .map(set -> set.stream().map(this::groupKey).toList())
+                    .toList();
+            if (own.size() > 1 && own.stream().flatMap(List::stream).anyMatch(Constant.class::isInstance)) {
+                throw SourceError.unsupported(item.offset(), "a constant in ROLLUP, CUBE or GROUPING SETS");
+            }
+            sets = sets.stream()
+                    .flatMap(earlier -> own.stream()
+                            .map(set -> Stream.concat(earlier.stream(), set.stream())
+                                    .distinct()
+                                    .toList()))
+                    .toList();
+        }
+        return sets;
     }
 
     private Relation project(List<Expression> distinctOn, List<SortKey> order, Page page) {

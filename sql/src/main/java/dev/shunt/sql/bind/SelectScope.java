@@ -77,6 +77,12 @@ public final class SelectScope {
                 }
             }
         }
+        for (SelectScope owner : visibleBlocks()) {
+            Optional<Range> function = owner.source.names().range(name).filter(Range::scalar);
+            if (reference.table().isEmpty() && function.isPresent()) {
+                return borrow(owner, function.get().columns().getFirst().value(), offset);
+            }
+        }
         if (reference.table().isPresent()) {
             throw noSuchRange(reference.table().get(), offset);
         }

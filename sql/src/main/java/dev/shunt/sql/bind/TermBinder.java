@@ -1,5 +1,6 @@
 package dev.shunt.sql.bind;
 
+import dev.shunt.algebra.SortKey;
 import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Constant;
@@ -8,6 +9,7 @@ import dev.shunt.expression.Function;
 import dev.shunt.expression.Typing;
 import dev.shunt.sql.bind.Namespace.Entry;
 import dev.shunt.sql.syntax.Expr;
+import dev.shunt.sql.syntax.Ordering;
 import dev.shunt.sql.syntax.Query;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.value.ArrayValue;
@@ -67,6 +69,12 @@ public final class TermBinder {
 
     Expression settled(Expr term, Clause clause) {
         return binding.settled(term.offset(), bind(term, clause));
+    }
+
+    List<SortKey> order(List<Ordering> keys, Clause clause) {
+        return keys.stream()
+                .map(key -> new SortKey(settled(key.value(), clause), key.descending(), key.nullsFirst()))
+                .toList();
     }
 
     List<Expression> bind(List<Expr> terms) {

@@ -8,6 +8,7 @@ import dev.shunt.algebra.AggregateCall;
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.Relation;
+import dev.shunt.algebra.WindowCall;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Constant;
 import dev.shunt.expression.Expressions;
@@ -44,6 +45,8 @@ final class Lifter {
             case Relation.Join join -> join.kind() == JoinKind.INNER ? innerJoin(join) : otherJoin(join);
             case Relation.Aggregate aggregate -> aggregate.keys().isEmpty() ? total(aggregate) : groups(aggregate);
             case Relation.Rank rank -> rank(rank);
+            case Relation.Window window -> window(window);
+            case Relation.Expand expand -> expand(expand);
             case Relation.SetOperation operation -> setOperation(operation);
             case Relation.Sort sort -> lift(asRanking(sort));
         };
@@ -165,11 +168,34 @@ final class Lifter {
                 input.keyed()
                         .addedTo(rank.partition().stream().map(input.restate()).toList()),
                 Relations.rewrite(rank.order(), input.restate()));
-        List<Expression> place = List.of(Relations.columns(ranked).getLast());
-        return new Lifted(
-                ranked,
-                concatenate(input.lifted().columns(), place),
-                input.lifted().conditions());
+        return extended(input.lifted(), ranked);
+    }
+
+    private Lifted window(Relation.Window window) {
+        Partitioned input = partitioned(window.input(), window);
+        return extended(
+                input.lifted(),
+                new Relation.Window(
+                        input.lifted().rows(),
+                        input.keyed()
+                                .addedTo(window.partition().stream()
+                                        .map(input.restate())
+                                        .toList()),
+                        Relations.rewrite(window.order(), input.restate()),
+                        WindowCall.rewrite(window.calls(), input.restate())));
+    }
+
+    private Lifted expand(Relation.Expand expand) {
+        Partitioned input = partitioned(expand.input(), expand);
+        return extended(
+                input.lifted(),
+                new Relation.Expand(input.lifted().rows(), input.restate().apply(expand.count())));
+    }
+
+    /** For an operator that adds columns after those of the lifted rows. */
+    private static Lifted extended(Lifted input, Relation operator) {
+        List<Expression> added = Relations.columns(operator).subList(width(input.rows()), width(operator));
+        return new Lifted(operator, concatenate(input.columns(), added), input.conditions());
     }
 
     private Lifted setOperation(Relation.SetOperation operation) {

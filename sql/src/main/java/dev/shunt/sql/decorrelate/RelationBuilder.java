@@ -5,6 +5,7 @@ import dev.shunt.algebra.JoinKind;
 import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.SortKey;
+import dev.shunt.algebra.WindowCall;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
@@ -37,6 +38,19 @@ public final class RelationBuilder {
 
     public Expression addRank(RankKind kind, List<Expression> partition, List<SortKey> order) {
         current = new Relation.Rank(current, kind, partition, order);
+        return Relations.columns(current).getLast();
+    }
+
+    /** Gives a column for each call. */
+    public List<Expression> addWindow(List<Expression> partition, List<SortKey> order, List<WindowCall> calls) {
+        int before = width();
+        current = new Relation.Window(current, partition, order, calls);
+        return Relations.columns(current).subList(before, width());
+    }
+
+    /** Repeats each row, and gives the column that numbers its copies. */
+    public Expression expand(Expression count) {
+        replace(new Relation.Expand(current, count));
         return Relations.columns(current).getLast();
     }
 

@@ -98,6 +98,8 @@ public final class Relations {
                         aggregate.keys(),
                         aggregate.calls().stream().flatMap(Relations::operands).toList());
             case Relation.Rank rank -> Lists.concatenate(rank.partition(), SortKey.values(rank.order()));
+            case Relation.Window window -> window.expressions();
+            case Relation.Expand expand -> List.of(expand.count());
             case Relation.Sort sort -> SortKey.values(sort.order());
         };
     }
@@ -125,6 +127,8 @@ public final class Relations {
             case Relation.Join join -> List.of(join.left(), join.right());
             case Relation.Aggregate aggregate -> List.of(aggregate.input());
             case Relation.Rank rank -> List.of(rank.input());
+            case Relation.Window window -> List.of(window.input());
+            case Relation.Expand expand -> List.of(expand.input());
             case Relation.SetOperation operation -> List.of(operation.left(), operation.right());
             case Relation.Sort sort -> List.of(sort.input());
         };

@@ -1,5 +1,6 @@
 package dev.shunt.sql.parse;
 
+import dev.shunt.sql.syntax.Expr;
 import dev.shunt.sql.syntax.From;
 import dev.shunt.sql.syntax.From.Side;
 import dev.shunt.sql.syntax.Name;
@@ -81,7 +82,15 @@ final class FromParser {
                     alias().orElseThrow(() -> SourceError.syntax(offset, "subquery in FROM must have an alias"));
             return new From.Derived(query, lateral, alias);
         }
-        if (lateral && !tokens.peek(1).is("(")) {
+        if ((tokens.peek().isName() && tokens.peek(1).is("("))
+                || (tokens.sees("pg_catalog", ".") && tokens.peek(3).is("("))) {
+            Expr written = terms.tighterThan(Precedence.CAST);
+            if (!(written instanceof Expr.Invocation call)) {
+                throw SourceError.syntax(offset, "syntax error in FROM");
+            }
+            return new From.Invoked(call, tokens.accept("with", "ordinality"), alias());
+        }
+        if (lateral) {
             throw tokens.unexpected();
         }
         if (!tokens.sees("(")) {

@@ -3,6 +3,7 @@ package dev.shunt.sql.parse;
 import dev.shunt.sql.scan.TokenKind;
 import dev.shunt.sql.syntax.Expr;
 import dev.shunt.sql.syntax.Name;
+import dev.shunt.sql.syntax.Ordering;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.sql.syntax.Window;
 import java.util.ArrayList;
@@ -47,11 +48,12 @@ final class InvocationParser {
         tokens.expect("(");
         boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
         List<Expr> arguments = arguments();
-        if (tokens.sees("order", "by")) {
-            throw SourceError.unsupported(tokens.offset(), "ORDER BY inside " + name.text() + "()");
-        }
+        List<Ordering> order = queries.orderBy();
         tokens.expect(")");
-        tokens.refuse("within", "group");
+        boolean withinGroup = order.isEmpty() && tokens.accept("within", "group");
+        if (withinGroup) {
+            order = tokens.parenthesized(queries::orderBy);
+        }
         Optional<Expr> filter = tokens.after(
                 "filter",
                 () -> tokens.parenthesized(() -> {
@@ -62,8 +64,8 @@ final class InvocationParser {
                 "over",
                 () -> tokens.sees("(")
                         ? queries.window()
-                        : new Window(Optional.of(tokens.name()), List.of(), List.of()));
-        return new Expr.Invocation(name.offset(), name.text(), arguments, distinct, filter, window);
+                        : new Window(Optional.of(tokens.name()), List.of(), List.of(), Optional.empty()));
+        return new Expr.Invocation(name.offset(), name.text(), arguments, distinct, order, withinGroup, filter, window);
     }
 
     private List<Expr> arguments() {

@@ -1,5 +1,6 @@
 package dev.shunt.sql.parse;
 
+import dev.shunt.algebra.Frame;
 import dev.shunt.algebra.SetOperator;
 import dev.shunt.sql.syntax.Expr;
 import dev.shunt.sql.syntax.From;
@@ -8,8 +9,10 @@ import dev.shunt.sql.syntax.Ordering;
 import dev.shunt.sql.syntax.Query;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.sql.syntax.Window;
+import dev.shunt.value.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -158,7 +161,8 @@ final class QueryParser {
         }
         List<From> from = sourcesAfter("from");
         Optional<Expr> where = tokens.after("where", terms::term);
-        List<Expr> groupBy = tokens.accept("group", "by") ? tokens.list(this::groupKey) : List.of();
+        List<Query.GroupingSets> groupBy =
+                tokens.accept("group", "by") ? tokens.list(new GroupingParser(tokens, terms)::item) : List.of();
         Optional<Expr> having = tokens.after("having", terms::term);
         List<Query.NamedWindow> windows = tokens.accept("window") ? tokens.list(this::namedWindow) : List.of();
         return new Query.Select(offset, distinct, distinctOn, items, from, where, groupBy, having, windows);
@@ -181,16 +185,6 @@ final class QueryParser {
         });
     }
 
-    private Expr groupKey() {
-        int offset = tokens.offset();
-        tokens.refuse("grouping", "sets");
-        if (tokens.peek(1).is("(")) {
-            tokens.refuse("rollup");
-            tokens.refuse("cube");
-        }
-        return tokens.accept("(", ")") ? new Expr.Row(offset, List.of()) : terms.term();
-    }
-
     private Query.NamedWindow namedWindow() {
         Name name = tokens.name();
         tokens.expect("as");
@@ -203,14 +197,46 @@ final class QueryParser {
         Optional<Name> base = extending ? Optional.of(tokens.name()) : Optional.empty();
         List<Expr> partition = tokens.accept("partition", "by") ? tokens.list(terms::term) : List.of();
         List<Ordering> order = orderBy();
-        if (tokens.seesAny(FRAME_MODES)) {
-            throw SourceError.unsupported(tokens.offset(), "a window frame (ROWS, RANGE or GROUPS)");
-        }
+        Optional<Window.Extent> frame = tokens.seesAny(FRAME_MODES) ? Optional.of(frame()) : Optional.empty();
         tokens.expect(")");
-        return new Window(base, partition, order);
+        return new Window(base, partition, order, frame);
     }
 
-    private List<Ordering> orderBy() {
+    private Window.Extent frame() {
+        int offset = tokens.offset();
+        Frame.Unit unit = Frame.Unit.valueOf(tokens.next().text().toUpperCase(Locale.ROOT));
+        boolean both = tokens.accept("between");
+        Window.Bound start = bound("preceding");
+        if (both) {
+            tokens.expect("and");
+        }
+        Window.Bound end = both ? bound("following") : new Window.Bound(Frame.Side.CURRENT, Optional.empty());
+        if (!tokens.accept("exclude", "no", "others")) {
+            tokens.refuse("exclude");
+        }
+        if (end.side() != Frame.Side.UNBOUNDED && end.side().compareTo(start.side()) < 0) {
+            throw new SourceError(offset, SqlState.WINDOWING_ERROR, "a frame cannot end on the side before its start");
+        }
+        return new Window.Extent(offset, unit, start, end);
+    }
+
+    private Window.Bound bound(String unboundedSide) {
+        if (tokens.accept("unbounded")) {
+            tokens.expect(unboundedSide);
+            return new Window.Bound(Frame.Side.UNBOUNDED, Optional.empty());
+        }
+        if (tokens.accept("current", "row")) {
+            return new Window.Bound(Frame.Side.CURRENT, Optional.empty());
+        }
+        Optional<Expr> distance = Optional.of(terms.term());
+        if (tokens.accept("preceding")) {
+            return new Window.Bound(Frame.Side.PRECEDING, distance);
+        }
+        tokens.expect("following");
+        return new Window.Bound(Frame.Side.FOLLOWING, distance);
+    }
+
+    List<Ordering> orderBy() {
         return tokens.accept("order", "by") ? tokens.list(this::ordering) : List.of();
     }
 

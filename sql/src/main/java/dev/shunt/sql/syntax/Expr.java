@@ -48,17 +48,24 @@ public sealed interface Expr {
 
     record Cast(int offset, Expr operand, TypeName type) implements Expr {}
 
-    /** A scalar, aggregate or window function. The argument of {@code COUNT(*)} is a {@link Star}. */
+    /** A scalar, aggregate or window function. The argument of {@code COUNT(*)} is a {@link Star}. The order follows the arguments, or stands WITHIN GROUP. */
     record Invocation(
             int offset,
             String name,
             List<Expr> arguments,
             boolean distinct,
+            List<Ordering> order,
+            boolean withinGroup,
             Optional<Expr> filter,
             Optional<Window> window)
             implements Expr {
         public static Invocation plain(int offset, String name, List<Expr> arguments) {
-            return new Invocation(offset, name, arguments, false, Optional.empty(), Optional.empty());
+            return new Invocation(offset, name, arguments, false, List.of(), false, Optional.empty(), Optional.empty());
+        }
+
+        /** Whether it has none of the clauses that only aggregate and window functions take. */
+        public boolean isPlain() {
+            return !distinct && order.isEmpty() && filter.isEmpty() && window.isEmpty();
         }
     }
 

@@ -8,6 +8,9 @@ public sealed interface From {
     /** A {@code qualified} name cannot mean a WITH query. Any schema but "public" is part of the name, before a dot. */
     record Table(Name name, boolean qualified, Optional<Alias> alias) implements From {}
 
+    /** A function, which sees the items to its left. {@code numbered} is WITH ORDINALITY. */
+    record Invoked(Expr.Invocation call, boolean numbered, Optional<Alias> alias) implements From {}
+
     record Derived(Query query, boolean lateral, Alias alias) implements From {}
 
     record Join(int offset, Side preserved, From left, From right, Match match) implements From {}

@@ -14,6 +14,9 @@ public record Query(List<CommonTable> with, Body body, List<Ordering> order, Opt
 
     public record Item(Expr value, Optional<String> alias) {}
 
+    /** An item of GROUP BY. ROLLUP and CUBE are written out, and a plain key is one set. */
+    public record GroupingSets(int offset, List<List<Expr>> sets) {}
+
     public record NamedWindow(Name name, Window window) {}
 
     public sealed interface Body {
@@ -28,7 +31,7 @@ public record Query(List<CommonTable> with, Body body, List<Ordering> order, Opt
             List<Item> items,
             List<From> from,
             Optional<Expr> where,
-            List<Expr> groupBy,
+            List<GroupingSets> groupBy,
             Optional<Expr> having,
             List<NamedWindow> windows)
             implements Body {}

@@ -91,6 +91,7 @@ class PushDownFiltersTest {
     /** Filters are in brackets after their input, and projections are left out. */
     private static String shape(Relation relation) {
         return switch (relation) {
+            case Relation.Window _, Relation.Expand _ -> throw new AssertionError("no case has " + relation);
             case Relation.Scan scan -> scan.name();
             case Relation.Values _ -> "values";
             case Relation.Project project -> shape(project.input());

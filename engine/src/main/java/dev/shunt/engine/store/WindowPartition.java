@@ -1,0 +1,177 @@
+package dev.shunt.engine.store;
+
+import dev.shunt.dataflow.Store;
+import dev.shunt.engine.row.Change;
+import dev.shunt.engine.row.Keys;
+import dev.shunt.engine.store.WindowPage.Row;
+import dev.shunt.storage.ShardState;
+import dev.shunt.storage.StateReader;
+import dev.shunt.value.ByteReader;
+import dev.shunt.value.KeyCodec;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The {@linkplain WindowPage pages} of one partition that an epoch has needed. Nothing is written before {@link #finish}. */
+final class WindowPartition {
+    private static final int ROWS_PER_PAGE = 16;
+    private static final byte[] LAST_BOUND = {WindowPage.LAST};
+
+    private final ShardState state;
+    private final int space;
+    private final byte[] partition;
+    private final int orderKeys;
+    private final int calls;
+    private final NavigableMap<byte[], WindowPage> pages = new TreeMap<>(Arrays::compareUnsigned);
+    private final WindowPage last;
+    private final List<Change> changes;
+
+    /** {@code lastPage} is what is stored under {@link #keyOfLastPage}. How the rows change is added to {@code changes}. */
+    WindowPartition(Store.Ranking store, ShardState state, byte[] partition, byte[] lastPage, List<Change> changes) {
+        this.state = state;
+        this.space = store.id().number();
+        this.partition = partition;
+        this.orderKeys = store.order().size();
+        this.calls = store.window().orElseThrow().calls().size();
+        this.last = new WindowPage(LAST_BOUND, lastPage);
+        this.changes = changes;
+        pages.put(last.bound, last);
+    }
+
+    static byte[] keyOfLastPage(byte[] partition) {
+        return WindowPage.key(partition, LAST_BOUND);
+    }
+
+    /** Adds copies of the row with this entry's key, or takes them away. Keys must come in ascending order. */
+    void add(byte[] entryKey, long copies) {
+        byte[] stem = Arrays.copyOfRange(WindowPage.key(new byte[1], entryKey), partition.length, entryKey.length + 1);
+        stem[0] = WindowPage.ROW;
+        byte[] debtKey = WindowPage.key(partition, stem);
+        debtKey[partition.length] = WindowPage.DEBT;
+        long debt = last.debts == 0 ? 0 : Counts.of(state.get(space, debtKey));
+        long held = debt < 0 ? 0 : copiesOf(stem);
+        long wanted = held + debt + copies;
+        for (long copy = held; copy < wanted; copy++) {
+            insert(slot(stem, copy));
+        }
+        for (long copy = held - 1; copy >= Math.max(wanted, 0); copy--) {
+            remove(slot(stem, copy));
+        }
+        if (debt < 0 || wanted < 0) {
+            Counts.store(state, space, debtKey, Math.min(wanted, 0));
+            last.debts += (wanted < 0 ? 1 : 0) - (debt < 0 ? 1 : 0);
+            last.dirty = true;
+        }
+    }
+
+    /** In order. */
+    List<WindowPage> changedPages() {
+        return pages.values().stream().filter(page -> page.lastChange >= 0).toList();
+    }
+
+    WindowPage before(WindowPage page) {
+        return pages.computeIfAbsent(
+                page.lower, bound -> new WindowPage(bound, state.get(space, WindowPage.key(partition, bound))));
+    }
+
+    WindowPage after(WindowPage page) {
+        return pageOf(Arrays.copyOf(page.bound, page.bound.length + 1));
+    }
+
+    /** Reports the rows that are new or have other results, and writes their pages. */
+    void finish() {
+        for (WindowPage page = pages.firstEntry().getValue();
+                !page.isLast();
+                page = pages.higherEntry(page.bound).getValue()) {
+            if (page.rows.isEmpty()) {
+                WindowPage next = after(page);
+                next.lower = page.lower;
+                next.dirty = true;
+            }
+        }
+        for (WindowPage page : pages.values()) {
+            for (Row row : page.rows) {
+                if (!Arrays.equals(row.storedResults, row.results)) {
+                    report(row, row.results);
+                    page.dirty = true;
+                }
+            }
+            if (page.dirty) {
+                write(page);
+            }
+        }
+    }
+
+    private static byte[] slot(byte[] stem, long copy) {
+        return WindowPage.key(stem, KeyCodec.encode(new Object[] {copy}));
+    }
+
+    private long copiesOf(byte[] stem) {
+        byte[] beyond = WindowPage.key(stem, new byte[] {-1});
+        WindowPage page = pageOf(beyond);
+        int earlier = page.countBefore(beyond);
+        while (earlier == 0 && Keys.startsWith(page.lower, stem)) {
+            page = before(page);
+            earlier = page.rows.size();
+        }
+        byte[] slot = earlier == 0 ? Keys.EMPTY : page.rows.get(earlier - 1).slot;
+        return Keys.startsWith(slot, stem) ? 1 + (Long) KeyCodec.read(new ByteReader(slot, stem.length)) : 0;
+    }
+
+    private void insert(byte[] slot) {
+        WindowPage page = pageOf(slot);
+        int place = page.countBefore(slot);
+        page.rows.add(place, new Row(slot, null, new Object[calls]));
+        page.changedAt(place);
+    }
+
+    private void remove(byte[] slot) {
+        WindowPage page = pageOf(slot);
+        int place = page.countBefore(slot);
+        report(page.rows.remove(place), null);
+        page.changedAt(place);
+    }
+
+    private WindowPage pageOf(byte[] slot) {
+        WindowPage known = pages.ceilingEntry(slot).getValue();
+        if (Arrays.compareUnsigned(known.lower, slot) < 0) {
+            return known;
+        }
+        try (StateReader.Entries entries = state.scan(space, partition, WindowPage.key(partition, slot))) {
+            if (!entries.next()) {
+                throw new IllegalStateException("A window's page names one before it that is missing");
+            }
+            var page = new WindowPage(
+                    Arrays.copyOfRange(entries.key(), partition.length, entries.key().length), entries.value());
+            pages.put(page.bound, page);
+            return page;
+        }
+    }
+
+    /** {@code results} is null for a row that is gone. */
+    private void report(Row row, Object[] results) {
+        changes.add(Change.at(
+                WindowPage.key(partition, row.slot),
+                row.storedResults == null ? null : row.with(row.storedResults, orderKeys),
+                results == null ? null : row.with(results, orderKeys),
+                1));
+    }
+
+    /** A page that has grown hands its first rows to new ones. Only the last may be empty, and only while it has to be. */
+    private void write(WindowPage page) {
+        byte[] lower = page.lower;
+        int start = 0;
+        for (; page.rows.size() - start >= 2 * ROWS_PER_PAGE; start += ROWS_PER_PAGE) {
+            List<Row> rows = page.rows.subList(start, start + ROWS_PER_PAGE);
+            state.put(space, WindowPage.key(partition, rows.getLast().slot), WindowPage.encode(lower, 0, rows));
+            lower = rows.getLast().slot;
+        }
+        byte[] key = WindowPage.key(partition, page.bound);
+        if (page.rows.isEmpty() && (!page.isLast() || (page.isFirst() && page.debts == 0))) {
+            state.delete(space, key);
+        } else {
+            state.put(space, key, WindowPage.encode(lower, page.debts, page.rows.subList(start, page.rows.size())));
+        }
+    }
+}

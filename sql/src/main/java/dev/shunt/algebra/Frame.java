@@ -1,0 +1,50 @@
+package dev.shunt.algebra;
+
+import dev.shunt.value.Zone;
+
+/**
+ * The rows of its partition that a window function sees from each row.
+ *
+ * @param zone the name of the time zone in which an instant is moved by an offset
+ */
+public record Frame(Unit unit, Bound start, Bound end, String zone) {
+    public static final Frame WHOLE = rows(Bound.UNBOUNDED, Bound.UNBOUNDED);
+    public static final Frame UP_TO_ROW = rows(Bound.UNBOUNDED, Bound.CURRENT);
+
+    /** What an offset counts: rows, the value of the one ORDER BY key, or groups of rows that the order ties. */
+    public enum Unit {
+        ROWS,
+        RANGE,
+        GROUPS
+    }
+
+    public enum Side {
+        UNBOUNDED,
+        PRECEDING,
+        CURRENT,
+        FOLLOWING
+    }
+
+    /** {@code offset} is null unless it precedes or follows. It is never negative, and a Long unless it is for a RANGE. */
+    public record Bound(Side side, Object offset) {
+        public static final Bound UNBOUNDED = new Bound(Side.UNBOUNDED, null);
+        public static final Bound CURRENT = new Bound(Side.CURRENT, null);
+
+        /** So many rows after the current one, or before it if that is negative. */
+        public static Bound at(long distance) {
+            return new Bound(distance < 0 ? Side.PRECEDING : Side.FOLLOWING, Math.abs(distance));
+        }
+
+        public boolean isBounded() {
+            return side != Side.UNBOUNDED;
+        }
+    }
+
+    public static Frame rows(Bound start, Bound end) {
+        return new Frame(Unit.ROWS, start, end, Zone.UTC.name());
+    }
+
+    public boolean isWhole() {
+        return !start.isBounded() && !end.isBounded();
+    }
+}

@@ -1,0 +1,67 @@
+package dev.shunt.algebra;
+
+import dev.shunt.expression.Expression;
+import dev.shunt.value.Type;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * One value that a window gives for each row. SQL's window functions are formulas over these few: {@code LAG} is the FIRST
+ * of a frame of one row, and {@code COUNT} is a SUM of ones. Of an empty frame, each is NULL.
+ *
+ * @param parameter what the kind says that it is, and otherwise null
+ */
+public record WindowCall(Kind kind, Expression argument, Frame frame, Object parameter, Type type) {
+    /** All but FIRST and LAST leave out the rows whose argument is NULL. */
+    public enum Kind {
+        /** Of BIGINTs that cannot add up beyond their range, or of NUMERICs. */
+        SUM,
+        MIN,
+        MAX,
+        /** A record of the first values. The parameter is how many at most. */
+        FIRST,
+        /** A record of the last value. */
+        LAST,
+        /** Joins arrays into one. */
+        CONCATENATE,
+
+        // These are the aggregates that need their group in order. Their frame is the whole partition, and only its
+        // first
+        // row gets the result, so that it is stored once. A MAX over the group then picks it up.
+
+        /** As CONCATENATE. If the parameter is TRUE, it leaves out an array that equals the one before. */
+        GATHER,
+        /** The parameter is the fraction, as for the next. */
+        PERCENTILE_CONT,
+        PERCENTILE_DISC,
+        MODE;
+
+        public boolean isForFirstRow() {
+            return compareTo(GATHER) >= 0;
+        }
+    }
+
+    public WindowCall over(Expression other) {
+        return new WindowCall(kind, other, frame, parameter, type);
+    }
+
+    /** Whether its results may differ with the sequence of rows that the window's order ties. */
+    public boolean dependsOnTies() {
+        return switch (kind) {
+            case SUM, MIN, MAX -> frame.unit() == Frame.Unit.ROWS && !frame.isWhole();
+            case FIRST, LAST, CONCATENATE -> true;
+            case GATHER -> !parameter.equals(true);
+            case PERCENTILE_CONT, PERCENTILE_DISC, MODE -> false;
+        };
+    }
+
+    public static List<Expression> arguments(List<WindowCall> calls) {
+        return calls.stream().map(WindowCall::argument).toList();
+    }
+
+    public static List<WindowCall> rewrite(List<WindowCall> calls, UnaryOperator<Expression> change) {
+        return calls.stream()
+                .map(call -> call.over(change.apply(call.argument)))
+                .toList();
+    }
+}
