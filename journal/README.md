@@ -96,6 +96,7 @@ with PostgreSQL's. `shunt bench` plays the same kind of workload. Older entries 
 - [Transactions without locks](transactions-without-locks.md)
 - [Large writes travel as files](loads-as-files.md)
 - [Updates and deletions of any size, and their conflicts](large-updates.md)
+- [Other writers go on beside a large load](writes-beside-a-large-load.md)
 - [What a DELETE by key counts](counting-a-blind-delete.md)
 - [A new user's trial: what was awkward, and what was mended](a-new-users-trial.md)
 - [Setting aside views that cannot be kept fresh](setting-views-aside.md)

@@ -36,7 +36,9 @@ One `COPY` of 30M rows (2 GB) into nodes of 2 GB, with one view, took 21 s to se
 - *Other writers wait.* A load has one place in the log's order, so nothing after it can be shown before it is computed. We hold
   back their acknowledgements, which keeps the 10 s true, and cap a load at 4 GiB. Computing a load out of sight and swapping
   it in, as a migration does, would spare them, but needs a second version of every view below the table.
+  They [no longer wait](writes-beside-a-large-load.md).
 - *Conflicts by table.* The log does not see the keys. Only blind transactions become loads, so large updates conflict as before.
+  [That has changed too](large-updates.md).
 
 **Surprises.** Workers kept a snapshot of every epoch since the frontier, which stands still during a load; those of epochs that end
 within a transaction now go at once. And when we killed a node during a load, the new leaders first asked the dead one for

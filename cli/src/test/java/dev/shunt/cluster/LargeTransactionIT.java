@@ -9,9 +9,12 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
@@ -92,6 +95,47 @@ class LargeTransactionIT {
                 .containsExactly(List.of("3", "12", "6"));
         Postgres.execute(large, "COMMIT");
         assertTotal(3, 6);
+    }
+
+    @Test
+    void othersWriteAndReadWhileALargeCopyIsAppliedAndTheirRowsWin() throws Exception {
+        int rows = 5 * ROWS;
+        long lastKey = 2L * (rows - 1);
+        try (var threads = Executors.newSingleThreadExecutor();
+                Connection reader = cluster.connect(0);
+                Statement reads = reader.createStatement()) {
+            Future<?> copy = threads.submit(() -> {
+                copy(large, 0, rows);
+                return null;
+            });
+            while (Postgres.query(reader, "SELECT 1 FROM shunt.freshness WHERE state = 'catching up'")
+                    .isEmpty()) {
+                assertThat(copy.isDone()).as("the copy has ended unseen").isFalse();
+            }
+            assertThat(Postgres.query(reader, "SELECT items FROM total, (SELECT count(*) FROM notes) n"))
+                    .containsExactly(List.of("" + ROWS));
+
+            Postgres.execute(
+                    other,
+                    "BEGIN; INSERT INTO items VALUES (%d, 8), (-1, 1); INSERT INTO notes VALUES (1); COMMIT"
+                            .formatted(lastKey));
+            Postgres.execute(other, "UPDATE notes SET id = 2");
+            assertThat(Postgres.query(other, "TABLE notes")).containsExactly(List.of("2"));
+            try (ResultSet total = reads.executeQuery("SELECT items FROM total")) {
+                assertThat(total.next() && total.getLong(1) == ROWS)
+                        .as("it is as it was before the copy")
+                        .isTrue();
+                assertThat((Throwable) reads.getWarnings()).hasFieldOrPropertyWithValue("SQLState", "01U01");
+            }
+            assertThatThrownBy(() -> Postgres.query(reader, "SELECT * FROM total, notes"))
+                    .hasFieldOrPropertyWithValue("SQLState", "55000");
+
+            assertThat(Postgres.query(other, "SELECT n FROM items WHERE id = " + lastKey))
+                    .as("its own write")
+                    .containsExactly(List.of("8"));
+            copy.get();
+        }
+        assertTotal(rows + 1, rows + 8);
     }
 
     @Test

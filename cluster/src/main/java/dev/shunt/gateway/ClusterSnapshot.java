@@ -5,6 +5,7 @@ import dev.shunt.database.Freeze;
 import dev.shunt.database.SetAside;
 import dev.shunt.database.ShardWork;
 import dev.shunt.database.Snapshot;
+import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Flow;
@@ -24,6 +25,7 @@ import dev.shunt.value.RowCodec;
 import dev.shunt.value.RowCursor;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -34,6 +36,7 @@ import java.util.stream.IntStream;
 /** A pinned frontier. */
 final class ClusterSnapshot implements Snapshot {
     private final Transport transport;
+    private final ToCoordinator.Frontier frontier;
     private final Publication publication;
     private final List<NodeId> leaders;
     private final LayoutCache.Version version;
@@ -54,11 +57,13 @@ final class ClusterSnapshot implements Snapshot {
         this.pins = pins;
         publication = frontier.publication();
         leaders = frontier.leaders();
+        this.frontier = frontier;
         pins.pin(publication.epoch());
+        frontier.beforeLoad().ifPresent(before -> pins.pin(before.epoch()));
     }
 
     ToCoordinator.Frontier frontier() {
-        return new ToCoordinator.Frontier(publication, leaders);
+        return frontier;
     }
 
     ToCoordinator.FetchLayout layout() {
@@ -93,6 +98,20 @@ final class ClusterSnapshot implements Snapshot {
     @Override
     public List<SetAside> setAside() {
         return publication.setAside();
+    }
+
+    @Override
+    public Optional<UnfinishedLoad> unfinishedLoad() {
+        return frontier.load().map(load -> {
+            var dataflow = new Dataflow(List.copyOf(version.stores().values()));
+            return new UnfinishedLoad(
+                    load.from(),
+                    Set.copyOf(load.unreadableIn(publication, catalog(), dataflow)),
+                    Set.copyOf(load.changedIn(catalog(), dataflow)),
+                    frontier.beforeLoad()
+                            .map(before -> () -> new ClusterSnapshot(
+                                    transport, new ToCoordinator.Frontier(before, leaders), version, pins, isRead)));
+        });
     }
 
     @Override
@@ -144,6 +163,7 @@ final class ClusterSnapshot implements Snapshot {
     public void close() {
         if (closed.compareAndSet(false, true)) {
             pins.release(publication.epoch());
+            frontier.beforeLoad().ifPresent(before -> pins.release(before.epoch()));
         }
     }
 

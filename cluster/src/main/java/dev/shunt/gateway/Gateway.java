@@ -14,7 +14,6 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Store;
 import dev.shunt.load.LoadFiles;
 import dev.shunt.loop.ThreadLoop;
-import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.FindFrontier;
@@ -74,7 +73,7 @@ public final class Gateway implements Database, Worker.Readers {
 
     @Override
     public void learn(NodeId node, ToWorker.Probe probe) {
-        pins.observe(probe.published());
+        pins.observe(probe);
         coordinator.learn(node);
         layouts.prefetch(probe.publishedVersion());
     }
@@ -101,7 +100,12 @@ public final class Gateway implements Database, Worker.Readers {
 
     @Override
     public Optional<FoundKeys> findKeys(Store.Table table, List<List<Object>> keys, CommitPoint atLeast) {
-        return new KeyLookup(transport, () -> pin(new FindFrontier(atLeast, false))).find(table, keys);
+        return new KeyLookup(transport, () -> pin(new FindFrontier(atLeast, false, true)), atLeast).find(table, keys);
+    }
+
+    @Override
+    public Snapshot latestSnapshot(CommitPoint atLeast, boolean flush) {
+        return pin(new FindFrontier(atLeast, flush, true));
     }
 
     @Override
@@ -151,13 +155,13 @@ public final class Gateway implements Database, Worker.Readers {
     }
 
     private ClusterSnapshot pin(FindFrontier request) {
-        EpochId floor = pins.beginAsking();
+        Pins.Asking asking = pins.beginAsking();
         try {
             Frontier frontier = coordinator.ask(ToCoordinator.FRONTIER, request);
             LayoutCache.Version version = layouts.get(ToCoordinator.FetchLayout.of(frontier.publication()));
             return new ClusterSnapshot(transport, frontier, version, pins, _ -> true);
         } finally {
-            pins.endAsking(floor);
+            pins.endAsking(asking);
         }
     }
 }

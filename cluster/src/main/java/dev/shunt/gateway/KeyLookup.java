@@ -1,8 +1,11 @@
 package dev.shunt.gateway;
 
+import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
 import dev.shunt.dataflow.Partitioner;
 import dev.shunt.dataflow.Store;
+import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
@@ -26,7 +29,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Finds which of many keys have rows, with one request to each node that leads some of them. */
-record KeyLookup(Transport transport, Supplier<ClusterSnapshot> snapshots) {
+record KeyLookup(Transport transport, Supplier<ClusterSnapshot> snapshots, CommitPoint atLeast) {
     /** Enough for a failover. */
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
@@ -53,7 +56,16 @@ record KeyLookup(Transport transport, Supplier<ClusterSnapshot> snapshots) {
             throws InterruptedException {
         while (true) {
             try (ClusterSnapshot snapshot = snapshots.get()) {
-                return Optional.of(new Database.FoundKeys(snapshot.point(), ask(snapshot.frontier(), table, keys)));
+                ToCoordinator.Frontier frontier = snapshot.frontier();
+                boolean loading = frontier.load()
+                        .filter(load -> load.tables().contains(table.id()))
+                        .isPresent();
+                Optional<Publication> readable = loading ? frontier.beforeLoad() : Optional.of(frontier.publication());
+                if (readable.isEmpty() || !readable.get().point().covers(atLeast)) {
+                    return Optional.empty();
+                }
+                return Optional.of(new Database.FoundKeys(
+                        readable.get().point(), ask(readable.get().epoch(), frontier.leaders(), table, keys)));
             } catch (ExecutionException _) {
                 if (!CoordinatorLink.pause()) {
                     return Optional.empty();
@@ -62,9 +74,9 @@ record KeyLookup(Transport transport, Supplier<ClusterSnapshot> snapshots) {
         }
     }
 
-    private boolean[] ask(ToCoordinator.Frontier frontier, Store.Table table, List<List<Object>> keys)
+    private boolean[] ask(EpochId epoch, List<NodeId> leaders, Store.Table table, List<List<Object>> keys)
             throws InterruptedException, ExecutionException {
-        List<NodeId> leaders = frontier.leaders();
+
         List<ToWorker.Key> located =
                 keys.stream().map(key -> locate(key, leaders.size())).toList();
         Map<NodeId, List<Integer>> places = IntStream.range(0, keys.size())
@@ -78,9 +90,7 @@ record KeyLookup(Transport transport, Supplier<ClusterSnapshot> snapshots) {
                         node,
                         ToWorker.FIND_KEYS,
                         new ToWorker.FindKeys(
-                                frontier.publication().epoch(),
-                                table,
-                                own.stream().map(located::get).toList()))));
+                                epoch, table, own.stream().map(located::get).toList()))));
         var present = new boolean[keys.size()];
         for (Map.Entry<NodeId, List<Integer>> own : places.entrySet()) {
             boolean[] answer = answers.get(own.getKey()).get();

@@ -2,6 +2,9 @@ package dev.shunt.gateway;
 
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.Retention;
+import dev.shunt.protocol.ToWorker;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -13,19 +16,26 @@ import java.util.TreeSet;
 final class Pins {
     private final TreeMap<EpochId, Integer> floors = new TreeMap<>();
     private final TreeMap<EpochId, Integer> pinned = new TreeMap<>();
+    private EpochId published = EpochId.NONE;
     private EpochId newest = EpochId.NONE;
 
-    synchronized void observe(EpochId published) {
-        newest = published.compareTo(newest) > 0 ? published : newest;
+    /** What is held for a read that is asking. During a large load it may be given the published epoch beside a newer one. */
+    record Asking(EpochId floor, EpochId published) {}
+
+    synchronized void observe(ToWorker.Probe probe) {
+        published = Collections.max(List.of(published, probe.published()));
+        newest = Collections.max(List.of(newest, published, probe.latest()));
     }
 
-    synchronized EpochId beginAsking() {
+    synchronized Asking beginAsking() {
         floors.merge(newest, 1, Integer::sum);
-        return newest;
+        pin(published);
+        return new Asking(newest, published);
     }
 
-    synchronized void endAsking(EpochId floor) {
-        decrement(floors, floor);
+    synchronized void endAsking(Asking asking) {
+        decrement(floors, asking.floor);
+        release(asking.published);
     }
 
     synchronized void pin(EpochId epoch) {
@@ -37,7 +47,8 @@ final class Pins {
     }
 
     synchronized Retention retention() {
-        return new Retention(floors.isEmpty() ? newest : floors.firstKey(), new TreeSet<>(pinned.keySet()));
+        return new Retention(floors.isEmpty() ? newest : floors.firstKey(), new TreeSet<>(pinned.keySet()))
+                .and(Retention.of(published, newest));
     }
 
     private static void decrement(Map<EpochId, Integer> counts, EpochId epoch) {

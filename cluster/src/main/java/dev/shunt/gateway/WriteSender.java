@@ -31,9 +31,6 @@ final class WriteSender {
     /** A cluster that is merely behind gets longer than one that is out of reach: this is how it slows a bulk load. */
     static final Duration PATIENCE_WHILE_BEHIND = Duration.ofMinutes(2);
 
-    /** A write this large takes seconds to compute, so its client waits for that and not those who read after it. */
-    private static final int ROWS_ACKNOWLEDGED_ONCE_VISIBLE = 200_000;
-
     private static final Duration PATIENCE_UNTIL_VISIBLE = Duration.ofMinutes(10);
 
     private final long gateway;
@@ -60,7 +57,7 @@ final class WriteSender {
                 .toArray();
         Outcome outcome = deliver(write, new WritePart.Conditions(tables, reads, write.sourceOffset(), load));
         long rows = load.map(LoadManifest::rows).orElse(0L) + write.changes().size();
-        if (outcome instanceof Outcome.Committed(CommitPoint point) && rows >= ROWS_ACKNOWLEDGED_ONCE_VISIBLE) {
+        if (outcome instanceof Outcome.Committed(CommitPoint point) && rows >= Write.ROWS_ACKNOWLEDGED_ONCE_VISIBLE) {
             awaitVisible(point);
         }
         return outcome;

@@ -1,8 +1,8 @@
 package dev.shunt.ledger;
 
 import dev.shunt.database.CommitPoint;
-import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.LoadFile;
+import dev.shunt.protocol.LoadInProgress;
 import dev.shunt.protocol.Portion;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +12,13 @@ import java.util.stream.Stream;
 /** The committed writes that no checkpoint holds yet, in order. A commit point counts these pieces. */
 final class Backlog {
     /** The totals run from the start of the log, so that any stretch can be measured without walking it. */
-    record Piece(Portion writes, boolean endsTransaction, long totalRows, long totalFiledRows, long totalBytes) {
+    record Piece(
+            Portion writes,
+            boolean endsTransaction,
+            Optional<LoadInProgress> load,
+            long totalRows,
+            long totalFiledRows,
+            long totalBytes) {
         /** The most that it brings to any one node. */
         long epochBytes() {
             return writes.changes().bytes().length
@@ -22,8 +28,7 @@ final class Backlog {
 
     record Saved(long start, Piece beforeStart, List<Piece> pieces) {}
 
-    static final Saved EMPTY =
-            new Saved(0, new Piece(new Portion(ChangeBlock.EMPTY, List.of()), true, 0, 0, 0), List.of());
+    static final Saved EMPTY = new Saved(0, new Piece(Portion.EMPTY, true, Optional.empty(), 0, 0, 0), List.of());
 
     private final List<Piece> pieces;
     private long start;
@@ -43,17 +48,16 @@ final class Backlog {
         return new CommitPoint(start + pieces.size());
     }
 
-    void add(Portion writes, boolean endsTransaction) {
+    /** {@code load} is the large one that is still unfinished after this piece. */
+    void add(Portion writes, boolean endsTransaction, Optional<LoadInProgress> load) {
         Piece last = endingAt(end());
-        long filedRows = writes.files().stream().mapToLong(LoadFile::rows).sum();
         pieces.add(new Piece(
                 writes,
                 endsTransaction,
-                last.totalRows + writes.changes().rows() + filedRows,
-                last.totalFiledRows + filedRows,
-                last.totalBytes
-                        + writes.changes().bytes().length
-                        + (long) writes.files().size() * LoadFile.RECORD_BYTES));
+                load,
+                last.totalRows + writes.rows(),
+                last.totalFiledRows + writes.rows() - writes.changes().rows(),
+                last.totalBytes + writes.bytes()));
     }
 
     void trimTo(CommitPoint point) {
@@ -92,6 +96,10 @@ final class Backlog {
         int whole = 0;
         Piece last = first;
         for (long bytes = 0; count < ahead.size() && last.totalRows - first.totalRows < maxRows && bytes < maxBytes; ) {
+            // What depends on a large load is read from the epoch that ends just before it.
+            if (count > 0 && last.load.isEmpty() && ahead.get(count).load.isPresent()) {
+                break;
+            }
             last = ahead.get(count++);
             bytes += last.epochBytes();
             whole = last.endsTransaction ? count : whole;
@@ -105,7 +113,8 @@ final class Backlog {
                 ahead.subList(0, count).stream().map(Piece::writes).toList(),
                 last.totalRows - first.totalRows,
                 new CommitPoint(from.position() + count),
-                last.endsTransaction));
+                last.endsTransaction,
+                last.load));
     }
 
     /** In the order in which they are applied. */

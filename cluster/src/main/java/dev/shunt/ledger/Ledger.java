@@ -8,19 +8,21 @@ import dev.shunt.database.SourceOffset;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.log.LogApplier;
 import dev.shunt.planner.GraphVersion;
+import dev.shunt.protocol.Interim;
 import dev.shunt.protocol.KeptFiles;
 import dev.shunt.protocol.LoadFile;
+import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.security.Users;
 import dev.shunt.topology.ClusterShape;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Applies the log's entries. The log's thread writes it while the coordinator reads it. */
@@ -39,15 +41,20 @@ public final class Ledger implements LogApplier {
             Transactions.Saved transactions,
             Chronicle chronicle,
             SetAsides setAside,
-            long publishedAtMillis) {}
+            long publishedAtMillis,
+            Optional<Interim> interim) {}
 
     private final Leadership leadership;
     private volatile ClusterState state = ClusterState.EMPTY;
     private Chronicle chronicle = Chronicle.EMPTY;
     private SetAsides setAside = SetAsides.NONE;
     private long publishedAtMillis;
+    /** Present only while it is beyond the frontier. */
+    private Optional<Interim> interim = Optional.empty();
+
     private Transactions transactions = new Transactions(Transactions.EMPTY);
-    private Set<Long> liveTables = Set.of();
+    /** By their fingerprints. */
+    private Map<Long, StoreId> liveTables = Map.of();
 
     public Ledger(Leadership leadership) {
         this.leadership = leadership;
@@ -70,6 +77,40 @@ public final class Ledger implements LogApplier {
     /** When the frontier last moved, by the clock of the coordinator that moved it. */
     public synchronized long publishedAtMillis() {
         return publishedAtMillis;
+    }
+
+    /** The newest epoch that reads may use in part, while a large load keeps the frontier from moving. */
+    public synchronized Optional<Interim> interim() {
+        return interim;
+    }
+
+    /** The interim epoch if there is one, and otherwise the frontier. */
+    public synchronized Publication latest() {
+        return interim.map(Interim::publication).orElse(state.published());
+    }
+
+    /** The rows of the large load, and of the writes behind it, that have yet to enter the backlog. */
+    public synchronized long queuedRows() {
+        return transactions.largeLoad().map(LargeLoad::queuedRows).orElse(0L);
+    }
+
+    /**
+     * Whether a large load keeps this part from being taken now, though others may be.
+     *
+     * @param largeRows as in {@link Step.AcceptWrites}
+     * @param mostBytes what the writes that wait behind the load may take
+     */
+    public synchronized boolean holdsBack(WritePart part, long largeRows, long mostBytes) {
+        return transactions.mustWait(part, largeRows)
+                || transactions
+                        .largeLoad()
+                        .filter(load -> load.isFull(largeRows, mostBytes))
+                        .flatMap(LargeLoad::progress)
+                        .filter(load -> part.commitIf().stream()
+                                .flatMapToLong(conditions -> Arrays.stream(conditions.tables()))
+                                .anyMatch(table -> liveTables.containsKey(table)
+                                        && load.tables().contains(liveTables.get(table))))
+                        .isPresent();
     }
 
     /** All that were ever written or deleted. */
@@ -103,11 +144,11 @@ public final class Ledger implements LogApplier {
     }
 
     public synchronized long unpublishedRows() {
-        return rowsAfter(state.published().point());
+        return rowsAfter(latest().point());
     }
 
     public synchronized long unpublishedFiledRows() {
-        return transactions.backlog().filedRowsAfter(state.published().point());
+        return transactions.backlog().filedRowsAfter(latest().point());
     }
 
     public synchronized List<Long> openLoads() {
@@ -125,7 +166,7 @@ public final class Ledger implements LogApplier {
 
     /** Of the committed loads. Neither a commit nor a change of the nodes takes effect if it would make this false. */
     public synchronized boolean filesAreDurableIn(ClusterShape shape) {
-        return transactions.backlog().files().allMatch(file -> file.isDurableIn(shape));
+        return transactions.files().allMatch(file -> file.isDurableIn(shape));
     }
 
     public synchronized long rowsAfter(CommitPoint point) {
@@ -134,7 +175,9 @@ public final class Ledger implements LogApplier {
 
     /** The memory that writes take on every voter, or will once all their pieces have come. */
     public synchronized long heldBytes() {
-        return transactions.backlog().bytes() + transactions.reservedBytes();
+        return transactions.backlog().bytes()
+                + transactions.reservedBytes()
+                + transactions.largeLoad().map(LargeLoad::queuedBytes).orElse(0L);
     }
 
     /** As of {@link #committed}. */
@@ -176,12 +219,17 @@ public final class Ledger implements LogApplier {
         Journal journal = state.journal();
         return switch (entry.step()) {
             case Step.Confirm _ -> Verdict.APPLIED;
-            case Step.AcceptWrites(List<WritePart> parts) ->
+            case Step.AcceptWrites(List<WritePart> parts, long largeRows) ->
                 new Verdict(
                         true,
                         parts.stream()
-                                .map(part -> transactions.accept(part, liveTables, this::isDurable))
+                                .map(part -> transactions.accept(part, liveTables.keySet(), this::isDurable, largeRows))
                                 .toList());
+            case Step.AdvanceLoad(long rows) -> {
+                transactions.advanceLoad(rows);
+                yield Verdict.APPLIED;
+            }
+            case Step.PublishInterim step -> publish(step);
             case Step.AbandonWrite(WritePart.Id transaction) -> {
                 transactions.abandon(transaction);
                 yield Verdict.APPLIED;
@@ -199,18 +247,39 @@ public final class Ledger implements LogApplier {
             case Step.Dequeue step ->
                 moveTo(journal.dequeue(step.migration(), step.outcome(), step.detail(), step.atMillis())
                         .map(state::journalled));
-            case Step.BeginMigration step ->
-                moveTo(journal.begin(step, committed()).map(state::journalled));
+            case Step.BeginMigration step -> begin(step);
             case Step.Swap step -> moveTo(state.swap(step));
             case Step.RollBack step -> moveTo(journal.rollBack(step).map(state::journalled));
             case Step.Release(long version) -> moveTo(journal.release(version).map(state::journalled));
             case Step.SetAsideStores step -> {
-                setAside = setAside.with(step, state);
+                setAside = setAside.with(step, state, interim.isEmpty());
                 yield moveTo(Optional.of(state.withGenerationEnded()
                         .journalled(journal.withNumbersTaken(1 + setAside.newestImageCount()))));
             }
             case Step.CountRefusals(int count) -> moveTo(Optional.of(state.journalled(journal.refused(count))));
         };
+    }
+
+    /** Like the frontier, it never goes back. */
+    private Verdict publish(Step.PublishInterim step) {
+        Publication offered = step.interim().publication();
+        if (offered.epoch().generation() != state.generation().number()
+                || offered.epoch().compareTo(latest().epoch()) <= 0
+                || !offered.point().covers(latest().point())) {
+            return Verdict.VOID;
+        }
+        interim = Optional.of(step.interim());
+        publishedAtMillis = step.atMillis();
+        return Verdict.APPLIED;
+    }
+
+    /** A rebuild stops views at the end of the log, which must then not be in the middle of a load. */
+    private Verdict begin(Step.BeginMigration step) {
+        if (step.migration().plan().rebuild().isPresent()
+                && state.journal().begin(step, committed()).isPresent()) {
+            transactions.advanceLoad(Long.MAX_VALUE);
+        }
+        return moveTo(state.journal().begin(step, committed()).map(state::journalled));
     }
 
     /** The gateway has checked this too, and that is enough for as long as the nodes have never changed. */
@@ -231,19 +300,21 @@ public final class Ledger implements LogApplier {
             setAside = setAside.after(before, next.get().journal());
         }
         state = next.get();
+        interim = interim.filter(
+                epoch -> !state.published().point().covers(epoch.publication().point()));
         transactions.trimTo(state.checkpoint().point());
         return Verdict.APPLIED;
     }
 
-    private static Set<Long> fingerprints(ClusterState state) {
+    private static Map<Long, StoreId> fingerprints(ClusterState state) {
         return state.journal().live().catalog().tables().values().stream()
-                .map(WritePart::fingerprint)
-                .collect(Collectors.toSet());
+                .collect(Collectors.toMap(
+                        WritePart::fingerprint, table -> table.store().id()));
     }
 
     @Override
     public synchronized Snapshot snapshot() {
-        var saved = new Saved(state, transactions.save(), chronicle, setAside, publishedAtMillis);
+        var saved = new Saved(state, transactions.save(), chronicle, setAside, publishedAtMillis, interim);
         return output -> Codec.write(saved, output);
     }
 
@@ -254,6 +325,7 @@ public final class Ledger implements LogApplier {
         chronicle = saved.chronicle;
         setAside = saved.setAside;
         publishedAtMillis = saved.publishedAtMillis;
+        interim = saved.interim;
         transactions = new Transactions(saved.transactions);
         liveTables = fingerprints(state);
     }

@@ -30,6 +30,10 @@ final class OpenLoads {
         return open.add(load);
     }
 
+    boolean isOpen(long load) {
+        return open.contains(load);
+    }
+
     /** False if it was not open. */
     boolean close(long load) {
         return open.remove(load);

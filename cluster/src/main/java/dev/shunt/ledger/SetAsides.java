@@ -121,7 +121,7 @@ public record SetAsides(List<SetAside> all) {
      * Adds a group, whose images take numbers from the journal's first free one on. If its stores were set aside before,
      * then even the replay up to their freeze has failed, or their rebuild was refused, so it replaces that group.
      */
-    SetAsides with(Step.SetAsideStores step, ClusterState state) {
+    SetAsides with(Step.SetAsideStores step, ClusterState state, boolean frontierIsLatest) {
         Journal journal = state.journal();
         var roots = new LinkedHashSet<>(step.stores());
         var kept = new ArrayList<SetAside>();
@@ -138,8 +138,10 @@ public record SetAsides(List<SetAside> all) {
                 step.reason(),
                 step.atMillis(),
                 Optional.empty());
-        // The shards can go back to the published point unless a checkpoint has passed it, in a long transaction.
+        // The shards can go back to the published point unless a checkpoint has passed it, in a long transaction, or
+        // reads have.
         boolean freezes = added.isCatchingUp()
+                && frontierIsLatest
                 && kept.size() == all.size()
                 && journal.freeze().isEmpty()
                 && state.published().point().covers(state.checkpoint().point());

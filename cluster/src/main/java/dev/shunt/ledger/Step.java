@@ -3,6 +3,7 @@ package dev.shunt.ledger;
 import dev.shunt.change.Phase;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.protocol.Interim;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.security.Users;
@@ -16,7 +17,17 @@ public sealed interface Step {
     /** Changes nothing. That it commits shows that its author was still the coordinator. */
     record Confirm() implements Step {}
 
-    record AcceptWrites(List<WritePart> parts) implements Step {}
+    /** A load of {@code largeRows} or more enters the backlog only by {@link AdvanceLoad}. */
+    record AcceptWrites(List<WritePart> parts, long largeRows) implements Step {
+        public AcceptWrites(List<WritePart> parts) {
+            this(parts, Long.MAX_VALUE);
+        }
+    }
+
+    /** Lets so many more rows of the large load into the backlog, if there still is one. */
+    record AdvanceLoad(long rows) implements Step {}
+
+    record PublishInterim(Interim interim, long atMillis) implements Step {}
 
     /** Drops the pieces of a transaction whose gateway has stopped sending. */
     record AbandonWrite(WritePart.Id transaction) implements Step {}

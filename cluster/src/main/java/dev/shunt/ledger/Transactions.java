@@ -7,6 +7,7 @@ import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.KeptFiles;
 import dev.shunt.protocol.KeysWritten;
 import dev.shunt.protocol.LoadFile;
+import dev.shunt.protocol.LoadInProgress;
 import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.WritePart;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Decides each transaction once, and puts those that commit into the backlog, whole. */
 final class Transactions {
@@ -31,10 +33,11 @@ final class Transactions {
             List<Outcomes.Gateway> outcomes,
             List<Staged> staged,
             List<SourceOffsets.Move> sourceOffsets,
-            OpenLoads.Saved loads) {}
+            OpenLoads.Saved loads,
+            Optional<LargeLoad.Saved> largeLoad) {}
 
-    static final Saved EMPTY =
-            new Saved(Backlog.EMPTY, RecentKeys.EMPTY, List.of(), List.of(), List.of(), OpenLoads.EMPTY);
+    static final Saved EMPTY = new Saved(
+            Backlog.EMPTY, RecentKeys.EMPTY, List.of(), List.of(), List.of(), OpenLoads.EMPTY, Optional.empty());
 
     private final Backlog backlog;
     private final RecentKeys recentKeys;
@@ -42,12 +45,14 @@ final class Transactions {
     private final OpenLoads loads;
     private final Map<WritePart.Id, Staged> staged = new LinkedHashMap<>();
     private final SourceOffsets sourceOffsets;
+    private Optional<LargeLoad> largeLoad;
 
     Transactions(Saved saved) {
         backlog = new Backlog(saved.backlog);
         recentKeys = new RecentKeys(saved.recentKeys);
         outcomes = new Outcomes(saved.outcomes);
         loads = new OpenLoads(saved.loads);
+        largeLoad = saved.largeLoad.map(LargeLoad::new);
         saved.staged.forEach(partial -> staged.put(partial.transaction, partial));
         sourceOffsets = new SourceOffsets(saved.sourceOffsets);
     }
@@ -59,7 +64,8 @@ final class Transactions {
                 outcomes.save(),
                 List.copyOf(staged.values()),
                 sourceOffsets.save(),
-                loads.save());
+                loads.save(),
+                largeLoad.map(LargeLoad::save));
     }
 
     List<SourceOffset> sourceOffsetsAt(CommitPoint point) {
@@ -83,13 +89,41 @@ final class Transactions {
         return loads;
     }
 
+    Optional<LargeLoad> largeLoad() {
+        return largeLoad;
+    }
+
+    /** Those of the committed loads that no checkpoint holds, each load's in order. */
+    Stream<LoadFile> files() {
+        return Stream.concat(backlog.files(), largeLoad.stream().flatMap(LargeLoad::files));
+    }
+
+    /** Moves at least so many rows of the large load into the backlog, or all that are left. */
+    void advanceLoad(long rows) {
+        for (long moved = 0; moved < rows && largeLoad.isPresent(); ) {
+            Portion next = largeLoad.get().release();
+            moved += next.rows();
+            largeLoad = largeLoad.filter(load -> load.progress().isPresent());
+            backlog.add(next, true, loadInProgress());
+        }
+    }
+
+    /** Whether the part commits a load that cannot follow the large one until that has ended. */
+    boolean mustWait(WritePart part, long largeRows) {
+        return largeLoad.isPresent()
+                && part.load()
+                        .filter(load -> loads.isOpen(load.load()))
+                        .filter(load ->
+                                load.rows() >= largeRows || !largeLoad.get().canBeFollowedBy(load))
+                        .isPresent();
+    }
+
     KeptFiles keptFiles() {
         OpenLoads.Saved known = loads.save();
         var firstNeeded = new TreeMap<Long, Integer>();
         known.open().forEach(load -> firstNeeded.put(load, 0));
-        backlog.files()
-                .forEach(file ->
-                        firstNeeded.putIfAbsent(file.name().load(), file.name().number()));
+        files().forEach(file ->
+                firstNeeded.putIfAbsent(file.name().load(), file.name().number()));
         return new KeptFiles(known.last(), firstNeeded);
     }
 
@@ -105,7 +139,7 @@ final class Transactions {
         staged.remove(transaction);
     }
 
-    WriteResult accept(WritePart part, Set<Long> liveTables, Predicate<LoadFile> durable) {
+    WriteResult accept(WritePart part, Set<Long> liveTables, Predicate<LoadFile> durable, long largeRows) {
         WritePart.Id id = part.transaction();
         if (!outcomes.open(part)) {
             return new WriteResult.NotTaken(WriteResult.Reason.PIECE_MISSING);
@@ -113,6 +147,9 @@ final class Transactions {
         Optional<Outcome> known = outcomes.find(id);
         if (known.isPresent()) {
             return new WriteResult.Decided(known.get());
+        }
+        if (mustWait(part, largeRows)) {
+            return new WriteResult.NotTaken(WriteResult.Reason.BEHIND);
         }
         var blocks = new ArrayList<>(staged.containsKey(id) ? staged.get(id).blocks : List.of());
         if (part.index() > blocks.size()) {
@@ -130,12 +167,13 @@ final class Transactions {
                 && !(loads.close(part.load().get().load())
                         && part.load().get().files().allMatch(durable));
         Outcome outcome =
-                lost ? new Outcome.LoadLost() : decide(blocks, part.commitIf().get(), liveTables);
+                lost ? new Outcome.LoadLost() : decide(blocks, part.commitIf().get(), liveTables, largeRows);
         outcomes.remember(id, outcome);
         return new WriteResult.Decided(outcome);
     }
 
-    private Outcome decide(List<ChangeBlock> blocks, WritePart.Conditions conditions, Set<Long> liveTables) {
+    private Outcome decide(
+            List<ChangeBlock> blocks, WritePart.Conditions conditions, Set<Long> liveTables, long largeRows) {
         if (!Arrays.stream(conditions.tables()).allMatch(liveTables::contains)) {
             return new Outcome.StaleCatalog();
         }
@@ -147,7 +185,7 @@ final class Transactions {
         if (conditions.sourceOffset().isEmpty()
                 || conditions.load().isPresent()
                 || blocks.getFirst().rows() > 0) {
-            conditions.load().ifPresentOrElse(this::append, () -> append(blocks));
+            conditions.load().ifPresentOrElse(load -> append(load, largeRows), () -> append(blocks));
         }
         conditions.sourceOffset().ifPresent(sourceOffset -> sourceOffsets.move(backlog.end(), sourceOffset));
         return new Outcome.Committed(backlog.end());
@@ -155,18 +193,29 @@ final class Transactions {
 
     private void append(List<ChangeBlock> blocks) {
         for (int i = 0; i < blocks.size(); i++) {
-            backlog.add(new Portion(blocks.get(i), List.of()), i == blocks.size() - 1);
-            recentKeys.add(backlog.end(), KeysWritten.of(blocks.get(i)));
+            ChangeBlock block = blocks.get(i);
+            KeysWritten keys = KeysWritten.of(block);
+            Portion portion = largeLoad.map(large -> large.follow(block, keys)).orElse(new Portion(block, List.of()));
+            backlog.add(portion, i == blocks.size() - 1, loadInProgress());
+            recentKeys.add(backlog.end(), keys);
         }
     }
 
-    private void append(LoadManifest load) {
-
-        for (int i = 0; i < load.slices().size(); i++) {
-            backlog.add(
-                    new Portion(ChangeBlock.EMPTY, load.slices().get(i)),
-                    i == load.slices().size() - 1);
+    private void append(LoadManifest load, long largeRows) {
+        List<Portion> portions;
+        if (load.rows() >= largeRows) {
+            largeLoad = Optional.of(new LargeLoad(backlog.end(), load));
+            portions = List.of(Portion.EMPTY);
+        } else {
+            portions = largeLoad.map(large -> large.follow(load)).orElseGet(load::portions);
+        }
+        for (int i = 0; i < portions.size(); i++) {
+            backlog.add(portions.get(i), i == portions.size() - 1, loadInProgress());
         }
         recentKeys.add(backlog.end(), load.keys());
+    }
+
+    private Optional<LoadInProgress> loadInProgress() {
+        return largeLoad.flatMap(LargeLoad::progress);
     }
 }

@@ -26,6 +26,13 @@ public record KeyBounds(StoreId table, byte[] least, byte[] greatest) {
                 && Arrays.compareUnsigned(other.least, greatest) <= 0;
     }
 
+    public boolean contains(StoreId other, byte[] key) {
+        int length = Math.min(key.length, LONGEST_KEY);
+        return table.equals(other)
+                && Arrays.compareUnsigned(least, 0, least.length, key, 0, length) <= 0
+                && Arrays.compareUnsigned(key, 0, length, greatest, 0, greatest.length) <= 0;
+    }
+
     /** Finds the bounds of the keys of each table. */
     public static final class Builder {
         private final Map<StoreId, byte[][]> byTable = new LinkedHashMap<>();

@@ -13,6 +13,12 @@ public record LoadManifest(long load, KeysWritten keys, List<List<LoadFile>> sli
         return slices.stream().flatMap(List::stream);
     }
 
+    public List<Portion> portions() {
+        return slices.stream()
+                .map(slice -> new Portion(ChangeBlock.EMPTY, slice))
+                .toList();
+    }
+
     public long rows() {
         return files().mapToLong(LoadFile::rows).sum();
     }

@@ -32,11 +32,30 @@ public interface ToCoordinator {
 
     Endpoint<Command, Answer> ADMINISTER = new Endpoint<>("administer", Command.class, Answer.class);
 
-    /** With {@code flush}, the frontier must also cover everything in the log. */
-    record FindFrontier(CommitPoint atLeast, boolean flush) {}
+    /**
+     * @param flush whether the point must also cover everything in the log
+     * @param interim whether it may be in the middle of a large load; otherwise the answer waits for that to end
+     */
+    record FindFrontier(CommitPoint atLeast, boolean flush, boolean interim) {
+        public FindFrontier(CommitPoint atLeast, boolean flush) {
+            this(atLeast, flush, false);
+        }
+    }
 
-    /** {@code leaders} says, by shard, which node has the published state. */
-    record Frontier(Publication publication, List<NodeId> leaders) {}
+    /**
+     * @param leaders by shard, the node that has the published state
+     * @param load present if the publication is an {@link Interim} one
+     * @param beforeLoad the epoch that ended just before that load, unless a failover or a swap has left it behind
+     */
+    record Frontier(
+            Publication publication,
+            List<NodeId> leaders,
+            Optional<LoadInProgress> load,
+            Optional<Publication> beforeLoad) {
+        public Frontier(Publication publication, List<NodeId> leaders) {
+            this(publication, leaders, Optional.empty(), Optional.empty());
+        }
+    }
 
     /** With {@code held}, the layout also has that migration's new version, unless it is held no more. */
     record FetchLayout(long version, Optional<Long> held) {

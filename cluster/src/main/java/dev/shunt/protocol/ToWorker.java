@@ -65,6 +65,7 @@ public interface ToWorker {
     /**
      * The coordinator's heartbeat, with what the log has decided.
      *
+     * @param latest later than {@code published} while a large load keeps that from moving
      * @param assigned the shards that this node should have a replica of
      * @param repairs for those of them that it lacks, a node to copy from
      * @param lagging those of them of which some replica is behind or away
@@ -75,6 +76,7 @@ public interface ToWorker {
             long generation,
             CheckpointId checkpoint,
             EpochId published,
+            EpochId latest,
             long publishedVersion,
             Retention retention,
             SortedSet<ShardId> assigned,

@@ -45,8 +45,11 @@ final class EpochStates {
     }
 
     /** A long read is the one to fail when memory runs short. */
-    void releaseOldestBefore(EpochId published) {
-        states.headMap(published, false).keySet().stream().findFirst().ifPresent(this::release);
+    void releaseOldestBefore(EpochId limit, EpochId published) {
+        states.headMap(limit, false).keySet().stream()
+                .filter(epoch -> !epoch.equals(published))
+                .findFirst()
+                .ifPresent(this::release);
     }
 
     private void release(EpochId epoch) {

@@ -113,7 +113,8 @@ public final class Worker {
         scans.cancelOrphans();
         ShardReplicas.Pressure pressure = replicas.pressure();
         if (pressure.pinned() > 1) {
-            epochs.releaseOldestBefore(probe.published());
+            // During a large load the published epoch may itself take most of the memory, and cannot be given up.
+            epochs.releaseOldestBefore(pressure.pinned() > 2 ? probe.latest() : probe.published(), probe.published());
         }
         SortedSet<ShardId> held = upkeep.held(probe.assigned());
         long broken = run.filter(current -> current.isBroken(upkeep.recorded()))

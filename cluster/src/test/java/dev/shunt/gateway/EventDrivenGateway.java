@@ -19,6 +19,7 @@ import dev.shunt.loop.EventLoop;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.FindFrontier;
@@ -54,7 +55,12 @@ public final class EventDrivenGateway implements Worker.Readers {
     private static final Duration RETRY_DELAY = ofMillis(150);
 
     /** A pinned point, which its reader must release. */
-    public record Pinned(Frontier frontier, Catalog catalog, Map<StoreId, Store> stores) {}
+    public record Pinned(Frontier frontier, Catalog catalog, Map<StoreId, Store> stores, boolean partial) {
+        /** One of the two epochs that a read during a large load has. */
+        public Pinned at(Publication epoch) {
+            return new Pinned(new Frontier(epoch, frontier.leaders()), catalog, stores, true);
+        }
+    }
 
     private final long incarnation;
     private final EventLoop loop;
@@ -78,7 +84,7 @@ public final class EventDrivenGateway implements Worker.Readers {
 
     @Override
     public void learn(NodeId node, ToWorker.Probe probe) {
-        pins.observe(probe.published());
+        pins.observe(probe);
         coordinator.learn(node);
     }
 
@@ -115,21 +121,24 @@ public final class EventDrivenGateway implements Worker.Readers {
     }
 
     public CompletableFuture<Pinned> pin(FindFrontier request) {
-        EpochId floor = pins.beginAsking();
+        Pins.Asking asking = pins.beginAsking();
         return ask(ToCoordinator.FRONTIER, request)
                 .thenCompose(frontier -> layout(ToCoordinator.FetchLayout.of(frontier.publication()))
                         .thenApply(layout -> {
                             pins.pin(frontier.publication().epoch());
+                            frontier.beforeLoad().ifPresent(before -> pins.pin(before.epoch()));
                             return new Pinned(
                                     frontier,
                                     layout.catalog(),
-                                    layout.dataflow().storesById());
+                                    layout.dataflow().storesById(),
+                                    false);
                         }))
-                .whenComplete((_, _) -> pins.endAsking(floor));
+                .whenComplete((_, _) -> pins.endAsking(asking));
     }
 
     public void release(Pinned pinned) {
         pins.release(pinned.frontier.publication().epoch());
+        pinned.frontier.beforeLoad().ifPresent(before -> pins.release(before.epoch()));
     }
 
     /** The relation must be small enough for one page from each node. */

@@ -29,6 +29,11 @@ class RandomFaultsTest {
     }
 
     @Test
+    void largeLoadsAppearWholeWhileOtherWritesGoOnThroughAStorm() {
+        storm(Math.ceilDiv(SEEDS, 5), RandomRun::withLargeLoads);
+    }
+
+    @Test
     void everyPromiseHoldsWhileNodesAreAlsoSlow() {
         storm(Math.ceilDiv(SEEDS, 5), RandomRun::withSlowNodes);
     }

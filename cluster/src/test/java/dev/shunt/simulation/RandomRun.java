@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.PlanOptions;
+import dev.shunt.coordinator.term.Limits;
 import dev.shunt.loop.Futures;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
@@ -28,10 +29,14 @@ final class RandomRun {
     private boolean ending;
 
     private RandomRun(World world, boolean allowRebuild, boolean holds, boolean loads) {
+        this(world, Setup.draw(world), allowRebuild, holds, loads);
+    }
+
+    private RandomRun(World world, Setup setup, boolean allowRebuild, boolean holds, boolean loads) {
         this.holds = holds;
         this.allowRebuild = allowRebuild;
         this.world = world;
-        cluster = new SimulatedCluster(world, Setup.draw(world), loads);
+        cluster = new SimulatedCluster(world, setup, loads);
         world.trace("setup", cluster.setup);
     }
 
@@ -50,6 +55,21 @@ final class RandomRun {
     static World withLoads(long seed) {
         var world = new World(seed);
         new RandomRun(world, seed % 2 == 0, false, true).run();
+        return world;
+    }
+
+    /** Loads of a few rows count as large, so other writes and reads come between their slices. */
+    static World withLargeLoads(long seed) {
+        var world = new World(seed);
+        Setup drawn = Setup.draw(world);
+        Limits limits = drawn.limits();
+        var tiny = new Limits(
+                limits.backlogBytes(),
+                world.between(1, 2),
+                limits.fillRowsPerShard(),
+                limits.fanOutEntries(),
+                world.between(2, 5));
+        new RandomRun(world, drawn.with(tiny), seed % 2 == 0, seed % 3 == 0, true).run();
         return world;
     }
 

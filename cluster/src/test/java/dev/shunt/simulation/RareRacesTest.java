@@ -206,6 +206,7 @@ class RareRacesTest {
                 0,
                 early,
                 EpochId.NONE,
+                EpochId.NONE,
                 0,
                 keepAll,
                 new TreeSet<>(repairs.keySet()),

@@ -18,6 +18,12 @@ public interface Database {
     Snapshot flushedSnapshot();
 
     /**
+     * As one of those two, which both wait for a large transaction to end. This does not, so the caller must heed
+     * {@link Snapshot#unfinishedLoad}.
+     */
+    Snapshot latestSnapshot(CommitPoint atLeast, boolean flush);
+
+    /**
      * Tells which of these keys have rows, at the newest published point that covers {@code atLeast}. It is for a
      * statement that must go on in any case, so it is empty if no such point can be read within a few seconds.
      *

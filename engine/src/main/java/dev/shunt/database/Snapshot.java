@@ -24,6 +24,11 @@ public interface Snapshot extends AutoCloseable {
     /** The views that stand at an earlier point, because they are being rebuilt. */
     Optional<Freeze> freeze();
 
+    /** Present only in a snapshot from {@link Database#latestSnapshot}. */
+    default Optional<UnfinishedLoad> unfinishedLoad() {
+        return Optional.empty();
+    }
+
     /** The stores that are not kept fresh at this point, oldest first. */
     List<SetAside> setAside();
 

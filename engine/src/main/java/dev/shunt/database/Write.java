@@ -21,5 +21,8 @@ public record Write(
     /** The most that one change's key and row may hold together. */
     public static final int MAX_ROW_BYTES = 2 << 20;
 
+    /** A write this large takes seconds to compute, so its client waits for that and not those who read after it. */
+    public static final int ROWS_ACKNOWLEDGED_ONCE_VISIBLE = 200_000;
+
     public record KeyRead(StoreId table, byte[] key, CommitPoint readAt) {}
 }

@@ -1,6 +1,7 @@
 package dev.shunt.node;
 
 import dev.shunt.coordinator.term.Limits;
+import dev.shunt.database.Write;
 import dev.shunt.topology.ClusterShape;
 
 /**
@@ -53,7 +54,8 @@ record MemoryBudget(long heapBytes) {
                 Math.min(1_000_000, clusterHeapBytes / shape.shardCount() / HEAP_PER_SCANNED_ROW),
                 Math.min(
                         heapBytes / HEAP_PER_CHANGED_ENTRY,
-                        FAN_OUT_ENTRIES_PER_CORE * Runtime.getRuntime().availableProcessors()));
+                        FAN_OUT_ENTRIES_PER_CORE * Runtime.getRuntime().availableProcessors()),
+                Write.ROWS_ACKNOWLEDGED_ONCE_VISIBLE);
     }
 
     private long backlogBytes() {

@@ -4,6 +4,7 @@ import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Relation;
 import dev.shunt.database.Database;
 import dev.shunt.database.Snapshot;
+import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.query.QueryRunner;
 import dev.shunt.session.copy.CopyFormatter;
@@ -62,7 +63,7 @@ final class DataStatements {
     }
 
     Result.Rows query(Prepared statement, List<Object> parameters) {
-        Snapshot snapshot = transaction.snapshotForQuery();
+        Snapshot snapshot = readable(transaction.snapshotForQuery(), statement, parameters);
         boolean kept = false;
         try {
             if (!(statement.bind(snapshot.catalog(), settings.timeZone(), parameters)
@@ -156,7 +157,7 @@ final class DataStatements {
     }
 
     private Affected readAndModify(Prepared statement, List<Object> parameters) {
-        try (Snapshot snapshot = transaction.snapshotForWrite()) {
+        try (Snapshot snapshot = readable(transaction.snapshotForWrite(), statement, parameters)) {
             BoundStatement bound = statement.bind(snapshot.catalog(), settings.timeZone(), parameters);
             return new ReadingWrites(transaction, runner, admit(namesReadBy(bound), snapshot), parameters).run(bound);
         }
@@ -179,6 +180,27 @@ final class DataStatements {
             }
             return current;
         }
+    }
+
+    /** Gives a snapshot from which the statement can read all that it names, and closes this one unless it is that. */
+    private Snapshot readable(Snapshot latest, Prepared statement, List<Object> parameters) {
+        Optional<UnfinishedLoad> load = latest.unfinishedLoad();
+        if (load.isEmpty()) {
+            return latest;
+        }
+        BoundStatement bound;
+        try {
+            bound = statement.bind(latest.catalog(), settings.timeZone(), parameters);
+        } catch (RuntimeException e) {
+            latest.close();
+            throw e;
+        }
+        return new ReadsDuringLoad(transaction, client)
+                .choose(
+                        latest,
+                        load.get(),
+                        namesReadBy(bound).distinct().toList(),
+                        !(bound instanceof BoundStatement.Query));
     }
 
     /** Warns of the views that are not as the client would expect, and gives the snapshot that the statement is to read. */

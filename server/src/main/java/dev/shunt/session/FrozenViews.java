@@ -3,11 +3,13 @@ package dev.shunt.session;
 import dev.shunt.database.Freeze;
 import dev.shunt.database.SetAside;
 import dev.shunt.database.Snapshot;
+import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 
 /** What a statement is told when it reads a view that is being rebuilt. */
 final class FrozenViews {
@@ -21,14 +23,17 @@ final class FrozenViews {
                 .ifPresent(freeze -> admit(names, freeze, snapshot, client));
     }
 
-    /** The views that are set aside and have yet to catch up. */
+    /** The tables and views that are behind a large transaction, or are set aside and have yet to catch up. */
     static List<String> catchingUp(Snapshot snapshot) {
-        return snapshot.setAside().isEmpty()
+        Set<String> loading =
+                snapshot.unfinishedLoad().map(UnfinishedLoad::unreadable).orElse(Set.of());
+        return snapshot.setAside().isEmpty() && loading.isEmpty()
                 ? List.of()
                 : snapshot.catalog().relations().keySet().stream()
-                        .filter(name -> snapshot.setAside(name)
-                                .filter(SetAside::isCatchingUp)
-                                .isPresent())
+                        .filter(name -> loading.contains(name)
+                                || snapshot.setAside(name)
+                                        .filter(SetAside::isCatchingUp)
+                                        .isPresent())
                         .sorted()
                         .toList();
     }

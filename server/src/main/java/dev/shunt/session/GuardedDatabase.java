@@ -47,6 +47,12 @@ public record GuardedDatabase(Database database, Login login) implements Databas
     }
 
     @Override
+    public Snapshot latestSnapshot(CommitPoint atLeast, boolean flush) {
+        login.require(Role.READ, "reading");
+        return database.latestSnapshot(atLeast, flush);
+    }
+
+    @Override
     public Snapshot backupPart(String handle) {
         login.require(Role.ADMIN, "a backup");
         return database.backupPart(handle);

@@ -171,6 +171,11 @@ public final class FakeDatabase implements Database {
     }
 
     @Override
+    public Snapshot latestSnapshot(CommitPoint atLeast, boolean flush) {
+        return flush ? flushedSnapshot() : snapshot(atLeast);
+    }
+
+    @Override
     public synchronized Outcome commit(Write write) {
         beforeCommit.run();
         if (!catalog.tables().values().containsAll(write.tables())) {

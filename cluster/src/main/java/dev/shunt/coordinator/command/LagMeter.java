@@ -2,9 +2,11 @@ package dev.shunt.coordinator.command;
 
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.CommitPoint;
+import dev.shunt.protocol.Publication;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Supplier;
 
 /** Remembers when the writes that are not yet published were committed. */
 final class LagMeter {
@@ -15,20 +17,22 @@ final class LagMeter {
     private record Mark(Duration at, CommitPoint end) {}
 
     private final LeaderTerm term;
+    private final Supplier<Publication> readable;
     private final Deque<Mark> marks = new ArrayDeque<>();
 
-    LagMeter(LeaderTerm term) {
+    LagMeter(LeaderTerm term, Supplier<Publication> readable) {
+        this.readable = readable;
         this.term = term;
     }
 
-    private void review() {
+    void review() {
         CommitPoint committed = term.ledger().committed();
         if (marks.isEmpty() || !marks.getLast().end.covers(committed)) {
             boolean recent =
                     !marks.isEmpty() && term.loop().since(marks.getLast().at).compareTo(GRAIN) < 0;
             marks.add(new Mark(recent ? marks.removeLast().at : term.loop().now(), committed));
         }
-        while (!marks.isEmpty() && term.state().published().point().covers(marks.getFirst().end)) {
+        while (!marks.isEmpty() && readable.get().point().covers(marks.getFirst().end)) {
             marks.removeFirst();
         }
     }

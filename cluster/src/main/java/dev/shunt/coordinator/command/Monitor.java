@@ -23,6 +23,9 @@ public final class Monitor {
     private final Generations generations;
     private final Pace pace;
     private final LagMeter lag;
+    /** That of the tables which a large load is being applied to. Without one it is the same. */
+    private final LagMeter loadLag;
+
     private final StatusReporter reporter;
     private final Deque<Vitals.Sample> samples = new ArrayDeque<>();
     private Duration sampledAt;
@@ -33,12 +36,14 @@ public final class Monitor {
         this.roster = roster;
         this.generations = generations;
         this.pace = pace;
-        lag = new LagMeter(term);
-        reporter = new StatusReporter(term, roster, generations, lag);
+        lag = new LagMeter(term, term.ledger()::latest);
+        loadLag = new LagMeter(term, () -> term.state().published());
+        reporter = new StatusReporter(term, roster, generations, lag, loadLag);
         sampledAt = term.loop().now();
     }
 
     public void review() {
+        loadLag.review();
         worstLagSeconds = Math.max(worstLagSeconds, lag.seconds());
         if (term.loop().since(sampledAt).compareTo(INTERVAL) < 0) {
             return;

@@ -13,12 +13,17 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.health.Resource;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.planner.Downstream;
+import dev.shunt.planner.GraphVersion;
+import dev.shunt.protocol.Interim;
 import dev.shunt.topology.MembershipState;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
 import dev.shunt.topology.ShardId;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Describes the cluster for {@code shunt status}. */
 final class StatusReporter {
@@ -26,8 +31,10 @@ final class StatusReporter {
     private final Roster roster;
     private final Generations generations;
     private final LagMeter lag;
+    private final LagMeter loadLag;
 
-    StatusReporter(LeaderTerm term, Roster roster, Generations generations, LagMeter lag) {
+    StatusReporter(LeaderTerm term, Roster roster, Generations generations, LagMeter lag, LagMeter loadLag) {
+        this.loadLag = loadLag;
         this.lag = lag;
         this.term = term;
         this.roster = roster;
@@ -59,7 +66,7 @@ final class StatusReporter {
                 catalog.tables().size(),
                 catalog.relations().size() - catalog.tables().size(),
                 term.ledger().committed().position(),
-                state.published().point().position(),
+                term.ledger().latest().point().position(),
                 lag.seconds(),
                 state.generation().number(),
                 state.checkpoint().id().number(),
@@ -75,9 +82,29 @@ final class StatusReporter {
                                 freeze.point().position(),
                                 freeze.secondsLeft(term.loop().wallMillis()))),
                 sources,
-                term.ledger().setAside().withViewsIn(state.journal().live()).stream()
-                        .map(group -> describe(group, catalog))
+                Stream.concat(
+                                term
+                                        .ledger()
+                                        .setAside()
+                                        .withViewsIn(state.journal().live())
+                                        .stream()
+                                        .map(group -> describe(group, catalog)),
+                                term.ledger().interim().stream()
+                                        .map(interim -> describe(
+                                                interim, state.journal().live())))
                         .toList());
+    }
+
+    private StatusApi.StaleViews describe(Interim interim, GraphVersion live) {
+        return new StatusApi.StaleViews(
+                interim.load().unreadableIn(interim.publication(), live.catalog(), live.dataflow()),
+                false,
+                String.format(
+                        Locale.ROOT,
+                        "a large transaction is being applied, with %,d rows to go",
+                        term.ledger().queuedRows()),
+                Optional.of(interim.load().from().position()),
+                loadLag.seconds());
     }
 
     private StatusApi.StaleViews describe(SetAside group, Catalog catalog) {

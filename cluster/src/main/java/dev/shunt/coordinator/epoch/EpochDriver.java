@@ -20,6 +20,7 @@ import dev.shunt.ledger.SetAsides;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Stretch;
 import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.Interim;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.EpochReport;
@@ -49,6 +50,7 @@ final class EpochDriver {
     private final Pace pace;
     private final EpochFailureHandler failures;
     private final Checkpointer checkpoints;
+    private final LargeLoadFeed loadFeed;
     private EpochId epoch;
     private CommitPoint point;
     private Optional<Stage> stage = Optional.empty();
@@ -100,6 +102,7 @@ final class EpochDriver {
         this.workers = workers;
         this.pace = pace;
         checkpoints = new Checkpointer(term, roster, workers);
+        loadFeed = new LargeLoadFeed(term, workers, pace);
         epoch = new EpochId(workers.generation().number(), 0);
         point = from.point();
         writesTakenAt = term.loop().now();
@@ -123,6 +126,9 @@ final class EpochDriver {
     }
 
     void review(boolean urgent) {
+        if (caughtUp) {
+            loadFeed.review();
+        }
         if (busy) {
             return;
         }
@@ -158,6 +164,7 @@ final class EpochDriver {
                 || !stage.equals(Optional.of(Stage.of(journal, term.ledger().setAside())))
                 || !served.equals(heldBy(journal));
         boolean due = urgent
+                || term.ledger().interim().isPresent()
                 || !caughtUp
                 || (wantsToFill() && fills.orElseThrow().isReady(term.loop().now()))
                 || term.loop().since(writesTakenAt).compareTo(INTERVAL) >= 0
@@ -194,6 +201,7 @@ final class EpochDriver {
         Duration startedAt = term.loop().now();
         epoch = epoch.next();
         failures.epochStarted(point, work.writes().end());
+        loadFeed.taken(work.writes().end());
         Optional<Dataflow> dataflow = unsent;
         unsent = Optional.empty();
         served = heldBy(work.journal());
@@ -258,8 +266,12 @@ final class EpochDriver {
         busy = false;
         List<EpochOutcome> outcomes = reports.stream().map(EpochReport::outcome).toList();
         List<RowFailure> failures = oneForEachCheck(outcomes);
-        boolean publishable = writes.endsTransaction() && reachesFrontier(work.journal());
-        work.journal().filling().ifPresent(running -> trackFills(running, reports, publishable, failures));
+        boolean publishable = writes.endsTransaction()
+                && reachesFrontier(work.journal(), writes.load().isPresent());
+        work.journal()
+                .filling()
+                .ifPresent(running -> trackFills(
+                        running, reports, publishable && writes.load().isEmpty(), failures));
         if (publishable) {
             caughtUp = true;
             var publication = new Publication(
@@ -274,13 +286,18 @@ final class EpochDriver {
                             .filter(running -> filled && !running.isUndoing())
                             .map(running -> running.migration().id()),
                     work.setAside().published(work.journal()));
-            workers.record(new Step.Publish(publication, term.loop().wallMillis()), () -> {});
+            long now = term.loop().wallMillis();
+            workers.record(
+                    writes.load()
+                            .<Step>map(load -> new Step.PublishInterim(new Interim(publication, load), now))
+                            .orElseGet(() -> new Step.Publish(publication, now)),
+                    () -> {});
         }
     }
 
     /** A replay that has come to the point of a freeze is still short of a frontier that has the freeze. */
-    private boolean reachesFrontier(Journal journal) {
-        Publication frontier = term.state().published();
+    private boolean reachesFrontier(Journal journal, boolean interim) {
+        Publication frontier = interim ? term.ledger().latest() : term.state().published();
         boolean shortOfFreeze = frontier.freeze().isPresent()
                 && journal.freeze().isEmpty()
                 && (journal.live().number() == frontier.version()

@@ -76,7 +76,7 @@ final class EpochFailureHandler {
 
     void epochEnded() {
         running = Optional.empty();
-        if (term.state().published().epoch().generation()
+        if (term.ledger().latest().epoch().generation()
                 == term.state().generation().number()) {
             unexplainedError = Optional.empty();
         }
@@ -151,14 +151,14 @@ final class EpochFailureHandler {
 
     private boolean isStalled() {
         ClusterState state = term.state();
-        return state.generation().number() - state.published().epoch().generation() >= GENERATIONS_OF_A_STALL
+        return state.generation().number() - term.ledger().latest().epoch().generation() >= GENERATIONS_OF_A_STALL
                 || running.filter(epoch -> term.loop().since(epoch.startedAt).compareTo(STALL) > 0)
                         .isPresent();
     }
 
     private boolean split(Epoch failed) {
         boolean wasPart = !failed.from.covers(split.until);
-        boolean replayed = !failed.from.covers(term.state().published().point());
+        boolean replayed = !failed.from.covers(term.ledger().latest().point());
         if (failed.transactions() <= (wasPart && !replayed ? FEW_TRANSACTIONS : 1)) {
             return false;
         }

@@ -47,7 +47,7 @@ public final class Generations {
     /** Whether the published state is that of the running generation, so that reads will find it. */
     public boolean isServing() {
         return running.filter(driver -> driver.workers().generation().number()
-                        == term.state().published().epoch().generation())
+                        == term.ledger().latest().epoch().generation())
                 .isPresent();
     }
 

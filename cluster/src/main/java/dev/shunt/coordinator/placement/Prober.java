@@ -109,6 +109,7 @@ public final class Prober {
                 state.generation().number(),
                 state.checkpoint().id(),
                 state.published().epoch(),
+                term.ledger().latest().epoch(),
                 state.published().version(),
                 retention,
                 assigned,

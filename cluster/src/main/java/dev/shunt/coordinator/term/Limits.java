@@ -7,10 +7,11 @@ package dev.shunt.coordinator.term;
  * @param epochRows the most written rows in one epoch
  * @param fillRowsPerShard the most rows that a shard scans for a migration in one epoch
  * @param fanOutEntries the most entries that an epoch may change on one node, beyond those that its writes explain
+ * @param largeLoadRows no load with fewer rows lets other writes in between its slices, however long it takes
  */
-public record Limits(long backlogBytes, long epochRows, long fillRowsPerShard, long fanOutEntries) {
+public record Limits(long backlogBytes, long epochRows, long fillRowsPerShard, long fanOutEntries, long largeLoadRows) {
     /** With no limit that any write could reach. */
     public Limits(long backlogBytes, long epochRows, long fillRowsPerShard) {
-        this(backlogBytes, epochRows, fillRowsPerShard, Integer.MAX_VALUE);
+        this(backlogBytes, epochRows, fillRowsPerShard, Integer.MAX_VALUE, Long.MAX_VALUE);
     }
 }

@@ -234,7 +234,11 @@ public final class Roster {
     public Retention retention() {
         return up.values().stream()
                 .map(Report::retention)
-                .reduce(new Retention(term.state().published().epoch(), new TreeSet<>()), Retention::and);
+                .reduce(
+                        Retention.of(
+                                term.state().published().epoch(),
+                                term.ledger().latest().epoch()),
+                        Retention::and);
     }
 
     private long cutLinks(NodeId node, Set<NodeId> among) {

@@ -4,13 +4,18 @@ import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.ledger.ClusterState;
+import dev.shunt.protocol.Interim;
+import dev.shunt.protocol.Publication;
+import dev.shunt.protocol.ToCoordinator.FetchLayout;
 import dev.shunt.protocol.ToCoordinator.FindFrontier;
 import dev.shunt.protocol.ToCoordinator.Frontier;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -29,6 +34,8 @@ public final class ReadPoints {
     private final List<Question> unconfirmed = new ArrayList<>();
     private final List<Confirmed> confirmed = new ArrayList<>();
     private boolean confirming;
+    private Optional<CommitPoint> loadWasAt = Optional.empty();
+    private Duration loadMovedAt = Duration.ZERO;
 
     public ReadPoints(LeaderTerm term, Generations generations) {
         this.term = term;
@@ -44,17 +51,13 @@ public final class ReadPoints {
 
     public boolean isWaitingForWrites() {
         return confirmed.stream()
-                .anyMatch(waiting -> !term.state().published().point().covers(waiting.atLeast));
+                .anyMatch(waiting -> !term.ledger().latest().point().covers(waiting.atLeast));
     }
 
     public void review() {
         confirm();
-        ClusterState state = term.state();
-        if (generations.isServing()
-                && state.published().epoch().generation() == state.generation().number()) {
-            var frontier = new Frontier(state.published(), state.generation().leaders());
-            confirmed.removeIf(waiting ->
-                    state.published().point().covers(waiting.atLeast) && waiting.question.answer.complete(frontier));
+        if (generations.isServing() && !confirmed.isEmpty()) {
+            answer();
         }
         generations
                 .internalError()
@@ -63,7 +66,13 @@ public final class ReadPoints {
                                 SqlState.INTERNAL_ERROR,
                                 "no epoch can finish, because of an internal error: " + error
                                         + "; see the nodes' logs"))));
-        confirmed.removeIf(waiting -> term.loop().since(waiting.question.since).compareTo(LONGEST_WAIT) > 0
+        Optional<CommitPoint> loadIsAt =
+                term.ledger().interim().map(interim -> interim.publication().point());
+        if (!loadIsAt.equals(loadWasAt)) {
+            loadWasAt = loadIsAt;
+            loadMovedAt = term.loop().now();
+        }
+        confirmed.removeIf(waiting -> hasWaitedTooLong(waiting.question)
                 && waiting.question.answer.completeExceptionally(new SqlException(
                         SqlState.CLUSTER_UNAVAILABLE, "the shards have not caught up; see shunt status")));
     }
@@ -71,6 +80,47 @@ public final class ReadPoints {
     public void refuseAll() {
         refuse(unconfirmed);
         refuse(confirmed.stream().map(Confirmed::question).toList());
+    }
+
+    private void answer() {
+        // The log moves on meanwhile. In this order, one of the two is at least as new as any point that was given
+        // before.
+        Optional<Interim> interim = term.ledger().interim();
+        ClusterState state = term.state();
+        Optional<Frontier> whole = Optional.of(
+                        new Frontier(state.published(), state.generation().leaders()))
+                .filter(_ -> isOfThisGeneration(state.published(), state));
+        Optional<Interim> beyond = interim.filter(
+                epoch -> !state.published().point().covers(epoch.publication().point()));
+        Optional<Frontier> latest = beyond.isPresent() ? frontierAt(beyond.get(), state) : whole;
+        confirmed.removeIf(waiting -> (waiting.question.request.interim() ? latest : whole)
+                .filter(frontier -> frontier.publication().point().covers(waiting.atLeast))
+                .filter(waiting.question.answer::complete)
+                .isPresent());
+    }
+
+    /** Empty if reads have turned to a later version since; the next epoch will be of that. */
+    private static Optional<Frontier> frontierAt(Interim interim, ClusterState state) {
+        Publication now = interim.publication();
+        Optional<Publication> before = Optional.of(state.published())
+                .filter(earlier -> isOfThisGeneration(earlier, state)
+                        && earlier.point().equals(interim.load().from())
+                        && FetchLayout.of(earlier).equals(FetchLayout.of(now)));
+        return Optional.of(new Frontier(now, state.generation().leaders(), Optional.of(interim.load()), before))
+                .filter(_ -> isOfThisGeneration(now, state)
+                        && now.version() >= state.published().version());
+    }
+
+    private static boolean isOfThisGeneration(Publication publication, ClusterState state) {
+        return publication.epoch().generation() == state.generation().number();
+    }
+
+    /** A large load is waited for as long as it takes, provided that it moves. */
+    private boolean hasWaitedTooLong(Question question) {
+        return term.loop()
+                        .since(Collections.max(List.of(question.since, loadMovedAt)))
+                        .compareTo(LONGEST_WAIT)
+                > 0;
     }
 
     private void confirm() {
@@ -85,8 +135,13 @@ public final class ReadPoints {
                 _ -> {
                     confirming = false;
                     CommitPoint committed = term.ledger().committed();
+                    // No read may be older than one that has used an interim epoch.
+                    CommitPoint latest = term.ledger().latest().point();
                     batch.forEach(question -> confirmed.add(new Confirmed(
-                            question, question.request.flush() ? committed : question.request.atLeast())));
+                            question,
+                            question.request.flush()
+                                    ? committed
+                                    : Collections.max(List.of(latest, question.request.atLeast())))));
                     if (term.hasEnded()) {
                         refuse(batch);
                     }

@@ -19,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,10 +46,6 @@ public final class WriteIntake {
     private record Waiting(WritePart part, boolean admitted, Duration since, CompletableFuture<WriteResult> result) {
         long reservation() {
             return admitted ? 0 : part.totalBytes();
-        }
-
-        long filedRows() {
-            return part.load().map(LoadManifest::rows).orElse(0L);
         }
     }
 
@@ -88,7 +85,8 @@ public final class WriteIntake {
     }
 
     public CompletableFuture<ToCoordinator.RecentWrites> recentWrites(ToCoordinator.FindWrites request) {
-        if (request.pauseFor().isEmpty() || pause.isPresent()) {
+        // A load that needs a pause is large, or nearly so, and could not commit at once behind another.
+        if (request.pauseFor().isEmpty() || pause.isPresent() || term.ledger().queuedRows() > 0) {
             return CompletableFuture.completedFuture(term.ledger().writesAfter(request.after(), false));
         }
         var answer = new CompletableFuture<ToCoordinator.RecentWrites>();
@@ -100,7 +98,7 @@ public final class WriteIntake {
 
     public void review() {
         send();
-        if (!queue.isEmpty()) {
+        if (!queue.isEmpty() && term.ledger().queuedRows() == 0) {
             pace.meter().writersWait(term.loop().now());
         }
         queue.removeIf(waiting -> !waiting.admitted
@@ -148,30 +146,54 @@ public final class WriteIntake {
     }
 
     private List<Waiting> nextBatch() {
-        boolean open = term.ledger().unpublishedRows() < pace.unpublishedRows(!generations.isServing())
+        boolean open = term.ledger().unpublishedRows() < mostUnpublishedRows(!generations.isServing())
                 && !roster.isDiskFull(0);
         long held = term.ledger().heldBytes() + bytesInFlight;
         long filedRows = 0;
+        long size = 0;
         var batch = new ArrayList<Waiting>();
-        for (long size = 0;
-                size < ENTRY_BYTES && !queue.isEmpty() && !isLoading(filedRows);
-                size += batch.getLast().part.size()) {
-            Waiting next = queue.getFirst();
+        for (Iterator<Waiting> all = queue.iterator(); size < ENTRY_BYTES && all.hasNext() && !isLoading(filedRows); ) {
+            Waiting next = all.next();
+            if (term.ledger().holdsBack(next.part, largeRows(), term.limits().backlogBytes() / 2)) {
+                continue;
+            }
             if (!next.admitted
                     && (!open || held + next.reservation() > term.limits().backlogBytes())) {
                 break;
             }
             held += next.reservation();
-            filedRows += next.filedRows();
-            batch.add(queue.removeFirst());
+            filedRows += filedRows(next);
+            size += next.part.size();
+            batch.add(next);
+            all.remove();
         }
         return batch;
+    }
+
+    /** A large load keeps up to an epoch's worth of rows in the backlog, and that is no reason for writers to wait. */
+    private long mostUnpublishedRows(boolean recovering) {
+        return pace.unpublishedRows(recovering)
+                + (term.ledger().interim().isPresent() || term.ledger().queuedRows() > 0 ? pace.epochRows() : 0);
+    }
+
+    /** A smaller load than this holds other writers up for no longer than they may have to wait anyway. */
+    private long largeRows() {
+        return Math.max(term.limits().largeLoadRows(), pace.unpublishedRows(false));
+    }
+
+    /** Those that it would put into the backlog at once. */
+    private long filedRows(Waiting waiting) {
+        return waiting.part
+                .load()
+                .map(LoadManifest::rows)
+                .filter(rows -> rows < largeRows())
+                .orElse(0L);
     }
 
     private void append(List<Waiting> batch) {
         List<WritePart> parts = batch.stream().map(Waiting::part).toList();
         long bytes = batch.stream().mapToLong(Waiting::reservation).sum();
-        long filedRows = batch.stream().mapToLong(Waiting::filedRows).sum();
+        long filedRows = batch.stream().mapToLong(this::filedRows).sum();
         entriesInFlight++;
         filedRowsInFlight += filedRows;
         bytesInFlight += bytes;
@@ -181,7 +203,7 @@ public final class WriteIntake {
             filedRowsInFlight -= filedRows;
         };
         term.await(
-                term.append(new Step.AcceptWrites(parts)),
+                term.append(new Step.AcceptWrites(parts, largeRows())),
                 verdict -> {
                     landed.run();
                     for (int i = 0; i < batch.size(); i++) {
@@ -203,7 +225,7 @@ public final class WriteIntake {
     private void abandonStalled() {
         List<WritePart.Id> unfinished = term.ledger().unfinishedWrites();
         // Pieces are held back behind a load, and that time does not count against them.
-        lastPieceAt.keySet().retainAll(isLoading(0) ? List.of() : unfinished);
+        lastPieceAt.keySet().retainAll(isLoading(0) || term.ledger().queuedRows() > 0 ? List.of() : unfinished);
         for (WritePart.Id transaction : unfinished) {
             if (term.loop()
                             .since(lastPieceAt.computeIfAbsent(
@@ -218,6 +240,6 @@ public final class WriteIntake {
 
     /** A write that came in behind these rows would be acknowledged long before it could be seen. */
     private boolean isLoading(long moreFiledRows) {
-        return term.ledger().unpublishedFiledRows() + filedRowsInFlight + moreFiledRows >= pace.unpublishedRows(false);
+        return term.ledger().unpublishedFiledRows() + filedRowsInFlight + moreFiledRows >= mostUnpublishedRows(false);
     }
 }

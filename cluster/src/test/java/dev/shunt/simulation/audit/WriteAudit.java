@@ -29,6 +29,7 @@ public final class WriteAudit implements Observer {
     private CommitPoint acknowledged = CommitPoint.START;
     private final NavigableMap<CommitPoint, Duration> unpublishedSince = new TreeMap<>();
     private Duration longestUnseen = Duration.ZERO;
+    private boolean loadsAreQueued;
 
     WriteAudit(World world) {
         this.world = world;
@@ -63,15 +64,28 @@ public final class WriteAudit implements Observer {
     @Override
     public void committed(Commit commit) {
         published(commit.after().published().point());
-        if (commit.entry().step() instanceof Step.AcceptWrites(List<WritePart> parts)
+        if (commit.entry().step() instanceof Step.AcceptWrites(List<WritePart> parts, long largeRows)
                 && commit.verdict().applied()) {
             for (int i = 0; i < parts.size(); i++) {
                 switch (commit.verdict().writes().get(i)) {
                     case WriteResult.Decided(Outcome outcome) ->
-                        decide(parts.get(i).transaction(), outcome);
+                        decide(
+                                parts.get(i).transaction(),
+                                outcome,
+                                largeRows < Long.MAX_VALUE
+                                        && parts.get(i).load().isPresent());
                     case WriteResult.Staged _ -> world.count("write: piece staged");
                     case WriteResult.NotTaken _ -> world.count("write: piece out of turn");
                 }
+            }
+        }
+        Step step = commit.entry().step();
+        if (loadsAreQueued && (step instanceof Step.AdvanceLoad || step instanceof Step.BeginMigration)) {
+            // The model has had these rows since their commit, so a read that shows only some of them is found wrong.
+            while (!tables.lastKey().covers(commit.end())) {
+                tables.put(
+                        new CommitPoint(tables.lastKey().position() + 1),
+                        tables.lastEntry().getValue());
             }
         }
         world.check(
@@ -89,7 +103,8 @@ public final class WriteAudit implements Observer {
         seen.clear();
     }
 
-    private void decide(WritePart.Id id, Outcome outcome) {
+    /** A load that {@code mayBeQueued} takes one point, and its slices come later. */
+    private void decide(WritePart.Id id, Outcome outcome, boolean mayBeQueued) {
         Outcome earlier = decided.putIfAbsent(id, outcome);
         if (earlier != null) {
             world.count("write: sent again after its outcome", id);
@@ -100,7 +115,9 @@ public final class WriteAudit implements Observer {
         if (outcome instanceof Outcome.Committed(CommitPoint point)) {
             Sent write = sent.get(id);
             Tables before = tables.lastEntry().getValue();
-            world.check(point.position() == tables.lastKey().position() + write.pieces, "%s is not whole", id);
+            long pieces = point.position() - tables.lastKey().position();
+            world.check(pieces == write.pieces || (mayBeQueued && pieces == 1), "%s is not whole", id);
+            loadsAreQueued |= mayBeQueued;
             for (Put put : write.puts) {
                 world.check(
                         !put.table().equals("counters") || put.values().getFirst() == before.counter(put.id()) + 1,

@@ -4,13 +4,16 @@ import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.gateway.EventDrivenGateway;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.KeysRead;
+import dev.shunt.protocol.LoadInProgress;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToCoordinator.FindFrontier;
+import dev.shunt.protocol.ToCoordinator.Frontier;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.simulation.audit.Audits;
 import dev.shunt.simulation.audit.ReadAudit;
@@ -52,9 +55,18 @@ public final class Client {
 
     /** Pins a point, holds it for a while, and scans the chosen relations. Fails if the point is lost. */
     public CompletableFuture<Reading> read(boolean flush, Duration hold, Predicate<String> chosen) {
-        ReadAudit.Floor floor = audits.reads().floor(flush);
+        return read(new FindFrontier(CommitPoint.START, flush), hold, chosen);
+    }
+
+    /** The same without waiting for a large load, and without the relations that cannot be read during one. */
+    public CompletableFuture<Reading> readLatest(boolean flush, Duration hold, Predicate<String> chosen) {
+        return read(new FindFrontier(CommitPoint.START, flush, true), hold, chosen);
+    }
+
+    private CompletableFuture<Reading> read(FindFrontier request, Duration hold, Predicate<String> chosen) {
+        ReadAudit.Floor floor = audits.reads().floor(request.flush());
         Executor later = task -> gateway.loop().schedule(hold, task);
-        return gateway.pin(new FindFrontier(CommitPoint.START, flush)).thenCompose(pinned -> {
+        return gateway.pin(request).thenCompose(pinned -> {
             audits.reads().pinned(floor, pinned.frontier().publication());
             return CompletableFuture.completedFuture(pinned)
                     .thenComposeAsync(_ -> scan(pinned, chosen), later)
@@ -118,17 +130,22 @@ public final class Client {
     }
 
     private CompletableFuture<Reading> scan(EventDrivenGateway.Pinned pinned, Predicate<String> chosen) {
+        if (pinned.frontier().load().isPresent()) {
+            return scanDuringLoad(pinned, chosen);
+        }
         Publication publication = pinned.frontier().publication();
         var reading = new Reading(publication, pinned.catalog(), new TreeMap<>());
         var scans = new ArrayList<CompletableFuture<Void>>();
         pinned.catalog().relations().forEach((name, relation) -> {
+            boolean read = chosen.test(name);
             world.check(
-                    publication.failures().stream()
-                            .noneMatch(failure -> relation.checks().contains(failure.check())),
+                    (!read && pinned.partial())
+                            || publication.failures().stream()
+                                    .noneMatch(failure -> relation.checks().contains(failure.check())),
                     "%s fails at %s",
                     name,
                     publication);
-            if (chosen.test(name)) {
+            if (read) {
                 scans.add(gateway.scan(pinned, name).thenAccept(rows -> {
                     reading.rows.put(name, rows.stream().map(Client::numbers).toList());
                     audits.reads().scanned(publication, name, reading.rows.get(name));
@@ -136,6 +153,31 @@ public final class Client {
             }
         });
         return Futures.all(scans).thenApply(_ -> reading);
+    }
+
+    private CompletableFuture<Reading> scanDuringLoad(EventDrivenGateway.Pinned pinned, Predicate<String> chosen) {
+        Frontier frontier = pinned.frontier();
+        LoadInProgress load = frontier.load().orElseThrow();
+        var dataflow = new Dataflow(List.copyOf(pinned.stores().values()));
+        List<String> unreadable = load.unreadableIn(frontier.publication(), pinned.catalog(), dataflow);
+        List<String> changed = load.changedIn(pinned.catalog(), dataflow);
+        world.count("read: during a large load");
+        var scans = new ArrayList<CompletableFuture<Reading>>();
+        scans.add(scan(pinned.at(frontier.publication()), chosen.and(name -> !unreadable.contains(name))));
+        frontier.beforeLoad().ifPresent(before -> {
+            world.count("read: from before a large load");
+            scans.add(scan(pinned.at(before), unreadable::contains));
+        });
+        return Futures.all(scans).thenApply(readings -> {
+            frontier.beforeLoad()
+                    .ifPresent(before -> readings.getFirst().rows.forEach((name, rows) -> {
+                        if (!changed.contains(name)
+                                && frontier.publication().freeze().isEmpty()) {
+                            audits.reads().unchangedSince(before, name, rows);
+                        }
+                    }));
+            return readings.getFirst();
+        });
     }
 
     private static List<Integer> numbers(Object[] row) {

@@ -41,7 +41,7 @@ public final class Traffic {
         Duration hold = world.chance(0.1) ? world.upTo(LONGEST_READ) : Duration.ZERO;
         afterReading(
                 client,
-                client.read(world.chance(0.2), hold, _ -> world.chance(0.4)),
+                client.readLatest(world.chance(0.2), hold, _ -> world.chance(0.4)),
                 _ -> later(client, () -> read(client)),
                 () -> read(client));
     }

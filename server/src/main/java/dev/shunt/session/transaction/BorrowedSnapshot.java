@@ -5,6 +5,7 @@ import dev.shunt.database.Freeze;
 import dev.shunt.database.SetAside;
 import dev.shunt.database.ShardWork;
 import dev.shunt.database.Snapshot;
+import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.RowFailure;
@@ -34,6 +35,11 @@ record BorrowedSnapshot(Snapshot snapshot) implements Snapshot {
     @Override
     public List<SetAside> setAside() {
         return snapshot.setAside();
+    }
+
+    @Override
+    public Optional<UnfinishedLoad> unfinishedLoad() {
+        return snapshot.unfinishedLoad();
     }
 
     @Override

@@ -42,6 +42,7 @@ public final class Transaction {
     /** The definitions that its rows were checked against. */
     private final Map<String, Catalog.Writable> tables = new LinkedHashMap<>();
 
+    private final Map<StoreId, CommitPoint> lastWrites = new HashMap<>();
     private final RecentCommits recentCommits = new RecentCommits();
 
     private Isolation isolation = Isolation.READ_COMMITTED;
@@ -121,6 +122,16 @@ public final class Transaction {
         return holdsSnapshot() ? new BorrowedSnapshot(held()) : pinFlushed();
     }
 
+    /** Waits for the large transaction that is unfinished at this point. */
+    public Snapshot snapshotAfterLoad(CommitPoint point) {
+        return cancellation.interruptibly(() -> database.snapshot(point));
+    }
+
+    /** The point of this connection's last commit to the table. */
+    public CommitPoint lastWriteTo(StoreId table) {
+        return lastWrites.getOrDefault(table, CommitPoint.START);
+    }
+
     /** Lays the changes made so far to the tables of these names over a snapshot. Later ones will not show in it. */
     public Snapshot withOwnWrites(Snapshot committed, Collection<String> names) {
         if (!hasWrites()) {
@@ -184,8 +195,8 @@ public final class Transaction {
         if (keys.isEmpty()) {
             return OptionalLong.of(0);
         }
-        Optional<Database.FoundKeys> found =
-                cancellation.interruptibly(() -> database.findKeys(table, keys, recentCommits.forgottenUpTo()));
+        CommitPoint atLeast = Collections.min(List.of(recentCommits.forgottenUpTo(), lastWriteTo(table.id())));
+        Optional<Database.FoundKeys> found = cancellation.interruptibly(() -> database.findKeys(table, keys, atLeast));
         if (found.isEmpty()) {
             return OptionalLong.empty();
         }
@@ -249,6 +260,8 @@ public final class Transaction {
             return switch (outcome) {
                 case Database.Outcome.Committed(CommitPoint point) -> {
                     lastCommit = point;
+                    tables.values()
+                            .forEach(table -> lastWrites.put(table.store().id(), point));
                     recentCommits.add(point, buffer.changesInMemory());
                     yield Optional.empty();
                 }
@@ -292,24 +305,24 @@ public final class Transaction {
         }
     }
 
-    private boolean holdsSnapshot() {
+    public boolean holdsSnapshot() {
         return isolation == Isolation.REPEATABLE_READ || isolation == Isolation.SERIALIZABLE;
     }
 
     private Snapshot held() {
         if (held == null) {
             boolean mayWrite = !readOnly && isolation == Isolation.REPEATABLE_READ;
-            held = mayWrite ? pinFlushed() : pinPublished();
+            held = mayWrite ? cancellation.interruptibly(database::flushedSnapshot) : pinPublished();
         }
         return held;
     }
 
     private Snapshot pinPublished() {
-        return cancellation.interruptibly(() -> database.snapshot(lastCommit));
+        return cancellation.interruptibly(() -> database.latestSnapshot(lastCommit, false));
     }
 
     private Snapshot pinFlushed() {
-        return cancellation.interruptibly(database::flushedSnapshot);
+        return cancellation.interruptibly(() -> database.latestSnapshot(lastCommit, true));
     }
 
     private Database.Outcome send() {

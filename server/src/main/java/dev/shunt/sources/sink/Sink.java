@@ -8,6 +8,7 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.value.RowCursor;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,7 @@ public final class Sink implements AutoCloseable {
         this.observer = observer;
         batch = new PendingChanges(database);
         clock = new LagClock(record().currentAtMillis());
-        try (Snapshot snapshot = database.snapshot(CommitPoint.START)) {
+        try (Snapshot snapshot = database.latestSnapshot(CommitPoint.START, false)) {
             catalog = snapshot.catalog();
         }
         rejects = record().spec().rejects().map(this::target).map(Rejects::new);
@@ -218,7 +219,14 @@ public final class Sink implements AutoCloseable {
 
     private Snapshot committed() {
         if (committed == null) {
-            committed = database.flushedSnapshot();
+            committed = database.latestSnapshot(CommitPoint.START, true);
+            if (committed
+                    .unfinishedLoad()
+                    .filter(load -> !Collections.disjoint(load.unreadable(), targets.keySet()))
+                    .isPresent()) {
+                releaseSnapshot();
+                committed = database.flushedSnapshot();
+            }
         }
         return committed;
     }

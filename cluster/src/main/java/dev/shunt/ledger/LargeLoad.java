@@ -1,0 +1,148 @@
+package dev.shunt.ledger;
+
+import dev.shunt.database.CommitPoint;
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.KeyBounds;
+import dev.shunt.protocol.KeysWritten;
+import dev.shunt.protocol.LoadFile;
+import dev.shunt.protocol.LoadInProgress;
+import dev.shunt.protocol.LoadManifest;
+import dev.shunt.protocol.Portion;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * A load that is committed, but would take so many epochs that it enters the backlog only a few slices at a time. Other
+ * transactions enter between those, and so are neither held up nor hidden by it.
+ *
+ * <p>They still come after it in the order of commits, so their change of a key must win over the load's. A change within
+ * the bounds of the load's keys therefore waits here, behind its slices, and the load has ended only when those have gone
+ * too. Nobody can tell that the rest of such a transaction went ahead, as the load's tables cannot be read meanwhile.
+ */
+final class LargeLoad {
+    /** So that the queue runs out, writes join it at no more than this part of the rate at which it empties. */
+    private static final double MOST_DEFERRED_SHARE = 0.75;
+
+    record Saved(
+            LoadInProgress progress,
+            List<KeyBounds> bounds,
+            List<Portion> queue,
+            long deferredRows,
+            long releasedRows) {}
+
+    private final Deque<Portion> queue = new ArrayDeque<>();
+    private LoadInProgress progress;
+    private List<KeyBounds> bounds;
+    private long deferredRows;
+    private long releasedRows;
+    private long queuedRows;
+    private long queuedBytes;
+
+    LargeLoad(CommitPoint from, LoadManifest load) {
+        this(new Saved(
+                new LoadInProgress(from, load.keys().tables(), List.of()),
+                load.keys().bounds(),
+                load.portions(),
+                0,
+                0));
+    }
+
+    LargeLoad(Saved saved) {
+        progress = saved.progress;
+        bounds = saved.bounds;
+        deferredRows = saved.deferredRows;
+        releasedRows = saved.releasedRows;
+        saved.queue.forEach(this::enqueue);
+    }
+
+    Saved save() {
+        return new Saved(progress, bounds, List.copyOf(queue), deferredRows, releasedRows);
+    }
+
+    /** Empty once all of it has been released. */
+    Optional<LoadInProgress> progress() {
+        return queue.isEmpty() ? Optional.empty() : Optional.of(progress);
+    }
+
+    long queuedRows() {
+        return queuedRows;
+    }
+
+    long queuedBytes() {
+        return queuedBytes;
+    }
+
+    Stream<LoadFile> files() {
+        return queue.stream().flatMap(portion -> portion.files().stream());
+    }
+
+    /** Whether writers to its tables should wait. {@code slackRows} may be deferred before any have been released. */
+    boolean isFull(long slackRows, long mostBytes) {
+        return deferredRows > slackRows + MOST_DEFERRED_SHARE * releasedRows || queuedBytes > mostBytes;
+    }
+
+    /** Files cannot be divided, so another load must go ahead whole, or wait here whole and so be of these tables only. */
+    boolean canBeFollowedBy(LoadManifest other) {
+        return !overlaps(other) || progress.tables().containsAll(other.keys().tables());
+    }
+
+    /** Gives the part of another transaction's changes that goes ahead, and keeps the rest. */
+    Portion follow(ChangeBlock changes, KeysWritten keys) {
+        progress = progress.withWritesTo(keys.tables());
+        if (bounds.stream().noneMatch(keys::overlaps)) {
+            return new Portion(changes, List.of());
+        }
+        var ahead = new ChangeBlock.Builder();
+        var behind = new ChangeBlock.Builder();
+        changes.forEach(change -> (isWithinBounds(change) ? behind : ahead).add(change));
+        if (behind.size() > 0) {
+            defer(new Portion(behind.build(), List.of()));
+        }
+        return new Portion(ahead.build(), List.of());
+    }
+
+    /** The same for another load. One that is kept still gives an empty portion, to have a commit point of its own. */
+    List<Portion> follow(LoadManifest other) {
+        progress = progress.withWritesTo(other.keys().tables());
+        if (!overlaps(other)) {
+            return other.portions();
+        }
+        var both = new KeyBounds.Builder();
+        bounds.forEach(both::add);
+        other.keys().bounds().forEach(both::add);
+        bounds = both.build();
+        other.portions().forEach(this::defer);
+        return List.of(Portion.EMPTY);
+    }
+
+    Portion release() {
+        Portion next = queue.remove();
+        queuedRows -= next.rows();
+        queuedBytes -= next.bytes();
+        releasedRows += next.rows();
+        return next;
+    }
+
+    private boolean overlaps(LoadManifest other) {
+        return bounds.stream().anyMatch(other.keys()::overlaps);
+    }
+
+    private boolean isWithinBounds(RowChange change) {
+        return bounds.stream().anyMatch(keys -> keys.contains(change.table(), change.key()));
+    }
+
+    private void defer(Portion portion) {
+        deferredRows += portion.rows();
+        enqueue(portion);
+    }
+
+    private void enqueue(Portion portion) {
+        queue.add(portion);
+        queuedRows += portion.rows();
+        queuedBytes += portion.bytes();
+    }
+}
