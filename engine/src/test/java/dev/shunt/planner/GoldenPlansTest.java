@@ -3,6 +3,7 @@ package dev.shunt.planner;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.change.ChangeClass;
 import dev.shunt.change.TableChange;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.planner.wiring.Part;
@@ -45,12 +46,13 @@ class GoldenPlansTest {
 
     private static String line(TableChange table) {
         return "%s %s: %s%s, as %s"
-                .formatted(
-                        table.action().name().toLowerCase(Locale.ROOT),
-                        table.name(),
-                        table.changeClass().name().toLowerCase(Locale.ROOT),
-                        table.readsFrom().isEmpty() ? "" : " from " + String.join(" and ", table.readsFrom()),
-                        table.reason());
+                        .formatted(
+                                table.action().name().toLowerCase(Locale.ROOT),
+                                table.name(),
+                                table.changeClass().name().toLowerCase(Locale.ROOT),
+                                table.readsFrom().isEmpty() ? "" : " from " + String.join(" and ", table.readsFrom()),
+                                table.reason())
+                + (table.changeClass() == ChangeClass.GREEN ? "\n  for " + table.obstacle() : "");
     }
 
     private static int parts(Dataflow dataflow) {

@@ -50,8 +50,11 @@ public final class Planner {
                             .plan(desired);
             Plan plan = planning.apply(Set.of());
             if (!plan.tables().isEmpty()) {
-                return RebuildPlanning.instead(plan, live, options::letsGoStale, planning)
-                        .orElse(plan);
+                return PlanValidator.validated(
+                        live,
+                        RebuildPlanning.instead(plan, live, options::letsGoStale, planning)
+                                .orElse(plan),
+                        firstFreeNumber);
             }
         }
         return new Plan(List.of(), live.dataflow(), live, firstFreeNumber, Map.of());

@@ -54,6 +54,7 @@ final class StepsByView {
                     definition(next, name).orElseThrow(),
                     own,
                     scanned(own),
+                    transition.premisesLackedBy(own),
                     losing.contains(name),
                     isReadAlike(name),
                     readsAsBefore(name),

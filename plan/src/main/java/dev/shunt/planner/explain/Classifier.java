@@ -21,6 +21,7 @@ public final class Classifier {
      * What the plan does to one view.
      *
      * @param steps the work on the view's account
+     * @param lacking the premises for want of which its state is built anew
      * @param losesState whether a store that was kept for the view is freed
      * @param isReadAlike whether it is computed from the same state in the same way
      * @param readsAsBefore whether it still reads every store that it did
@@ -32,6 +33,7 @@ public final class Classifier {
             Definition after,
             List<BuildStep> steps,
             List<String> readsFrom,
+            List<String> lacking,
             boolean losesState,
             boolean isReadAlike,
             boolean readsAsBefore,
@@ -70,7 +72,9 @@ public final class Classifier {
         if (change.refreshed) {
             return line(ChangeClass.GREEN, reason, "a full refresh was asked for");
         }
-        String unproven = "its rows change by more than a filter, and no live state adds up to them";
+        String unproven = change.lacking.isEmpty()
+                ? "a second copy takes less work than a patch"
+                : String.join(", and ", change.lacking);
         if (uses(Method.RECOMPUTE)) {
             return line(ChangeClass.GREEN, reason(Method.RECOMPUTE), unproven);
         }

@@ -57,7 +57,8 @@ final class ViewNormalizer {
     /** A join may have yet to meet the conditions of a WHERE, and be far too large to store. A table is stored anyway. */
     private static boolean standsAlone(Relation relation, Draft draft) {
         return switch (relation) {
-            case Relation.Aggregate _, Relation.Rank _, Relation.SetOperation _, Relation.Sort _ -> true;
+            case Relation.Aggregate _, Relation.Rank _, Relation.Window _, Relation.Expand _ -> true;
+            case Relation.SetOperation _, Relation.Sort _ -> true;
             case Relation.Scan _ ->
                 draft.block().rows().isFiltered()
                         || !(draft.block().rows().soleAtom().orElse(null) instanceof Atom.Table);

@@ -20,10 +20,10 @@ import java.util.Optional;
  * @param corrections what must be added to {@code moved} to give the new edge. They pass only the rows that differ
  */
 record Difference(Edge old, Edge moved, List<Edge> corrections, int distance) {
-    /** Empty if they are not alike enough for few rows to differ. */
-    static Optional<Difference> between(Edge old, Edge edge, int changeable, ReuseState reuse) {
-        if (!readSameStores(old, edge, reuse) || !old.copies().equals(edge.copies())) {
-            return Optional.empty();
+    /** Unproven if they are not alike enough for few rows to differ. They must {@linkplain #readSameStores read the same stores}. */
+    static Proof<Difference> between(Edge old, Edge edge, int changeable, ReuseState reuse) {
+        if (!old.copies().equals(edge.copies())) {
+            return new Proof.Unproven<>("its rows are repeated another number of times");
         }
         Edge moved = old.withInput(edge.input().map(id -> id, _ -> condition(old)));
         var changes = new ArrayList<Expression>();
@@ -32,27 +32,34 @@ record Difference(Edge old, Edge moved, List<Edge> corrections, int distance) {
             Expression after = edge.columns().get(i);
             if (!before.equals(after)) {
                 if (i >= changeable || !new Resemblance(edge, reuse).holds(before, after)) {
-                    return Optional.empty();
+                    return new Proof.Unproven<>(
+                            "a key or a stored column has a new formula, which would move nearly every row");
                 }
                 changes.add(differ(before, after));
             }
         }
-        if (!reuse.canRead(moved)
-                || (!old.filter().equals(edge.filter()) && Prover.disjoint(old.filter(), edge.filter()))) {
-            return Optional.empty();
+        if (!reuse.canRead(moved)) {
+            return new Proof.Unproven<>("it read an aggregate that is replaced above it");
+        }
+        if (!old.filter().equals(edge.filter()) && Prover.disjoint(old.filter(), edge.filter())) {
+            return new Proof.Unproven<>("its new filter keeps none of the old rows");
         }
         int distance =
                 changes.size() + distance(old.filter(), edge.filter()) + distance(condition(old), condition(edge));
         if (Prover.equivalent(condition(old), condition(edge))) {
-            return Optional.of(new Difference(old, moved, rowByRow(moved, edge, changes), distance));
+            return new Proof.Proven<>(new Difference(old, moved, rowByRow(moved, edge, changes), distance));
         }
-        if (!changes.isEmpty() || !hasOneCandidate(edge, reuse)) {
-            return Optional.empty();
+        if (!changes.isEmpty()) {
+            return new Proof.Unproven<>("a join's condition changes in the same edit as a column");
+        }
+        if (!hasOneCandidate(edge, reuse)) {
+            return new Proof.Unproven<>(
+                    "the condition changes of an outer join in which a row can have several matches");
         }
         Edge refiltered = edge.withInput(moved.input());
         var corrections = new ArrayList<>(rowByRow(moved, refiltered, changes));
         corrections.addAll(rematched(refiltered, edge));
-        return Optional.of(new Difference(old, moved, corrections, distance));
+        return new Proof.Proven<>(new Difference(old, moved, corrections, distance));
     }
 
     boolean isEmpty() {

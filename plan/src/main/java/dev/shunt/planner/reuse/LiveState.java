@@ -165,12 +165,17 @@ public final class LiveState implements Precedent {
         return behindViews.computeIfAbsent(view, this::storesBehind).contains(store);
     }
 
-    /** The groups that the live view of that name depends on, if there is one. */
-    List<Label> groupsBehind(String view) {
+    /** The derived stores that the live view of that name depends on, if there is one. */
+    List<Label> labelsBehind(String view) {
         return behindViews.computeIfAbsent(view, this::storesBehind).stream()
                 .sorted(Comparator.comparingInt(StoreId::number))
-                .filter(store -> circuit.store(store) instanceof Store.Groups)
-                .map(labels::get)
+                .flatMap(store -> Stream.ofNullable(labels.get(store)))
+                .toList();
+    }
+
+    List<Label> groupsBehind(String view) {
+        return labelsBehind(view).stream()
+                .filter(label -> store(label) instanceof Store.Groups)
                 .toList();
     }
 

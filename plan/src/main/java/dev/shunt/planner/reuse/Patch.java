@@ -21,6 +21,8 @@ import java.util.Optional;
  * @param isEmpty whether the old part is the new one already
  */
 record Patch(List<Edge> edges, int distance, boolean isEmpty) {
+    static final String OTHER_INPUTS = "its inputs differ by more than a filter or a join that only drops rows";
+
     /** A whole edge differs by more than any likely pair does. */
     private static final int EDGE_DISTANCE = 100;
 
@@ -28,13 +30,13 @@ record Patch(List<Edge> edges, int distance, boolean isEmpty) {
     private static final int JOIN_DISTANCE = 10;
 
     /**
-     * Empty if no edge is kept, as then building anew is cheaper.
+     * Unproven if no edge is kept, as then building anew is cheaper.
      *
      * @param changeable how many leading columns may take other values
      */
-    static Optional<Patch> between(List<Edge> before, List<Edge> after, int changeable, ReuseState reuse, String view) {
+    static Proof<Patch> between(List<Edge> before, List<Edge> after, int changeable, ReuseState reuse, String view) {
         if (!reuse.mayUse(Shortcut.PATCH)) {
-            return Optional.empty();
+            return new Proof.Unproven<>("patches are ruled out");
         }
         Alignment.Sides aligned = Alignment.of(before, after, reuse, view);
         return paired(aligned.before().main(), aligned.after().main(), changeable, reuse)
@@ -62,7 +64,7 @@ record Patch(List<Edge> edges, int distance, boolean isEmpty) {
                 List.copyOf(all), distance + JOIN_DISTANCE * corrections.size(), isEmpty && corrections.isEmpty());
     }
 
-    private static Optional<Patch> paired(List<Edge> before, List<Edge> after, int changeable, ReuseState reuse) {
+    private static Proof<Patch> paired(List<Edge> before, List<Edge> after, int changeable, ReuseState reuse) {
         // A VALUES list has an edge for each row, which can only stay or go. There may be too many to try in pairs.
         var constants = new LinkedHashMap<Edge, Integer>();
         before.stream().filter(Edge::isConstant).forEach(old -> constants.merge(old, 1, Integer::sum));
@@ -73,6 +75,7 @@ record Patch(List<Edge> edges, int distance, boolean isEmpty) {
         int keptConstants = 0;
         boolean keepsRows = false;
         boolean isEmpty = true;
+        String lacking = OTHER_INPUTS;
         for (Edge edge : after) {
             if (edge.isConstant() && constants.getOrDefault(edge, 0) > 0) {
                 constants.merge(edge, -1, Integer::sum);
@@ -81,9 +84,11 @@ record Patch(List<Edge> edges, int distance, boolean isEmpty) {
                 keepsRows |= ++keptConstants > 1;
                 continue;
             }
-            Optional<Difference> nearest = gone.stream()
-                    .flatMap(old -> Difference.between(old, edge, changeable, reuse).stream())
-                    .min(Comparator.comparingInt(Difference::distance));
+            Proof<Difference> proof = nearest(gone, edge, changeable, reuse);
+            if (proof instanceof Proof.Unproven<Difference>(String premise) && lacking.equals(OTHER_INPUTS)) {
+                lacking = premise;
+            }
+            Optional<Difference> nearest = proof.toOptional();
             if (nearest.isPresent()) {
                 gone.remove(nearest.get().old());
                 edges.add(nearest.get().moved());
@@ -99,7 +104,17 @@ record Patch(List<Edge> edges, int distance, boolean isEmpty) {
         gone.forEach(old -> edges.addAll(List.of(old, reuse.filled(old.negated()))));
         isEmpty &= gone.isEmpty();
         return keepsRows || isEmpty
-                ? Optional.of(new Patch(List.copyOf(edges), distance + EDGE_DISTANCE * gone.size(), isEmpty))
-                : Optional.empty();
+                ? new Proof.Proven<>(new Patch(List.copyOf(edges), distance + EDGE_DISTANCE * gone.size(), isEmpty))
+                : new Proof.Unproven<>(lacking);
+    }
+
+    private static Proof<Difference> nearest(List<Edge> before, Edge edge, int changeable, ReuseState reuse) {
+        return Proof.least(
+                before.stream()
+                        .filter(old -> Difference.readSameStores(old, edge, reuse))
+                        .map(old -> Difference.between(old, edge, changeable, reuse))
+                        .toList(),
+                Comparator.comparingInt(Difference::distance),
+                OTHER_INPUTS);
     }
 }

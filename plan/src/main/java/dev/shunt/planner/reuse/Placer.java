@@ -69,8 +69,8 @@ public final class Placer {
 
     private Optional<Label> holderOf(Design design) {
         return switch (design) {
-            case GroupDesign groups -> GroupPlacer.holderOf(groups, reuse.live());
-            case RowDesign rows -> RowPlacer.holderOf(rows, reuse.live());
+            case GroupDesign groups -> KeepGroups.holderOf(groups, reuse.live());
+            case RowDesign rows -> KeepRows.holderOf(rows, reuse.live());
         };
     }
 
@@ -87,17 +87,19 @@ public final class Placer {
         boolean anew = refreshed.contains(design.view());
         return switch (design) {
             case GroupDesign groups -> {
-                var placer = new GroupPlacer(
-                        reuse,
+                var wanted = new WantedGroups(
                         groups,
                         groups.columns().stream()
                                 .map(column -> bind(column.edges()))
-                                .toList());
-                yield anew ? placer.build() : placer.reuse();
+                                .toList(),
+                        reuse);
+                yield anew
+                        ? new GroupAssembly(wanted).create(false)
+                        : ReuseRules.apply(ReuseRules.FOR_GROUPS, wanted, reuse);
             }
             case RowDesign rows -> {
-                var placer = new RowPlacer(reuse, rows, bind(rows.edges()));
-                yield anew ? placer.build() : placer.reuse();
+                var wanted = new WantedRows(rows, bind(rows.edges()), reuse);
+                yield anew ? wanted.build() : ReuseRules.apply(ReuseRules.FOR_ROWS, wanted, reuse);
             }
         };
     }

@@ -7,9 +7,13 @@ import dev.shunt.planner.layout.Cell;
 import dev.shunt.planner.layout.Design;
 import dev.shunt.planner.layout.GroupDesign;
 import dev.shunt.planner.layout.RowDesign;
+import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Stores;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -23,22 +27,57 @@ record Predecessor(Store.Derived store, Label label) {
         if (!reuse.mayFork(design.view()) || !live.hasView(design.view())) {
             return List.of();
         }
-        return live.labels().values().stream()
+        return live.labelsBehind(design.view()).stream()
                 .filter(label -> label.view().equals(design.view()) || !reuse.isClaimed(label.store()))
                 .map(label -> new Predecessor(live.store(label), label))
-                .filter(each -> Stores.sameShape(each.store, design.shape())
-                        && each.hasFormulasOf(design, live)
-                        && live.serves(each.store.id(), design.view()))
+                .filter(each -> Stores.sameShape(each.store, design.shape()) && each.hasFormulasOf(design, live))
                 .toList();
+    }
+
+    /**
+     * The nearest of the live stores that read what the edges do. Failing those, of the predecessors, which may have
+     * read the same rows with a join more or less.
+     */
+    static <M> Proof<M> nearest(
+            Design design,
+            List<Edge> edges,
+            ReuseState reuse,
+            Function<Store.Derived, Proof<M>> match,
+            Comparator<M> order) {
+        var proofs = new ArrayList<>(
+                reuse.counterparts(design, edges).stream().map(match).toList());
+        if (proofs.stream().noneMatch(Proof.Proven.class::isInstance)) {
+            of(design, reuse).forEach(each -> proofs.add(match.apply(each.store)));
+        }
+        return Proof.least(proofs, order, proofs.isEmpty() ? whyNone(design, reuse.live()) : "");
+    }
+
+    private static String whyNone(Design design, LiveState live) {
+        List<Predecessor> alike = live.labelsBehind(design.view()).stream()
+                .map(label -> new Predecessor(live.store(label), label))
+                .filter(each -> Stores.sameShape(each.store, design.shape()))
+                .toList();
+        if (design instanceof GroupDesign groups) {
+            return alike.stream().anyMatch(each -> each.hasKeysOf(groups))
+                    ? "its joins change in the same edit as an aggregate is redefined"
+                    : "it is grouped by other keys than its live groups";
+        }
+        if (design.shape() instanceof Store.Ranking) {
+            return alike.isEmpty()
+                    ? "it is ranked in another order, or by another function"
+                    : "the values that it ranks are computed differently";
+        }
+        return "its join needs other keys or columns than its live indexes have";
+    }
+
+    private boolean hasKeysOf(GroupDesign groups) {
+        return IntStream.range(0, groups.shape().keyWidth())
+                .allMatch(i -> resembles(i, groups.key().terms().get(i).id()));
     }
 
     private boolean hasFormulasOf(Design design, LiveState live) {
         return switch (design) {
-            case GroupDesign groups ->
-                IntStream.range(0, groups.shape().keyWidth())
-                                .allMatch(i ->
-                                        resembles(i, groups.key().terms().get(i).id()))
-                        && !isRedefinedBy(groups, live);
+            case GroupDesign groups -> hasKeysOf(groups) && !isRedefinedBy(groups, live);
             case RowDesign rows ->
                 rows.columns().stream()
                         .allMatch(wanted -> label.columns().stream()

@@ -36,6 +36,7 @@ final class ReuseState {
     private final Map<Part, BuildStep> steps = new LinkedHashMap<>();
     private final Map<Part, List<Edge>> rewirings = new LinkedHashMap<>();
     private final Map<StoreId, Label> labels;
+    private final Map<StoreId, List<String>> lacking = new HashMap<>();
     private final Set<StoreId> claimed = new HashSet<>();
     private final Set<StoreId> filling = new HashSet<>();
     private final Map<Aside, StoreId> setAside = new HashMap<>();
@@ -144,6 +145,15 @@ final class ReuseState {
                 .filter(store -> Stores.sameShape(store, design.shape()))
                 .filter(store -> !isClaimed(store.id()) || live.serves(store.id(), design.view()))
                 .toList();
+    }
+
+    /** Records why no cheaper rule gave the store. */
+    void noteLacking(StoreId store, List<String> premises) {
+        lacking.put(store, List.copyOf(premises));
+    }
+
+    List<String> lackingFor(StoreId store) {
+        return lacking.getOrDefault(store, List.of());
     }
 
     boolean mayUse(Shortcut shortcut) {

@@ -88,6 +88,7 @@ final class RollUp {
                 .map(old -> withCoarserKey(old, rolledUp.edge, design.key().terms()))
                 .toList();
         return Patch.between(before, usual, design.shape().keyWidth(), reuse, design.view())
+                .toOptional()
                 .map(patch -> {
                     var edges = new ArrayList<>(patch.edges());
                     for (Edge old : before) {

@@ -176,6 +176,22 @@ public final class Transition {
                 .map(Label::view);
     }
 
+    /** Why the stores of these steps could be neither patched nor rolled up. Groups and rankings say more about an edit than indexes do. */
+    public List<String> premisesLackedBy(List<BuildStep> own) {
+        List<Store> stores = own.stream()
+                .filter(step -> step.method() != BuildStep.Method.PATCH)
+                .map(step -> reuse.circuit().store(step.part().store()))
+                .filter(store -> !(store instanceof Store.Check)
+                        && !reuse.lackingFor(store.id()).isEmpty())
+                .toList();
+        return stores.stream()
+                .filter(store -> !(store instanceof Store.Index))
+                .findFirst()
+                .or(() -> stores.stream().findFirst())
+                .map(store -> reuse.lackingFor(store.id()).stream().limit(2).toList())
+                .orElse(List.of());
+    }
+
     public boolean retainsAny() {
         return kept.size() > used.size();
     }

@@ -8,12 +8,12 @@ import dev.shunt.expression.Function;
 import dev.shunt.planner.layout.Cell;
 import dev.shunt.planner.layout.GroupDesign;
 import dev.shunt.planner.reuse.BuildStep.Method;
+import dev.shunt.planner.reuse.WantedGroups.Match;
 import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Stores;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -21,14 +21,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Places groups, one accumulator at a time.
+ * Puts one store of groups together, an accumulator at a time, once a rule has decided where it starts from.
  *
  * <p>Safety of adding an accumulator in place: it has its own edges and its own fill, it does not decide which groups
  * exist, and nothing live reads it. So the live version sees no difference, and cancelling only drops it.
  */
-final class GroupPlacer {
-    private record Match(Store.Groups store, Accumulator accumulator, Patch patch) {}
-
+final class GroupAssembly {
+    private final WantedGroups wanted;
     private final ReuseState reuse;
     private final GroupDesign design;
     private final List<GroupDesign.Column> columns;
@@ -39,69 +38,18 @@ final class GroupPlacer {
     private final Accumulator[] placed;
     private final List<Label.Column> contents = new ArrayList<>();
 
-    GroupPlacer(ReuseState reuse, GroupDesign design, List<List<Edge>> edges) {
-        this.reuse = reuse;
-        this.design = design;
+    GroupAssembly(WantedGroups wanted) {
+        this.wanted = wanted;
+        this.reuse = wanted.reuse();
+        this.design = wanted.design();
         this.columns = design.columns();
-        this.edges = edges;
+        this.edges = wanted.edges();
         this.keyWidth = design.shape().keyWidth();
         this.placed = new Accumulator[columns.size()];
         design.key().terms().forEach(key -> contents.add(new Label.Column(contents.size(), key.id())));
     }
 
-    static Optional<Label> holderOf(GroupDesign design, LiveState live) {
-        return live.holding(design.id()).stream().findFirst();
-    }
-
-    PlacedStore reuse() {
-        Optional<Label> holder = holderOf(design, reuse.live());
-        if (holder.isPresent()) {
-            return wouldFeedItself(holder.get()) ? create(true) : keep(holder.get());
-        }
-        return nearestOf(reuse.counterparts(design, edges.getFirst()))
-                .map(this::patch)
-                .orElseGet(this::succeed);
-    }
-
-    /** No live groups read what these do, but some may have read the same rows with a join more or less. */
-    private PlacedStore succeed() {
-        List<Predecessor> predecessors = Predecessor.of(design, reuse);
-        return nearestOf(predecessors.stream().map(Predecessor::store).toList())
-                .map(this::patch)
-                .or(() -> Recomputation.of(design, predecessors, reuse.live())
-                        .filter(_ ->
-                                reuse.mayUse(Shortcut.RECOMPUTE) && rolledUp(0).isEmpty())
-                        .map(this::recompute))
-                .orElseGet(() -> create(true));
-    }
-
-    private PlacedStore patch(Match nearest) {
-        Store.Groups store = nearest.store;
-        boolean inPlace = nearest.patch.isEmpty()
-                && edges.stream().noneMatch(column -> reuse.comesAfter(column, store.id()))
-                && reuse.claim(store.id());
-        return inPlace ? extend(store) : fork(store);
-    }
-
-    private Optional<Match> nearestOf(List<Store.Derived> stores) {
-        return stores.stream()
-                .map(Store.Groups.class::cast)
-                .flatMap(store -> match(store, store.accumulators().getFirst(), 0).stream())
-                .min(Comparator.comparingInt(match -> match.patch.distance()));
-    }
-
-    PlacedStore build() {
-        return create(false);
-    }
-
-    /** A new accumulator cannot be fed from state that is fed by its own groups, or is a fork of them. */
-    private boolean wouldFeedItself(Label label) {
-        return IntStream.range(0, columns.size())
-                .filter(i -> label.find(columns.get(i).cell().stateId()).isEmpty())
-                .anyMatch(i -> reuse.comesAfter(edges.get(i), label.store()));
-    }
-
-    private PlacedStore keep(Label label) {
+    PlacedStore keep(Label label) {
         var store = (Store.Groups) reuse.live().store(label);
         contents.clear();
         contents.addAll(label.columns());
@@ -120,15 +68,16 @@ final class GroupPlacer {
         return extend(store);
     }
 
-    private PlacedStore extend(Store.Groups store) {
+    PlacedStore extend(Store.Groups store) {
         var accumulators = new ArrayList<>(store.accumulators());
         for (int i = 0; i < columns.size(); i++) {
             if (placed[i] != null) {
                 continue;
             }
-            Optional<Match> same = nearest(store, i).filter(match -> match.patch.isEmpty());
+            Optional<Match> same =
+                    nearest(store, i).filter(match -> match.patch().isEmpty());
             if (same.isPresent()) {
-                place(i, same.get().accumulator);
+                place(i, same.get().accumulator());
                 reuse.keep(new Part(store.id(), placed[i].id()), edges.get(i));
             } else {
                 add(store.id(), i, Method.EXTEND, true);
@@ -138,18 +87,18 @@ final class GroupPlacer {
         return finish(Stores.withAccumulators(store, accumulators));
     }
 
-    private PlacedStore fork(Store.Groups original) {
+    PlacedStore fork(Store.Groups original) {
         var id = new StoreId(reuse.nextNumber());
         for (int i = 0; i < columns.size(); i++) {
             Optional<Match> match = nearest(original, i);
             if (match.isPresent()) {
-                place(i, match.get().accumulator);
+                place(i, match.get().accumulator());
                 reuse.add(
                         new BuildStep(
                                 new Part(id, placed[i].id()),
                                 Method.PATCH,
                                 design.view(),
-                                match.get().patch.edges()),
+                                match.get().patch().edges()),
                         edges.get(i));
             } else {
                 add(id, i, Method.EXTEND, true);
@@ -158,7 +107,7 @@ final class GroupPlacer {
         return finishFork(id, original);
     }
 
-    private PlacedStore recompute(Recomputation recomputation) {
+    PlacedStore recompute(Recomputation recomputation) {
         var id = new StoreId(reuse.nextNumber());
         for (int i = 0; i < columns.size(); i++) {
             Cell cell = columns.get(i).cell();
@@ -183,7 +132,7 @@ final class GroupPlacer {
                 id, keyWidth, original.partitionWidth(), List.of(placed), List.of(), Optional.of(original.id())));
     }
 
-    private PlacedStore create(boolean mayRollUp) {
+    PlacedStore create(boolean mayRollUp) {
         var id = new StoreId(reuse.nextNumber());
         Method otherwise = Method.BUILD;
         for (int i = 0; i < columns.size(); i++) {
@@ -201,7 +150,8 @@ final class GroupPlacer {
     /** False if it cannot be done, or if a plain roll-up will do. */
     private boolean addPatchedRollUp(StoreId store, int i) {
         Optional<List<Edge>> during = RollUp.patched(design, columns.get(i).cell(), edges.get(i), reuse)
-                .filter(_ -> reuse.mayUse(Shortcut.ROLL_UP) && rolledUp(i).isEmpty());
+                .filter(_ ->
+                        reuse.mayUse(Shortcut.ROLL_UP) && wanted.rolledUp(i).isEmpty());
         if (during.isPresent()) {
             place(i, new Accumulator(reuse.nextNumber(), columns.get(i).cell().kind()));
             var part = new Part(store, placed[i].id());
@@ -213,8 +163,8 @@ final class GroupPlacer {
     /** The live accumulator that is least work to turn into this column. */
     private Optional<Match> nearest(Store.Groups store, int column) {
         return unplaced(store, column)
-                .flatMap(accumulator -> match(store, accumulator, column).stream())
-                .min(Comparator.comparingInt(match -> match.patch.distance()));
+                .flatMap(accumulator -> wanted.match(store, accumulator, column).toOptional().stream())
+                .min(Match.NEAREST_FIRST);
     }
 
     /** The accumulators that the column could still take. The first has its own meaning, and stays first. */
@@ -224,25 +174,11 @@ final class GroupPlacer {
                 .filter(accumulator -> Arrays.stream(placed).noneMatch(accumulator::equals));
     }
 
-    private Optional<List<Edge>> rolledUp(int column) {
-        return RollUp.of(design, columns.get(column).cell(), edges.get(column), reuse.live())
-                .filter(_ -> reuse.mayUse(Shortcut.ROLL_UP));
-    }
-
-    private Optional<Match> match(Store.Groups store, Accumulator accumulator, int column) {
-        if (accumulator.kind() != columns.get(column).cell().kind()) {
-            return Optional.empty();
-        }
-        List<Edge> before = reuse.circuit().edgesInto(new Part(store.id(), accumulator.id()));
-        return Patch.between(before, edges.get(column), keyWidth, reuse, design.view())
-                .map(patch -> new Match(store, accumulator, patch));
-    }
-
     private void add(StoreId store, int i, Method method, boolean mayRollUp) {
         GroupDesign.Column column = columns.get(i);
         place(i, new Accumulator(reuse.nextNumber(), column.cell().kind()));
         Optional<List<Edge>> rolledUp =
-                mayRollUp ? rolledUp(i).filter(finer -> !reuse.comesAfter(finer, store)) : Optional.empty();
+                mayRollUp ? wanted.rolledUp(i).filter(finer -> !reuse.comesAfter(finer, store)) : Optional.empty();
         List<Edge> during = rolledUp.orElse(edges.get(i)).stream()
                 .map(edge ->
                         reuse.startsWithRows(store) && startsAtNothing(edge, column.cell()) ? edge : reuse.filled(edge))

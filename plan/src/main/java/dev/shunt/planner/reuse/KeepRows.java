@@ -1,0 +1,42 @@
+package dev.shunt.planner.reuse;
+
+import dev.shunt.dataflow.Store;
+import dev.shunt.planner.layout.RowDesign;
+import dev.shunt.planner.wiring.Part;
+import java.util.ArrayList;
+import java.util.Optional;
+
+/**
+ * Keeps a live store of the same rows that has every wanted column.
+ *
+ * <p>Safety: equal identities mean equal contents.
+ */
+final class KeepRows implements ReuseRule<WantedRows> {
+    static Optional<Label> holderOf(RowDesign design, LiveState live) {
+        return live.holdingRowsOf(design).stream()
+                .filter(label -> design.columns().stream()
+                        .allMatch(column -> label.find(column.id()).isPresent()))
+                .findFirst();
+    }
+
+    @Override
+    public Proof<Candidate> consider(WantedRows wanted) {
+        return Proof.of(holderOf(wanted.design(), wanted.reuse().live()), "no live store has its rows and columns")
+                .map(holder -> () -> keep(wanted, holder));
+    }
+
+    private static PlacedStore keep(WantedRows wanted, Label label) {
+        var positions = new ArrayList<Integer>();
+        for (RowDesign.Column column : wanted.columns()) {
+            positions.add(
+                    positions.size() < wanted.design().fixedWidth()
+                            ? positions.size()
+                            : label.find(column.id()).orElseThrow());
+        }
+        Store.Derived store = wanted.reuse().live().store(label);
+        wanted.arranged(store, positions, (old, edge) -> old.input().equals(edge.input()))
+                .ifPresent(preferred -> wanted.reuse().keep(Part.whole(store.id()), preferred));
+        wanted.reuse().put(store, wanted.label(store.id(), positions).withColumns(label.columns()));
+        return new PlacedStore(store.id(), positions);
+    }
+}

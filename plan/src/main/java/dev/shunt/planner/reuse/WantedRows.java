@@ -1,0 +1,73 @@
+package dev.shunt.planner.reuse;
+
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.planner.layout.RowDesign;
+import dev.shunt.planner.reuse.BuildStep.Method;
+import dev.shunt.planner.wiring.Edge;
+import dev.shunt.planner.wiring.Part;
+import dev.shunt.planner.wiring.Stores;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * An index, a ranking or a check that the next version needs. A live one may have columns that nothing reads any more.
+ * They must go on being fed as they were, or a delete would not find its row, so they stay until the store is next built.
+ *
+ * @param edges over real stores
+ */
+record WantedRows(RowDesign design, List<Edge> edges, ReuseState reuse) {
+    List<RowDesign.Column> columns() {
+        return design.columns();
+    }
+
+    /**
+     * The new edges with the store's columns. Unread ones are taken from the only old edge, if it has the same input.
+     */
+    Optional<List<Edge>> arranged(Store.Derived store, List<Integer> positions, BiPredicate<Edge, Edge> sameInput) {
+        List<Edge> before = reuse.circuit().edgesInto(Part.whole(store.id()));
+        Edge old = before.getFirst();
+        boolean hasUnread = old.columns().size() > positions.size();
+        if (hasUnread && (before.size() > 1 || edges.size() > 1 || !sameInput.test(old, edges.getFirst()))) {
+            return Optional.empty();
+        }
+        var arranged = new ArrayList<Edge>();
+        for (Edge edge : edges) {
+            var row = new ArrayList<>(old.columns());
+            for (int i = 0; i < positions.size(); i++) {
+                row.set(positions.get(i), edge.columns().get(i));
+            }
+            arranged.add(edge.withColumns(List.copyOf(row)));
+        }
+        return arranged.stream().allMatch(reuse::canRead) ? Optional.of(arranged) : Optional.empty();
+    }
+
+    PlacedStore build() {
+        return create(design.shape() instanceof Store.Check ? Method.CHECK : Method.BUILD, design.view());
+    }
+
+    PlacedStore create(Method method, String view) {
+        var id = new StoreId(reuse.nextNumber());
+        List<Integer> positions = IntStream.range(0, columns().size()).boxed().toList();
+        reuse.put(Stores.like(design.shape(), id, List.of(), Optional.empty()), label(id, positions));
+        reuse.add(
+                new BuildStep(
+                        Part.whole(id),
+                        method,
+                        view,
+                        edges.stream().map(reuse::filled).toList()),
+                edges);
+        return new PlacedStore(id, positions);
+    }
+
+    Label label(StoreId store, List<Integer> positions) {
+        List<Label.Column> contents = IntStream.range(0, columns().size())
+                .mapToObj(
+                        i -> new Label.Column(positions.get(i), columns().get(i).id()))
+                .toList();
+        return new Label(store, design.id(), design.view(), Optional.empty(), design.indexed(), contents);
+    }
+}
