@@ -1,6 +1,7 @@
 package dev.shunt.loop;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
@@ -16,25 +17,33 @@ import java.util.concurrent.ThreadFactory;
 /**
  * How soon a thread needs a core when it wakes. An epoch takes every core, and each hop of a read or a write would wait
  * for a shard's turn to end. Linux, since 6.12, lets a thread with short turns go first. Unlike a priority, that changes
- * nobody's share of the processor, so a busy machine cannot starve the shards. Elsewhere this does nothing.
+ * nobody's share of the processor, so a busy machine cannot starve the shards. Only background work has a smaller share.
+ * Elsewhere this does nothing.
  */
 public enum Urgency {
     /** Somebody is waiting for the little that the thread has to do. */
-    PROMPT(Duration.ofNanos(500_000)),
+    PROMPT(Duration.ofNanos(500_000), 0),
     /** Zero stands for the system's usual turn. */
-    BULK(Duration.ZERO);
+    BULK(Duration.ZERO, 0),
+    /** It takes the cores that epochs leave, and about a quarter of one that an epoch wants too. */
+    BACKGROUND(Duration.ZERO, 5);
 
     /** The C library has no function for sched_setattr. These are its numbers as a system call. */
     private static final Map<String, Long> SET_ATTRIBUTES = Map.of("amd64", 314L, "aarch64", 274L);
 
     private static final int ATTRIBUTES_BYTES = 48;
+    private static final int NICENESS_OFFSET = 16;
+    private static final int MOST_NICENESS = 19;
     private static final int TURN_OFFSET = 24;
     private static final long THIS_THREAD = 0;
     private static final Optional<MethodHandle> SYSTEM_CALL = findSystemCall();
 
     private final long turnNanos;
 
-    Urgency(Duration turn) {
+    private final int addedNiceness;
+
+    Urgency(Duration turn, int addedNiceness) {
+        this.addedNiceness = addedNiceness;
         turnNanos = turn.toNanos();
     }
 
@@ -58,6 +67,10 @@ public enum Urgency {
             // The next system call reads them, so that a niceness which the operator chose is kept.
             if ((long) systemCall.invokeExact(set + 1, THIS_THREAD, attributes, (long) ATTRIBUTES_BYTES, 0L) == 0) {
                 attributes.set(JAVA_LONG, TURN_OFFSET, turnNanos);
+                attributes.set(
+                        JAVA_INT,
+                        NICENESS_OFFSET,
+                        Math.min(MOST_NICENESS, attributes.get(JAVA_INT, NICENESS_OFFSET) + addedNiceness));
                 var _ = (long) systemCall.invokeExact(set, THIS_THREAD, attributes, 0L, 0L);
             }
         } catch (Throwable impossible) {

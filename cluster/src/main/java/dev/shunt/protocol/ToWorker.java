@@ -2,11 +2,12 @@ package dev.shunt.protocol;
 
 import dev.shunt.database.ShardWork;
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
+import dev.shunt.engine.build.BuildOrder;
+import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.estimate.sample.Depth;
 import dev.shunt.estimate.sample.EntryRun;
@@ -38,6 +39,7 @@ public interface ToWorker {
 
     Endpoint<StartGeneration, Void> START = new Endpoint<>("start", StartGeneration.class, Void.class);
     Endpoint<RunEpoch, EpochReport> RUN = new Endpoint<>("run", RunEpoch.class, EpochReport.class);
+    Endpoint<PollBuilds, BuildStatus> POLL_BUILDS = new Endpoint<>("poll-builds", PollBuilds.class, BuildStatus.class);
     /** Answers as soon as the next epoch may start. */
     Endpoint<CutCheckpoint, Void> CUT = new Endpoint<>("cut", CutCheckpoint.class, Void.class);
 
@@ -48,6 +50,9 @@ public interface ToWorker {
     Endpoint<Exchange, Void> EXCHANGE = new Endpoint<>("exchange", Exchange.class, Void.class);
     /** Gives for each key whether it has a row. */
     Endpoint<FindKeys, boolean[]> FIND_KEYS = new Endpoint<>("find-keys", FindKeys.class, boolean[].class);
+
+    /** The rows of backfills. An endpoint has a lane of its own, so no epoch waits behind them. */
+    Endpoint<Exchange, Void> SHUFFLE = new Endpoint<>("shuffle", Exchange.class, Void.class);
 
     Endpoint<OpenScan, Page> OPEN_SCAN = new Endpoint<>("open-scan", OpenScan.class, Page.class);
     Endpoint<ScanId, Page> NEXT_PAGE = new Endpoint<>("next-page", ScanId.class, Page.class);
@@ -114,19 +119,24 @@ public interface ToWorker {
             Optional<byte[]> dataflow,
             List<Portion> writes,
             boolean endsTransaction,
-            FillBudget fills,
+            BuildOrder builds,
             WorkLimit limit) {}
 
     /** {@code rowsWritten} has the entries that the epoch wrote to each store, where it wrote any. */
     record EpochReport(
             EpochOutcome outcome,
+            BuildStatus builds,
             double unsavedPressure,
             Map<StoreId, Long> rowsWritten,
             Optional<EpochFailure> failure) {
         /** Nothing else in it means anything. */
         public static EpochReport of(EpochFailure failure) {
             return new EpochReport(
-                    new EpochOutcome(false, List.of(), Map.of(), Map.of(), 0), 0, Map.of(), Optional.of(failure));
+                    new EpochOutcome(false, List.of(), Map.of(), Map.of(), 0, 0),
+                    BuildStatus.UNKNOWN,
+                    0,
+                    Map.of(),
+                    Optional.of(failure));
         }
 
         /**
@@ -152,6 +162,9 @@ public interface ToWorker {
             CheckpointId parent,
             CheckpointId checkpoint,
             Map<ShardId, Followers> followers) {}
+
+    /** Lets each shard scan so many more rows for its backfills. */
+    record PollBuilds(Fence fence, long generation, long scanRows) {}
 
     record AwaitCheckpoint(Fence fence, CheckpointId checkpoint) {}
 

@@ -7,6 +7,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.Engine;
 import dev.shunt.engine.EpochOutcome;
+import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.load.LoadFiles;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ChangeBlock;
@@ -21,6 +22,7 @@ import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StateSnapshot;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
+import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.Transport;
 import dev.shunt.value.SqlException;
 import java.util.ArrayList;
@@ -98,7 +100,13 @@ final class GenerationRun {
         return opened.thenRunAsync(
                 () -> {
                     checkNotEnded();
-                    engine = new Engine(transport.self(), start.leaders(), states, this::send, threads.compute());
+                    engine = new Engine(
+                            transport.self(),
+                            start.leaders(),
+                            states,
+                            (to, message) -> send(to, ToWorker.EXCHANGE, message),
+                            threads.compute(),
+                            threads.builds().sendingBy((to, message) -> send(to, ToWorker.SHUFFLE, message)));
                 },
                 threads.loop());
     }
@@ -122,6 +130,17 @@ final class GenerationRun {
         if (current != null) {
             current.receive(from, message);
         }
+    }
+
+    void receiveBuilt(NodeId from, byte[] message) {
+        Engine current = engine;
+        if (current != null) {
+            current.receiveBuilt(from, message);
+        }
+    }
+
+    BuildStatus pollBuilds(long scanRows) {
+        return engine == null ? BuildStatus.UNKNOWN : engine.poll(scanRows);
     }
 
     CompletableFuture<EpochReport> run(ToWorker.RunEpoch order) {
@@ -209,7 +228,7 @@ final class GenerationRun {
             dataflow = next;
             stores = next.storesById();
         });
-        return engine.run(order.epoch().number(), dataflow, input.changes, order.fills(), order.limit());
+        return engine.run(order.epoch().number(), dataflow, input.changes, order.builds(), order.limit());
     }
 
     private CompletableFuture<EpochReport> seal(ToWorker.RunEpoch order, EpochOutcome outcome) {
@@ -228,14 +247,15 @@ final class GenerationRun {
                 .thenApplyAsync(
                         _ -> {
                             sealed = epoch;
-                            return new EpochReport(outcome, replicas.pressure().unsaved(), written, Optional.empty());
+                            return new EpochReport(
+                                    outcome, engine.poll(0), replicas.pressure().unsaved(), written, Optional.empty());
                         },
                         threads.loop());
     }
 
-    private void send(NodeId to, byte[] message) {
+    private void send(NodeId to, Endpoint<ToWorker.Exchange, Void> endpoint, byte[] message) {
         var _ = transport
-                .send(to, ToWorker.EXCHANGE, new ToWorker.Exchange(generation(), message))
+                .send(to, endpoint, new ToWorker.Exchange(generation(), message))
                 .exceptionally(_ -> {
                     messageLost = true;
                     return null;

@@ -1,5 +1,6 @@
 package dev.shunt.worker;
 
+import dev.shunt.engine.build.BuildResources;
 import dev.shunt.health.Resource;
 import dev.shunt.health.SpeedGauge;
 import dev.shunt.load.LoadFiles;
@@ -33,7 +34,7 @@ public final class Worker {
     }
 
     /** {@code compute} runs the shards; {@code scans} must not make a short scan wait for a long one. */
-    public record Threads(EventLoop loop, Executor compute, Executor scans) {}
+    public record Threads(EventLoop loop, Executor compute, Executor scans, BuildResources builds) {}
 
     private final long incarnation;
     private final Threads threads;
@@ -91,6 +92,15 @@ public final class Worker {
                 (_, order) -> loop.submit(() ->
                         run(order.fence(), order.checkpoint().generation()).saved(order.checkpoint())));
         transport.serve(ToWorker.DISCARD, (_, order) -> loop.submit(() -> discard(order)));
+        transport.serve(
+                ToWorker.POLL_BUILDS,
+                (_, order) -> loop.submit(() -> CompletableFuture.completedFuture(
+                        run(order.fence(), order.generation()).pollBuilds(order.scanRows()))));
+        transport.serve(ToWorker.SHUFFLE, (from, rows) -> {
+            run.filter(current -> current.generation() == rows.generation())
+                    .ifPresent(current -> current.receiveBuilt(from, rows.message()));
+            return CompletableFuture.completedFuture(null);
+        });
         transport.serve(ToWorker.EXCHANGE, (from, exchange) -> {
             run.filter(current -> current.generation() == exchange.generation())
                     .ifPresent(current -> current.receive(from, exchange.message()));

@@ -72,7 +72,8 @@ class RandomDataflowTest {
         builder = new RandomDataflow(draw);
         int nodes = 1 + random.nextInt(3);
         try (RigStorage shards = newStorage.apply(1 + random.nextInt(5));
-                EngineRig opened = EngineRig.seeded(nodes, shards.open(), seed)) {
+                EngineRig opened =
+                        EngineRig.seeded(nodes, shards.open(), seed, 1L << (11 + 2 * Math.floorMod(seed, 6)))) {
             storage = shards;
             rig = opened;
             live = builder.dataflow();

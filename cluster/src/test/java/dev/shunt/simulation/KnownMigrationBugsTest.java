@@ -24,6 +24,7 @@ import dev.shunt.value.KeyCodec;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -129,20 +130,33 @@ class KnownMigrationBugsTest {
         rehearsal.finish();
     }
 
-    /** RisingWave 26326. Memory is ample here, so only the time that work is at risk calls for checkpoints. */
+    /**
+     * RisingWave 26326. A backfill is the step that is kept or lost as a whole. So a crash in the middle of it costs that one
+     * again, once, and a crash after the next checkpoint costs nothing.
+     */
     @Test
-    void aLongScanOutlivesTheLogAndTheSnapshotsItBeganWithAndACrashCostsLittleOfIt() {
+    void aLongScanOutlivesTheLogAndACrashCostsOnlyTheBackfillThatItStrikes() {
         var roomy = new SimulatedReplicas.Hardware(ofMillis(5), ofMillis(300), 1_000_000);
         rehearsal = new Rehearsal(
                 1, Setup.steady().withOrders(1_000).with(roomy).with(new Limits(100_000, 2_000, 1)), Definition.PLAIN);
         CompletableFuture<Optional<MigrationReport>> migration =
                 rehearsal.cluster.operator.migrate(Change.IN_PLACE.target());
         rehearsal.world.runUntil("most of the scan", Calm.PATIENCE, () -> rehearsal.rowsScanned() > 800);
+        long lost = rehearsal.rowsScanned();
 
         restartAll();
+        var scannedWhenRecorded = new AtomicLong();
+        CompletableFuture<Void> struck = rehearsal.ambush(MigrationStep.RECORD_FILLED, Ambush.Moment.AFTER, caught -> {
+            scannedWhenRecorded.set(rehearsal.rowsScanned());
+            rehearsal.crashAWhile(caught.coordinator());
+        });
 
         assertThat(rehearsal.await(migration).orElseThrow().phase()).isEqualTo(Phase.DONE);
-        assertThat(rehearsal.rowsScanned()).as("rows scanned, of about 1,000").isBetween(900L, 1_300L);
+        assertThat(struck).isDone();
+        assertThat(rehearsal.rowsScanned() - lost)
+                .as("rows scanned again, of about 1,000")
+                .isBetween(900L, 1_300L);
+        assertThat(rehearsal.rowsScanned()).isEqualTo(scannedWhenRecorded.get());
         rehearsal.finish();
     }
 

@@ -35,7 +35,7 @@ enum MigrationStep {
         return switch (this) {
             case BEGIN -> action instanceof Step.BeginMigration;
             case SCAN ->
-                action instanceof ToWorker.RunEpoch order && order.fills().rows() > 0;
+                action instanceof ToWorker.RunEpoch order && order.builds().advances();
             case CUT ->
                 action instanceof ToWorker.CutCheckpoint && journal.filling().isPresent();
             case RECORD_PROGRESS -> records(action, false);

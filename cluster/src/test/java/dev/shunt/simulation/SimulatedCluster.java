@@ -4,6 +4,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 
 import dev.shunt.coordinator.CoordinatorService;
+import dev.shunt.engine.build.BuildResources;
+import dev.shunt.engine.build.MemorySpillFile;
 import dev.shunt.gateway.EventDrivenGateway;
 import dev.shunt.health.Canaries;
 import dev.shunt.health.Latencies;
@@ -185,7 +187,11 @@ final class SimulatedCluster implements Observer {
         var loadFiles = new LoadFiles(
                 transport, new SimulatedLoadDisk(world, () -> weather, disk(node), log::witness), background);
         var gateway = new EventDrivenGateway(process.incarnation(), process.newThread(), transport, loadFiles);
-        var threads = new Worker.Threads(process.newThread(), process.newPool(setup.slowestTask()), background);
+        var threads = new Worker.Threads(
+                process.newThread(),
+                process.newPool(setup.slowestTask()),
+                background,
+                new BuildResources(process.newPool(setup.slowestTask()), 2, 64 << 10, MemorySpillFile::new));
         new Worker(
                         process.incarnation(),
                         threads,

@@ -1,9 +1,12 @@
 package dev.shunt.engine;
 
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
+import dev.shunt.engine.build.BuildOrder;
+import dev.shunt.engine.build.BuildResources;
+import dev.shunt.engine.build.BuildStatus;
+import dev.shunt.engine.build.BulkBuilder;
 import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.engine.program.Program;
@@ -31,6 +34,8 @@ public final class Engine {
     private final int shardCount;
     private final Tasks tasks;
     private final Exchange exchange;
+    private final BulkBuilder builder;
+    private final Backfills backfills;
 
     private Dataflow compiled;
     private Program program;
@@ -41,7 +46,13 @@ public final class Engine {
      * @param leaders the leader of each shard, by its number
      * @param led the states of the shards that this node leads; the engine owns all their spaces
      */
-    public Engine(NodeId self, List<NodeId> leaders, Map<ShardId, ShardState> led, Outbox outbox, Executor executor) {
+    public Engine(
+            NodeId self,
+            List<NodeId> leaders,
+            Map<ShardId, ShardState> led,
+            Outbox outbox,
+            Executor executor,
+            BuildResources resources) {
         for (int shard = 0; shard < leaders.size(); shard++) {
             if (leaders.get(shard).equals(self) != led.containsKey(new ShardId(shard))) {
                 throw new IllegalArgumentException(self + " has the states " + led.keySet() + " under " + leaders);
@@ -51,6 +62,8 @@ public final class Engine {
         this.shardCount = leaders.size();
         this.tasks = new Tasks(executor);
         this.exchange = new Exchange(self, leaders, outbox);
+        this.builder = new BulkBuilder(self, leaders, led.keySet(), resources);
+        this.backfills = new Backfills(builder, shards.values());
     }
 
     /**
@@ -61,7 +74,7 @@ public final class Engine {
      * @param changes the last change of a key wins, and those of unknown tables are ignored
      */
     public CompletableFuture<EpochOutcome> run(
-            long epoch, Dataflow dataflow, Map<ShardId, List<RowChange>> changes, FillBudget fills, WorkLimit limit) {
+            long epoch, Dataflow dataflow, Map<ShardId, List<RowChange>> changes, BuildOrder order, WorkLimit limit) {
         var guard = new EpochGuard(limit);
         CompletableFuture<EpochOutcome> outcome = new CompletableFuture<>();
         synchronized (this) {
@@ -74,9 +87,11 @@ public final class Engine {
             latest = outcome;
             latestGuard = guard;
         }
-        var _ = tasks.submit(() -> compile(dataflow))
-                .thenCompose(current -> new EpochRun(epoch, current, states.navigableKeySet(), tasks, exchange)
-                        .start(id -> shard(id).begin(current, fills, guard), changes))
+        var _ = adopt(dataflow)
+                .thenCompose(_ -> tasks.submit(() -> backfills.begin(epoch, program, order)))
+                .thenCompose(step -> new EpochRun(epoch, program, states.navigableKeySet(), tasks, exchange)
+                        .start(id -> shard(id).begin(step, guard), changes)
+                        .thenApply(reports -> backfills.end(program, step, reports)))
                 .whenComplete((result, failure) -> {
                     exchange.endEpoch(epoch);
                     if (failure == null) {
@@ -89,12 +104,27 @@ public final class Engine {
     }
 
     @SuppressWarnings("ReferenceEquality") // Comparing whole dataflows each epoch would cost more than an idle epoch.
-    private Program compile(Dataflow dataflow) {
-        if (dataflow != compiled) {
-            program = Program.compile(dataflow);
-            compiled = dataflow;
+    private CompletableFuture<?> adopt(Dataflow dataflow) {
+        if (dataflow == compiled) {
+            return CompletableFuture.completedFuture(null);
         }
-        return program;
+        compiled = dataflow;
+        return tasks.submit(() -> program = Program.compile(dataflow))
+                .thenCompose(next -> tasks.submitEach(states.keySet(), id -> {
+                    shard(id).adopt(next);
+                    return id;
+                }));
+    }
+
+    /** Lets each shard's backfills scan so many more rows, and says how far they are. Call it at any time after the first epoch. */
+    public BuildStatus poll(long scanRows) {
+        builder.allow(scanRows);
+        return backfills.status();
+    }
+
+    /** Like {@link #receive}, for what a peer gave the outbox of its {@link BuildResources}. */
+    public void receiveBuilt(NodeId from, byte[] message) {
+        builder.receive(from, message);
     }
 
     private Shard shard(ShardId id) {
@@ -125,7 +155,7 @@ public final class Engine {
 
     /** Abandons the running epoch. Completes once no task touches a state any more; the states stay open. */
     public CompletableFuture<Void> close() {
-        CompletableFuture<Void> drained = tasks.close();
+        CompletableFuture<Void> drained = tasks.close().thenCompose(_ -> builder.close());
         exchange.endEpoch(Long.MAX_VALUE);
         CompletableFuture<EpochOutcome> abandoned;
         synchronized (this) {

@@ -7,15 +7,17 @@ import java.util.Map;
 /**
  * What one epoch did on one node's shards.
  *
- * @param filled whether every fill of the dataflow has finished here
+ * @param filled whether every backfill of the dataflow is done here
  * @param failures one for each check that is not empty here
- * @param rowsScannedByFill the entries that each fill read in this epoch
- * @param rowsWrittenByStore the entries written in this epoch to each fork, and to each store that has a fill
+ * @param rowsScannedByFill the rows that each fill has read since the epoch before
+ * @param rowsWrittenByStore the entries written in this epoch to each fork, and to each store that has a backfill
  * @param rowsChanged the rows that all stores took in
+ * @param rowsApplied how much of the order's {@link BuildOrder#changeRows} the busiest shard spent
  */
 public record EpochOutcome(
         boolean filled,
         List<RowFailure> failures,
         Map<Integer, Long> rowsScannedByFill,
         Map<Integer, Long> rowsWrittenByStore,
-        long rowsChanged) {}
+        long rowsChanged,
+        long rowsApplied) {}

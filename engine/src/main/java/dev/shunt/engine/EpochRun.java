@@ -1,8 +1,6 @@
 package dev.shunt.engine;
 
 import dev.shunt.dataflow.RowChange;
-import dev.shunt.dataflow.RowFailure;
-import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.exchange.Parcel;
 import dev.shunt.engine.exchange.Round;
 import dev.shunt.engine.exchange.Shipment;
@@ -12,11 +10,9 @@ import dev.shunt.engine.shard.ShardReport;
 import dev.shunt.topology.ShardId;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -38,7 +34,8 @@ final class EpochRun {
         this.exchange = exchange;
     }
 
-    CompletableFuture<EpochOutcome> start(Function<ShardId, ShardEpoch> begin, Map<ShardId, List<RowChange>> writes) {
+    CompletableFuture<List<ShardReport>> start(
+            Function<ShardId, ShardEpoch> begin, Map<ShardId, List<RowChange>> writes) {
         return step(1, id -> {
             ShardEpoch shard = begin.apply(id);
             shards.put(id, shard);
@@ -48,16 +45,16 @@ final class EpochRun {
     }
 
     /** Does some work on each shard, and then holds the round for {@code nextLevel} or ends the epoch. */
-    private CompletableFuture<EpochOutcome> step(int nextLevel, Function<ShardId, ShardEpoch> work) {
+    private CompletableFuture<List<ShardReport>> step(int nextLevel, Function<ShardId, ShardEpoch> work) {
         if (nextLevel > program.lastLevel()) {
-            return onEachShard(id -> work.apply(id).report()).thenApply(EpochRun::sum);
+            return onEachShard(id -> work.apply(id).report());
         }
         return onEachShard(id -> work.apply(id).ship(nextLevel))
                 .thenCompose(shipments -> exchange.trade(new Round(epoch, nextLevel), Shipment.merge(shipments)))
                 .thenCompose(arrived -> runLevel(nextLevel, arrived));
     }
 
-    private CompletableFuture<EpochOutcome> runLevel(int level, Shipment arrived) {
+    private CompletableFuture<List<ShardReport>> runLevel(int level, Shipment arrived) {
         if (arrived.busyLevel() > level) {
             return step(arrived.busyLevel(), shards::get);
         }
@@ -67,32 +64,12 @@ final class EpochRun {
                         .add(parcel));
         return step(level + 1, id -> {
             ShardEpoch shard = shards.get(id);
-            shard.runLevel(level, byShard.getOrDefault(id.number(), List.of()), arrived.fillingAbove());
+            shard.runLevel(level, byShard.getOrDefault(id.number(), List.of()));
             return shard;
         });
     }
 
     private <T> CompletableFuture<List<T>> onEachShard(Function<ShardId, T> work) {
-        List<CompletableFuture<T>> results =
-                led.stream().map(id -> tasks.submit(() -> work.apply(id))).toList();
-        return CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
-                .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
-    }
-
-    private static EpochOutcome sum(List<ShardReport> reports) {
-        Map<StoreId, RowFailure> failures = new LinkedHashMap<>();
-        Map<Integer, Long> scanned = new TreeMap<>();
-        Map<Integer, Long> written = new TreeMap<>();
-        for (ShardReport report : reports) {
-            report.failures().forEach(failure -> failures.putIfAbsent(failure.check(), failure));
-            report.rowsScannedByFill().forEach((fill, rows) -> scanned.merge(fill, rows, Long::sum));
-            report.rowsWrittenByStore().forEach((store, rows) -> written.merge(store, rows, Long::sum));
-        }
-        return new EpochOutcome(
-                reports.stream().allMatch(ShardReport::filled),
-                List.copyOf(failures.values()),
-                scanned,
-                written,
-                reports.stream().mapToLong(ShardReport::rowsChanged).sum());
+        return tasks.submitEach(led, work);
     }
 }

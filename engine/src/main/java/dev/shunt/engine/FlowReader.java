@@ -84,7 +84,7 @@ public final class FlowReader implements RowCursor {
     }
 
     private void take(Object[] source, long count) {
-        copiesLeft = projection.weight(source) * count;
+        copiesLeft = Math.multiplyExact(projection.weight(source), count);
         row = copiesLeft > 0 ? projection.project(source) : null;
     }
 

@@ -1,8 +1,11 @@
 package dev.shunt.engine;
 
+import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Runs tasks until it is closed, and knows when the last of them has ended. */
@@ -27,6 +30,14 @@ final class Tasks {
                     }
                 },
                 executor);
+    }
+
+    /** A task for each item, side by side. */
+    <I, T> CompletableFuture<List<T>> submitEach(Collection<I> items, Function<I, T> work) {
+        List<CompletableFuture<T>> results =
+                items.stream().map(item -> submit(() -> work.apply(item))).toList();
+        return CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
+                .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
     }
 
     private synchronized void enter() {

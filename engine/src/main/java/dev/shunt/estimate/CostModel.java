@@ -3,7 +3,6 @@ package dev.shunt.estimate;
 import dev.shunt.change.Budget;
 import dev.shunt.change.Estimate;
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.Plan;
@@ -32,8 +31,10 @@ public final class CostModel {
     /** The epoch that is running when the migration begins. Its fills then go first, and its swap needs none. */
     private static final int EPOCHS_OF_WAITING = 1;
 
-    /** A fill that is over within this time cannot make an epoch too long, however costly its rows are. */
-    private static final double HARMLESS_SECONDS = 1;
+    /** A stage after the first waits for a poll and two epochs without writes, and for a part of one with them. */
+    private static final double STAGE_SECONDS = 0.06;
+
+    private static final double EPOCHS_OF_A_STAGE = 0.5;
 
     private static final double SECONDS_WORTH_A_WARNING = 2;
 
@@ -100,14 +101,18 @@ public final class CostModel {
                         + sum(count.fills().values(), this::waitForHotScan))
                 / shards;
         double workSeconds = stepsPerShard / speed.stepsPerSecond();
-        double waitSeconds = EPOCHS_OF_WAITING * observed.traffic().epochSeconds() + speed.warmUpSeconds(workSeconds);
+        double waitSeconds = EPOCHS_OF_WAITING * observed.traffic().epochSeconds()
+                + Math.max(0, count.stages() - 1)
+                        * (STAGE_SECONDS
+                                + EPOCHS_OF_A_STAGE * observed.traffic().epochSeconds())
+                + speed.warmUpSeconds(workSeconds);
         double seconds = speed.overheadSeconds() + waitSeconds + workSeconds / share;
         // Fills give way to writes, so near saturation a few more writes slow them many times over.
         double leastShare = Math.min(share, Pacing.shareInABurst(writeEpochWith(upkeep - freed)));
         double slowSeconds = speed.overheadSeconds() + waitSeconds + workSeconds / leastShare;
         double rowsWritten = count.total(work -> work.rowsWrittenIn(seconds));
 
-        var fanOut = new FanOut(count, share < spare ? FillBudget.NO_BULK : FillBudget.BULK_BY_COST);
+        var fanOut = new FanOut(count);
         var estimate = new Estimate(
                 seconds,
                 upperSeconds(slowSeconds, speed),
@@ -126,8 +131,7 @@ public final class CostModel {
                 pacing(fanOut, share < spare ? Optional.of(workSeconds / share) : Optional.empty()),
                 upkeep - freed,
                 upkeepSteps / shards / bestStepsPerSecond(),
-                (long) (footprint.diskBytes(0) / Footprint.LEAST_DISK_DOUBT),
-                hottestKey(fanOut.scans()));
+                (long) (footprint.diskBytes(0) / Footprint.LEAST_DISK_DOUBT));
     }
 
     /** How long an epoch of writes takes once it keeps the added state fresh too. */
@@ -172,12 +176,12 @@ public final class CostModel {
 
     /** The steps that the other shards could have taken while the fullest writes its rows. */
     private static double waitForHotShard(WorkCount.StoreWork work) {
-        return (work.skew - 1) * work.rowsWritten * Steps.WRITE;
+        return (work.skew - 1) * (work.rowsWritten * Steps.WRITE + work.rowsPacked * Steps.pack(0));
     }
 
     /** The same while one shard goes through the rows of a join's hottest key. */
     private double waitForHotScan(ExpectedContents.Supply supply) {
-        return Math.max(0, supply.partners() * shards - supply.rows().size()) * Steps.of(1, 0);
+        return Math.max(0, supply.partners() * shards - supply.rows().size()) * Steps.PAIR;
     }
 
     private Estimate.Upkeep upkeep(double share, double allowed, Optional<Estimate.HotRow> hotRow) {
@@ -215,32 +219,12 @@ public final class CostModel {
 
     /** {@code spreadOver} is present if the fills must not end sooner than in so many seconds. */
     private Pacing pacing(FanOut fanOut, Optional<Double> spreadOver) {
-        List<FanOut.Stage> stages = fanOut.stages();
-        double rowsPerShard = sum(stages, FanOut.Stage::charge) / shards;
-        double rowsPerSecond = Pacing.FREE.rowsPerSecond();
-        if (rowsPerShard > 0 && secondsFor(count.steps()) > HARMLESS_SECONDS) {
-            rowsPerSecond = stages.stream()
-                    .filter(stage -> secondsFor(stage.steps()) > HARMLESS_SECONDS)
-                    .mapToDouble(stage -> speed.stepsPerSecond() * stage.charge() / stage.steps())
-                    .reduce(rowsPerShard / secondsFor(count.steps()), Math::min);
-        }
+        double rowsPerShard = sum(fanOut.scans(), FanOut.Scan::charge) / shards;
         var surcharges = new TreeMap<Integer, Integer>();
         fanOut.scans().stream()
                 .filter(scan -> scan.surcharge() > 1)
                 .forEach(scan -> surcharges.put(scan.fill(), scan.surcharge()));
-        return new Pacing(
-                rowsPerSecond,
-                surcharges,
-                spreadOver.filter(_ -> rowsPerShard > 0).map(seconds -> rowsPerShard / seconds));
-    }
-
-    private Optional<Forecast.HotKey> hottestKey(Collection<FanOut.Scan> scans) {
-        return scans.stream()
-                .max(Comparator.comparingDouble(FanOut.Scan::indivisibleSteps))
-                .map(scan -> new Forecast.HotKey(
-                        viewOf(scan.target()),
-                        (long) scan.supply().indivisibleRows(),
-                        scan.indivisibleSteps() / bestStepsPerSecond()));
+        return new Pacing(surcharges, spreadOver.filter(_ -> rowsPerShard > 0).map(seconds -> rowsPerShard / seconds));
     }
 
     private Optional<Estimate.HotRow> hottestRow(Collection<FanOut.Scan> scans) {

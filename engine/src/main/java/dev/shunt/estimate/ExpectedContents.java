@@ -1,6 +1,5 @@
 package dev.shunt.estimate;
 
-import dev.shunt.algebra.JoinKind;
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Source;
@@ -39,22 +38,17 @@ final class ExpectedContents {
     /**
      * A source's rows, and the steps that it takes to list them.
      *
-     * @param indivisibleRows the most rows that must be given in one epoch, because they have one position
+     *
      * @param partners the most rows that one row of a join's side is paired with
      */
-    record Supply(
-            Sample rows,
-            double entriesRead,
-            double steps,
-            double indivisibleRows,
-            double indivisibleSteps,
-            double partners) {
+    record Supply(Sample rows, double entriesRead, double steps, double partners) {
+
         static Supply of(Sample rows) {
             return of(rows, Steps.READ);
         }
 
         static Supply of(Sample rows, double stepsEach) {
-            return new Supply(rows, rows.size(), rows.size() * stepsEach, 0, 0, 0);
+            return new Supply(rows, rows.size(), rows.size() * stepsEach, 0);
         }
     }
 
@@ -73,8 +67,7 @@ final class ExpectedContents {
     Supply of(Source source) {
         return sources.computeIfAbsent(source, _ -> switch (source) {
             case Source.Unit _ -> Supply.of(Sample.UNIT);
-            case Source.Stored(StoreId store) ->
-                Supply.of(of(store), isTable(source) ? Steps.READ_IN_BATCH : Steps.READ);
+            case Source.Stored(StoreId store) -> Supply.of(of(store), stepsToRead(store));
             case Source.FedValues values -> Supply.of(fedValues(values));
             case Source.Joined joined -> join(joined);
         });
@@ -91,8 +84,10 @@ final class ExpectedContents {
         return rows;
     }
 
-    boolean isTable(Source source) {
-        return source instanceof Source.Stored(StoreId store) && scope.store(store) instanceof Store.Table;
+    /** Groups and rankings are read a row at a time. */
+    private double stepsToRead(StoreId id) {
+        Store store = scope.store(id);
+        return store instanceof Store.Table || store instanceof Store.Index ? Steps.READ_IN_BATCH : Steps.READ;
     }
 
     /** Makes a new store's sample from the rows that each of its inputs gives. */
@@ -197,17 +192,11 @@ final class ExpectedContents {
         StoreId right = joined.right().store();
         JoinSample join = JoinSample.of(joined, sideOf(joined, joined.left()), sideOf(joined, joined.right()));
         double rows = join.rows().size();
-        // A scan skips the left rows whose key has no match. With no other test, that leaves a semi join's own.
-        boolean readsOnlyItsRows = joined.kind() == JoinKind.SEMI
-                && joined.condition().equals(Expression.TRUE)
-                && joined.left().filter().equals(Expression.TRUE);
-        double entries = (readsOnlyItsRows ? rows : of(left).size()) + of(right).size();
+        double reading = of(left).size() * stepsToRead(left) + of(right).size() * stepsToRead(right);
         return new Supply(
                 join.rows(),
-                Math.max(entries, rows),
-                entries * Steps.READ + join.pairs() * Steps.PAIR,
-                join.indivisiblePairs() * Math.min(1, rows / Math.max(1, join.pairs())),
-                join.indivisiblePairs() * Steps.PAIR,
+                Math.max(of(left).size() + of(right).size(), rows),
+                reading + join.pairs() * Steps.PAIR,
                 join.partners());
     }
 

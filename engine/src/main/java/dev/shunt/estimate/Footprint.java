@@ -19,6 +19,9 @@ record Footprint(WorkCount count, int shards, int nodes) {
     private static final double UNSAVED_SECONDS = 4;
 
     private static final double HEAP_PER_WRITTEN_ROW = 250;
+
+    /** How many times larger rows are while they are sorted than when they are packed. */
+    private static final double UNPACKING = 4;
     /** Down a chain of new views, about twice the counted rows get written. */
     private static final double MEMORY_DOUBT = 2;
 
@@ -39,8 +42,10 @@ record Footprint(WorkCount count, int shards, int nodes) {
 
     double diskBytes(WorkCount.StoreWork work, double seconds) {
         double even = (double) Math.min(ClusterShape.REPLICAS, nodes) / nodes;
-        return (work.bytesWrittenIn(seconds) + work.spools.savedBytes(seconds))
-                * Math.min(1, even + (work.skew - 1) / shards);
+        double hot = (work.skew - 1) / shards;
+        // What is sorted may be spilled, on the one node that sorts it.
+        return work.bytesWrittenIn(seconds) * Math.min(1, even + hot)
+                + work.shuffledBytes * Math.min(1, 1.0 / nodes + hot) / COPIES;
     }
 
     long diskBound(double seconds, double doubt) {
@@ -48,8 +53,9 @@ record Footprint(WorkCount count, int shards, int nodes) {
     }
 
     double memoryBound(WorkCount.StoreWork work, double seconds, double workSeconds) {
-        double heap = work.rowsWrittenIn(seconds) * HEAP_PER_WRITTEN_ROW
-                + 2 * (work.bytesWrittenIn(seconds) + work.spools.sentBytes());
+        double heap = (work.rowsWrittenIn(seconds) - work.rowsPacked) * HEAP_PER_WRITTEN_ROW
+                + 2 * work.bytesWrittenIn(seconds)
+                + UNPACKING * work.shuffledBytes;
         double unsaved = Math.min(1, UNSAVED_SECONDS / Math.max(1, workSeconds));
         return MEMORY_DOUBT * heap / nodes * unsaved;
     }

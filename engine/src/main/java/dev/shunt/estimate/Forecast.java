@@ -3,7 +3,6 @@ package dev.shunt.estimate;
 import dev.shunt.change.Budget;
 import dev.shunt.change.Estimate;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * An estimate, with the figures that only admission and pacing need.
@@ -11,15 +10,9 @@ import java.util.Optional;
  * @param upkeepShare the part of the cluster that it takes to keep the added state fresh, less what a rebuild frees
  * @param keptBytes the extra disk that is expected to stay in use on the fullest node
  * @param leastUpkeepShare the same as {@code upkeepShare}, on the cluster's best day
- * @param hottestKey the longest piece of a fill that cannot be spread over epochs
+ *
  */
-public record Forecast(
-        Estimate estimate,
-        Pacing pacing,
-        double upkeepShare,
-        double leastUpkeepShare,
-        long keptBytes,
-        Optional<HotKey> hottestKey) {
+public record Forecast(Estimate estimate, Pacing pacing, double upkeepShare, double leastUpkeepShare, long keptBytes) {
     /** Whoever limits the disk wants to be sure of it, so then the bound counts, and otherwise the hopeful figure. */
     public long diskToReserve(Budget budget) {
         return budget.diskBytes().isPresent() ? estimate.diskBytes() : keptBytes;
@@ -27,7 +20,7 @@ public record Forecast(
 
     /** For a change that touches no row. */
     public static Forecast of(Estimate estimate) {
-        return new Forecast(estimate, Pacing.FREE, 0, 0, 0, Optional.empty());
+        return new Forecast(estimate, Pacing.FREE, 0, 0, 0);
     }
 
     /** Where the model has failed. Nothing speaks against the migration, and nothing is learnt from it. */
@@ -44,7 +37,4 @@ public record Forecast(
                 Estimate.Basis.NONE,
                 List.of()));
     }
-
-    /** {@code leastSeconds} is how long it holds up all writes, on the cluster's best day. */
-    public record HotKey(String view, long rows, double leastSeconds) {}
 }

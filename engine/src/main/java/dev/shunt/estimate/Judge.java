@@ -39,7 +39,6 @@ public final class Judge {
     public static List<Objection> objections(Forecast forecast, Budget budget, long freeDiskBytes) {
         var judge = new Judge(forecast, budget);
         return Stream.of(
-                        judge.hotKey(),
                         judge.freshness().or(judge::convergence),
                         judge.window(),
                         judge.freeDisk(freeDiskBytes).or(judge::disk),
@@ -127,17 +126,6 @@ public final class Judge {
                         arriving / forecast.leastUpkeepShare(), arriving),
                 "It needs more nodes and shards, or fewer writes.",
                 true);
-    }
-
-    private Optional<Objection> hotKey() {
-        return forecast.hottestKey()
-                .filter(key -> key.leastSeconds() > FRESHNESS_SECONDS)
-                .map(key -> new Objection(
-                        format(
-                                "One key of a join for %s gives about %,d rows. One shard must make them in one go, which would hold back every write for %.0f s or more.",
-                                key.view(), key.rows(), key.leastSeconds()),
-                        "Join on more columns, or aggregate before the join.",
-                        false));
     }
 
     private static Optional<Objection> objectIf(boolean holds, String figures, String remedy, boolean dueToTraffic) {

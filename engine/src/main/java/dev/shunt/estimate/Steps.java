@@ -19,13 +19,10 @@ final class Steps {
     /** Sending a partial aggregate, reading and writing its entry, and saving that on every replica. */
     static final double WRITE = 8;
 
-    /** Sorting a value of a MINIMUM or MAXIMUM in among the others of its group, and saving it. */
-    static final double KEEP_VALUE = 2;
-
     /** Looking up the other side of a join for a changed row. */
     static final double PROBE = 4;
 
-    /** Reading a row of a table's block, in a batch. */
+    /** Reading a row of a block, in a batch. */
     static final double READ_IN_BATCH = 0.05;
 
     /** Finding whether such a row passes an input's filter and adds anything. */
@@ -33,14 +30,19 @@ final class Steps {
 
     private Steps() {}
 
-    /** Making a partial aggregate of such a row. */
+    /** Computing an input's columns for such a row. */
     static double feedInBatch(int columns) {
         return 0.2 + 0.08 * columns;
     }
 
-    /** Sending a partial aggregate, adding it up with others, keeping it in a spool on every replica, and reading it back. */
-    static double spool(int columns) {
-        return 0.3 + 0.1 * columns;
+    /** Sending a backfill's row to its shard, and sorting it there. */
+    static double shuffle(int columns) {
+        return 0.4 + 0.06 * columns;
+    }
+
+    /** Packing a sorted row into a block, and saving that on every replica. */
+    static double pack(int columns) {
+        return 0.1 + 0.05 * columns;
     }
 
     /** If each row that is read is fed once. */

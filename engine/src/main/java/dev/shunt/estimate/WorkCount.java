@@ -7,6 +7,7 @@ import dev.shunt.dataflow.StoreInput;
 import dev.shunt.estimate.sample.KeyCounts;
 import dev.shunt.estimate.sample.Sample;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,9 @@ import java.util.function.ToDoubleFunction;
 final class WorkCount {
     /** A change retracts one row and gives another. */
     static final int ROWS_OF_A_CHANGE = 2;
+    /** The part of its encoded size that a row takes in a block, at the most. */
+    private static final double PACKING = 0.6;
+
     /** A smaller store may owe its entries to the writes that are yet to come. */
     private static final double LEAST_ENTRIES = 10_000;
 
@@ -32,8 +36,7 @@ final class WorkCount {
             ExpectedContents.Supply supply,
             double inputSteps,
             Writes writes,
-            long sharers,
-            boolean inBatches) {
+            long sharers) {
         Source source() {
             return input.flow().source();
         }
@@ -43,22 +46,19 @@ final class WorkCount {
         }
 
         double steps() {
-            double feeding =
-                    inBatches ? Steps.FILTER_IN_BATCH + writes.aggregated() * Steps.feedInBatch(columns()) : inputSteps;
-            return feeding + writeSteps();
+            double feeding = input.fill().isPresent()
+                    ? Steps.FILTER_IN_BATCH + writes.aggregated() * Steps.feedInBatch(columns())
+                    : inputSteps;
+            return feeding + writes.steps(columns());
         }
 
-        double writeSteps() {
-            return writes.steps(columns());
+        /** For a row that a writer changes. */
+        double stepsOfAChange() {
+            return inputSteps + writes.ofAChange() * Steps.WRITE;
         }
 
         private int columns() {
             return input.flow().columns().size();
-        }
-
-        /** What the engine takes from a budget with this bulk. */
-        double charge(int bulk) {
-            return inBatches ? Math.min(1, 1.0 / bulk + writes.batchCharge()) : 1;
         }
     }
 
@@ -71,8 +71,12 @@ final class WorkCount {
         /** What an entry holds already. It is written whole, whatever part of it changes. */
         double heldEntryBytes;
 
-        double valueBytes;
-        Spools spools = Spools.NONE;
+        double rowsPacked;
+
+        /** The size of the segments that stay, and of all that is sorted for them or for a patch. */
+        double packedBytes;
+
+        double shuffledBytes;
         double upkeepSteps;
         double changesPerSecond;
 
@@ -86,15 +90,15 @@ final class WorkCount {
 
         /** Writers change the store too while the migration runs. */
         double rowsWrittenIn(double seconds) {
-            return rowsWritten + changesPerSecond * seconds;
+            return rowsWritten + rowsPacked + changesPerSecond * seconds;
         }
 
-        /** Without spools. A checkpoint holds an entry once, however often it was written, and there is about one a second. */
+        /** A checkpoint holds an entry once, however often it was written, and there is about one a second. */
         double bytesWrittenIn(double seconds) {
             double rewritten = Math.min(changesPerSecond * seconds, Math.max(entries, LEAST_ENTRIES) * (1 + seconds));
             return (rowsWritten + rewritten) * entryBytes
                     + (Math.min(rowsWritten, entries) + rewritten) * heldEntryBytes
-                    + valueBytes;
+                    + packedBytes;
         }
     }
 
@@ -142,6 +146,19 @@ final class WorkCount {
                         .sum();
     }
 
+    /** How many backfills must follow one another, at the most. */
+    int stages() {
+        var depths = new HashMap<StoreId, Integer>();
+        for (InputWork edge : edges) {
+            int above = Scope.storesOf(edge.source()).stream()
+                    .mapToInt(store -> depths.getOrDefault(store, 0))
+                    .max()
+                    .orElse(0);
+            depths.merge(edge.target, above + (edge.input.fill().isPresent() ? 1 : 0), Math::max);
+        }
+        return depths.values().stream().max(Integer::compare).orElse(0);
+    }
+
     /** The steps that inputs without a fill take, for the changes that this fill makes above them. */
     double stepsSetOffBy(int fill) {
         return stepsBelowFills.rowsByCause().getOrDefault(fill, 0.0);
@@ -179,14 +196,13 @@ final class WorkCount {
         stores.put(store.id(), work);
     }
 
-    private InputWork workOf(Store store, StoreInput input, long sharers) {
+    private InputWork workOf(Store.Derived store, StoreInput input, long sharers) {
         ExpectedContents.Supply supply = contents.of(input.flow().source());
         double rows = Math.max(1, supply.rows().size());
-        boolean inBatches =
-                input.fill().isPresent() && contents.isTable(input.flow().source());
-        Writes writes = Writes.of(store, input, contents, observed.shape().shardCount(), inBatches);
+
+        Writes writes = Writes.of(store, input, contents, observed.shape().shardCount());
         double steps = Steps.FILTER + Steps.INPUT * contents.givenBy(input).size() / rows;
-        return new InputWork(input, store.id(), supply, steps, writes.dividedBy(rows * sharers), sharers, inBatches);
+        return new InputWork(input, store.id(), supply, steps, writes.dividedBy(rows * sharers), sharers);
     }
 
     private void charge(InputWork edge, StoreWork work) {
@@ -205,11 +221,13 @@ final class WorkCount {
         }
         work.rowsWritten += written.rows();
         work.migrated = combined(edge, work.migrated, written.times(edge.sharers));
-        work.valueBytes += rows * edge.writes.extremes().keptBytes();
-        work.spools = work.spools.plus(Spools.of(edge.writes, rows, work.entryBytes));
+        double rowBytes = PACKING * contents.givenBy(edge.input).rowBytes();
+        work.rowsPacked += rows * edge.writes.packed();
+        work.packedBytes += rows * edge.writes.packed() * rowBytes;
+        work.shuffledBytes += rows * edge.writes.shuffled() * rowBytes;
 
         ChangedRows arriving = changes(edge, this::traffic);
-        work.upkeepSteps += arriving.rows() * (edge.inputSteps + edge.writes.ofAChange() * Steps.WRITE + probes);
+        work.upkeepSteps += arriving.rows() * (edge.stepsOfAChange() + probes);
         work.traffic = combined(edge, work.traffic, arriving.times(edge.writes.ofAChange() * edge.sharers));
     }
 

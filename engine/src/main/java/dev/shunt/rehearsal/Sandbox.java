@@ -2,7 +2,6 @@ package dev.shunt.rehearsal;
 
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.RowFailure;
@@ -11,6 +10,11 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.Engine;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.engine.FlowReader;
+import dev.shunt.engine.build.BuildOrder;
+import dev.shunt.engine.build.BuildResources;
+import dev.shunt.engine.build.BuildStatus;
+import dev.shunt.engine.build.MemorySpillFile;
+import dev.shunt.engine.guard.StoreFailure;
 import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.query.operator.Interrupts;
 import dev.shunt.storage.ShardState;
@@ -26,6 +30,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -34,6 +39,10 @@ final class Sandbox implements AutoCloseable {
     private static final int SHARDS = 2;
     private static final NodeId NODE = new NodeId(0);
     private static final int ROWS_OF_A_PIECE = 2_000;
+    private static final int BUILD_BYTES = 64 << 20;
+
+    /** A scan goes on beside the epochs, so their limit does not hold it back. */
+    private static final int MOST_SCANNED_ROWS = 2_000_000;
     /** Joins of many to many can make millions of rows of a few dozen. */
     private static final WorkLimit LIMIT = new WorkLimit(0, 4_000_000);
 
@@ -41,12 +50,14 @@ final class Sandbox implements AutoCloseable {
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final Engine engine;
     private long epoch;
+    private long scanRowsGranted;
     private Map<StoreId, Store> stores = Map.of();
     private List<RowFailure> failures = List.of();
 
     Sandbox() {
         IntStream.range(0, SHARDS).forEach(shard -> states.put(new ShardId(shard), new MemoryState()));
-        engine = new Engine(NODE, Collections.nCopies(SHARDS, NODE), states, (_, _) -> {}, tasks::add);
+        var builds = new BuildResources(tasks::add, 1, BUILD_BYTES, MemorySpillFile::new);
+        engine = new Engine(NODE, Collections.nCopies(SHARDS, NODE), states, (_, _) -> {}, tasks::add, builds);
     }
 
     /** One epoch, in which fills stand still. */
@@ -61,6 +72,7 @@ final class Sandbox implements AutoCloseable {
             run(next, List.of(), 4);
             filled = run(next, changes, 0);
         }
+        scanRowsGranted = 0;
         while (!filled) {
             filled = run(next, List.of(), ROWS_OF_A_PIECE);
         }
@@ -82,10 +94,31 @@ final class Sandbox implements AutoCloseable {
     private boolean run(Dataflow next, List<RowChange> changes, long fillRows) {
         Map<ShardId, List<RowChange>> byShard =
                 changes.stream().collect(Collectors.groupingBy(change -> new ShardId(change.shard(SHARDS))));
-        EpochOutcome outcome = await(engine.run(++epoch, next, byShard, FillBudget.of(fillRows), LIMIT));
+        EpochOutcome outcome =
+                await(engine.run(++epoch, next, byShard, new BuildOrder(engine.poll(0), 0, fillRows, Map.of()), LIMIT));
+        if (fillRows > 0) {
+            compute();
+        }
         stores = next.storesById();
         failures = outcome.failures();
         return outcome.filled();
+    }
+
+    /** Lets the running backfills go as far as they can without an epoch. */
+    private void compute() {
+        BuildStatus status = engine.poll(0);
+        while (status.computing() && !status.wantsEpoch() && status.computed().isEmpty()) {
+            scanRowsGranted += ROWS_OF_A_PIECE;
+            if (scanRowsGranted > MOST_SCANNED_ROWS) {
+                throw new CompletionException(new StoreFailure(List.of()));
+            }
+            engine.poll(ROWS_OF_A_PIECE);
+            while (!tasks.isEmpty()) {
+                Interrupts.check();
+                tasks.remove().run();
+            }
+            status = engine.poll(0);
+        }
     }
 
     private <T> T await(CompletableFuture<T> result) {

@@ -17,12 +17,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
+import dev.shunt.engine.build.BuildOrder;
+import dev.shunt.engine.build.BuildResources;
+import dev.shunt.engine.build.MemorySpillFile;
 import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
@@ -64,7 +66,8 @@ class EngineTest {
                 List.of(new NodeId(0), new NodeId(1)),
                 Map.of(new ShardId(number), state),
                 (_, message) -> sent.add(message),
-                tasks::add);
+                tasks::add,
+                new BuildResources(tasks::add, 1, 1 << 20, MemorySpillFile::new));
     }
 
     private void runTasks() {
@@ -77,11 +80,11 @@ class EngineTest {
     void anIdleEpochTakesOneRoundWhichMayArriveBeforeItStarts() {
         Engine early = node(0, new MemoryState());
         Engine late = node(1, new MemoryState());
-        CompletableFuture<EpochOutcome> earlyOutcome = early.run(1, CHAIN, Map.of(), FillBudget.of(0), WorkLimit.NONE);
+        CompletableFuture<EpochOutcome> earlyOutcome = early.run(1, CHAIN, Map.of(), BuildOrder.NONE, WorkLimit.NONE);
         runTasks();
         late.receive(new NodeId(0), sent.getFirst());
 
-        CompletableFuture<EpochOutcome> lateOutcome = late.run(1, CHAIN, Map.of(), FillBudget.of(0), WorkLimit.NONE);
+        CompletableFuture<EpochOutcome> lateOutcome = late.run(1, CHAIN, Map.of(), BuildOrder.NONE, WorkLimit.NONE);
         runTasks();
         assertThat(lateOutcome).isCompleted();
         assertThat(earlyOutcome).isNotDone();
@@ -96,7 +99,7 @@ class EngineTest {
     void onceClosedItLeavesTheStateAlone() {
         MemoryState state = new MemoryState();
         Engine engine = node(0, state);
-        CompletableFuture<EpochOutcome> outcome = engine.run(1, CHAIN, Map.of(), FillBudget.of(0), WorkLimit.NONE);
+        CompletableFuture<EpochOutcome> outcome = engine.run(1, CHAIN, Map.of(), BuildOrder.NONE, WorkLimit.NONE);
         tasks.remove().run();
 
         assertThat(engine.close()).isCompleted();

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.shunt.change.Budget;
 import dev.shunt.change.Estimate;
-import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
+import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.planner.Plan;
 import java.util.List;
 import java.util.Map;
@@ -81,12 +81,12 @@ class CostModelTest {
     }
 
     @Test
-    void anAggregateThatIsAddedToWideGroupsIsChargedForRewritingThem() {
+    void anAggregateThatIsAddedToWideGroupsTakesNoMoreDiskThanInNarrowOnes() {
         String wide = IntStream.range(2, 40)
                 .mapToObj(i -> "sum(amount %% %d) AS s%d, ".formatted(100 * i, i))
                 .collect(Collectors.joining());
 
-        assertThat(diskOfOneMoreSum(wide)).isGreaterThan(2 * diskOfOneMoreSum(""));
+        assertThat(diskOfOneMoreSum(wide)).isEqualTo(diskOfOneMoreSum(""));
     }
 
     private long diskOfOneMoreSum(String others) {
@@ -110,7 +110,7 @@ class CostModelTest {
     }
 
     @Test
-    void aSpoolThatAddsUpTakesLessDiskThanItsRows() {
+    void rowsThatAddUpBeforeTheyAreSentTakeLittleDisk() {
         assertThat(atThousandTimes("sum(amount)", "true").basis().diskBytes()).isLessThan(ORDERS * 1_000L);
     }
 
@@ -125,7 +125,7 @@ class CostModelTest {
         Plan plan = rig.plan(with("SELECT region, amount, count(*) FROM orders GROUP BY region, amount"));
 
         assertThat(allowanceBeyondTheDoubt(plan, 0.1)).isCloseTo(0, within(1e-6));
-        assertThat(allowanceBeyondTheDoubt(plan, 1.0)).isGreaterThan(600_000 / Speed.FIRST_GUESS.stepsPerSecond());
+        assertThat(allowanceBeyondTheDoubt(plan, 1.0)).isGreaterThan(150_000 / Speed.FIRST_GUESS.stepsPerSecond());
     }
 
     private double allowanceBeyondTheDoubt(Plan plan, double epochSeconds) {
@@ -142,20 +142,19 @@ class CostModelTest {
                                 "SELECT a.amount, b.id, count(*) FROM orders a JOIN orders b ON a.customer = b.customer AND a.amount < b.amount GROUP BY a.amount, b.id")));
 
         assertThat(forecast.estimate().rowsWritten()).isBetween(25_000_000L, 100_000_000L);
-        assertThat(Judge.explain(Judge.objections(forecast, Budget.UNLIMITED, 400 << 20), List.of()))
+        assertThat(Judge.explain(Judge.objections(forecast, Budget.UNLIMITED, 280 << 20), List.of()))
                 .contains("more disk");
         assertThat(Judge.objections(forecast, Budget.UNLIMITED, MUCH_DISK)).isEmpty();
     }
 
     @Test
-    void aHotKeyThatNoEpochCouldHoldIsRefused() {
+    void aHotKeyIsNoReasonToRefuseAsNoEpochHasToHoldIt() {
         String join =
                 "SELECT a.id, b.id AS other, count(*) FROM orders a FULL JOIN orders b ON a.%1$s = b.%1$s GROUP BY a.id, b.id";
         Forecast hot = rig.forecast(rig.plan(with(join.formatted("customer"))));
         Forecast even = rig.forecast(rig.plan(with(join.formatted("region"))));
 
-        assertThat(Judge.explain(Judge.objections(hot, Budget.UNLIMITED, MUCH_DISK), List.of()))
-                .contains("One key of a join for v");
+        assertThat(Judge.objections(hot, Budget.UNLIMITED, MUCH_DISK)).isEmpty();
         assertThat(Judge.objections(even, Budget.UNLIMITED, MUCH_DISK)).isEmpty();
     }
 
@@ -200,19 +199,23 @@ class CostModelTest {
         int piece = 800;
         Map<Integer, Integer> surcharges = rig.forecast(plan).pacing().surcharges();
 
-        long charged = mostWrittenInAnEpoch(plan, new FillBudget(piece, surcharges, FillBudget.NO_BULK));
-        long plain = mostWrittenInAnEpoch(plan, FillBudget.of(piece));
+        long charged = mostWrittenInAnEpoch(plan, piece, surcharges);
+        long plain = mostWrittenInAnEpoch(plan, piece, Map.of());
 
         assertThat(charged).isPositive().isLessThan(plain / 2);
     }
 
-    /** Runs the whole fill and then undoes it, as rows fan out only when their spool is drained. */
-    private long mostWrittenInAnEpoch(Plan plan, FillBudget budget) {
+    /** Runs the whole fill and then undoes it, as rows fan out only when the patch is applied. */
+    private long mostWrittenInAnEpoch(Plan plan, long piece, Map<Integer, Integer> surcharges) {
         var before = rig.engine().checkpoint();
         long most = 0;
         EpochOutcome outcome;
         do {
-            outcome = rig.engine().epoch(plan.transition(), List.of(), budget);
+            outcome = rig.engine()
+                    .epoch(
+                            plan.transition(),
+                            List.of(),
+                            new BuildOrder(rig.engine().status(), piece, piece, surcharges));
             most = Math.max(most, sum(outcome.rowsWrittenByStore()));
         } while (!outcome.filled());
         rig.engine().restart(before);

@@ -21,7 +21,7 @@ class RemediesTest {
 
     @BeforeEach
     void load() {
-        rig.load("events", 20_000, id -> new Object[] {id, id});
+        rig.load("events", 150_000, id -> new Object[] {id, id});
         plan = rig.plan(TABLE + "CREATE MATERIALIZED VIEW v AS SELECT kind, count(*) FROM events GROUP BY kind;");
     }
 

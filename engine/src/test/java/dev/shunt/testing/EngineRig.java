@@ -5,7 +5,6 @@ import dev.shunt.database.Freeze;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Partitioner;
 import dev.shunt.dataflow.RowChange;
@@ -14,6 +13,10 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.Engine;
 import dev.shunt.engine.EpochOutcome;
+import dev.shunt.engine.build.BuildOrder;
+import dev.shunt.engine.build.BuildResources;
+import dev.shunt.engine.build.BuildStatus;
+import dev.shunt.engine.build.MemorySpillFile;
 import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.memory.MemoryState;
@@ -40,7 +43,10 @@ import java.util.stream.Stream;
 public final class EngineRig implements AutoCloseable {
     private static final int MOST_FILL_EPOCHS = 100_000;
 
+    private static final long ROOMY_BYTES = 256 << 20;
+
     private final int nodes;
+    private final long buildBytes;
     private final RigScheduler scheduler;
     private List<? extends ShardState> states;
     private List<Engine> engines;
@@ -48,8 +54,9 @@ public final class EngineRig implements AutoCloseable {
     private List<RowFailure> failures = List.of();
     private long epoch;
 
-    private EngineRig(int nodes, List<? extends ShardState> states, RigScheduler scheduler) {
+    private EngineRig(int nodes, List<? extends ShardState> states, RigScheduler scheduler, long buildBytes) {
         this.nodes = nodes;
+        this.buildBytes = buildBytes;
         this.scheduler = scheduler;
         start(states);
     }
@@ -60,11 +67,16 @@ public final class EngineRig implements AutoCloseable {
     }
 
     public static EngineRig seeded(int nodes, List<? extends ShardState> states, long seed) {
-        return new EngineRig(nodes, states, new RigScheduler.Seeded(seed));
+        return seeded(nodes, states, seed, ROOMY_BYTES);
+    }
+
+    /** With few {@code buildBytes}, even small backfills spill, sort in runs and make many blocks. */
+    public static EngineRig seeded(int nodes, List<? extends ShardState> states, long seed, long buildBytes) {
+        return new EngineRig(nodes, states, new RigScheduler.Seeded(seed), buildBytes);
     }
 
     public static EngineRig pooled(int nodes, List<? extends ShardState> states, Executor pool) {
-        return new EngineRig(nodes, states, new RigScheduler.Pooled(pool));
+        return new EngineRig(nodes, states, new RigScheduler.Pooled(pool), ROOMY_BYTES);
     }
 
     private void start(List<? extends ShardState> opened) {
@@ -84,7 +96,14 @@ public final class EngineRig implements AutoCloseable {
                     led,
                     (to, message) ->
                             scheduler.deliver(() -> started.get(to.number()).receive(self, message)),
-                    scheduler));
+                    scheduler,
+                    new BuildResources(
+                            scheduler,
+                            2,
+                            buildBytes,
+                            MemorySpillFile::new,
+                            (to, message) -> scheduler.deliver(
+                                    () -> started.get(to.number()).receiveBuilt(self, message)))));
         }
         states = opened;
         engines = started;
@@ -109,13 +128,21 @@ public final class EngineRig implements AutoCloseable {
         return RowChange.delete(table.id(), KeyCodec.encode(key));
     }
 
-    /** Runs and seals one epoch on every node, and sums their outcomes. */
+    /**
+     * Runs and seals one epoch on every node, and sums their outcomes. Each shard may scan so many more rows for the backfills,
+     * and apply as many.
+     */
     public EpochOutcome epoch(Dataflow next, List<RowChange> changes, long fillRowsPerShard) {
-        return epoch(next, changes, FillBudget.of(fillRowsPerShard));
+        return epoch(next, changes, order(fillRowsPerShard));
     }
 
-    public EpochOutcome epoch(Dataflow next, List<RowChange> changes, FillBudget fills) {
-        List<CompletableFuture<EpochOutcome>> outcomes = begin(next, changes, fills);
+    private BuildOrder order(long fillRowsPerShard) {
+        long rows = Math.min(fillRowsPerShard, Integer.MAX_VALUE);
+        return new BuildOrder(status(), rows, rows, Map.of());
+    }
+
+    public EpochOutcome epoch(Dataflow next, List<RowChange> changes, BuildOrder order) {
+        List<CompletableFuture<EpochOutcome>> outcomes = begin(next, changes, order);
         CompletableFuture<Void> done = CompletableFuture.allOf(outcomes.toArray(CompletableFuture[]::new));
         for (CompletableFuture<EpochOutcome> outcome : outcomes) {
             // The others would wait for a failed node for ever.
@@ -132,6 +159,9 @@ public final class EngineRig implements AutoCloseable {
         EpochOutcome sum = sum(outcomes.stream().map(CompletableFuture::join).toList());
         dataflow = next;
         failures = sum.failures();
+        if (!sum.filled()) {
+            scheduler.runBackground(false);
+        }
         return sum;
     }
 
@@ -148,20 +178,40 @@ public final class EngineRig implements AutoCloseable {
                 throw new IllegalStateException("The fills do not end");
             }
             outcomes.add(epoch(next, List.of(), fillRowsPerShard));
+            finishComputing();
         } while (!outcomes.getLast().filled());
         EpochOutcome sum = sum(outcomes);
-        return new EpochOutcome(true, failures, sum.rowsScannedByFill(), sum.rowsWrittenByStore(), sum.rowsChanged());
+        return new EpochOutcome(
+                true,
+                failures,
+                sum.rowsScannedByFill(),
+                sum.rowsWrittenByStore(),
+                sum.rowsChanged(),
+                sum.rowsApplied());
+    }
+
+    /** Lets the running backfills go as far as they can without an epoch. */
+    public void finishComputing() {
+        scheduler.runBackground(true);
+    }
+
+    /** What all nodes agree on. */
+    public BuildStatus status() {
+        return engines.stream()
+                .map(engine -> engine.poll(0))
+                .reduce(BuildStatus::and)
+                .orElseThrow();
     }
 
     /** Runs only so many tasks of an epoch of a seeded rig, as if it crashed there. A {@link #restart} must follow. */
     public void interrupt(Dataflow next, List<RowChange> changes, long fillRowsPerShard, int tasks) {
-        begin(next, changes, FillBudget.of(fillRowsPerShard));
+        begin(next, changes, order(fillRowsPerShard));
         for (int task = 0; task < tasks; task++) {
             ((RigScheduler.Seeded) scheduler).step();
         }
     }
 
-    private List<CompletableFuture<EpochOutcome>> begin(Dataflow next, List<RowChange> changes, FillBudget fills) {
+    private List<CompletableFuture<EpochOutcome>> begin(Dataflow next, List<RowChange> changes, BuildOrder fills) {
         Map<ShardId, List<RowChange>> byShard = changes.stream()
                 .collect(Collectors.groupingBy(
                         change -> new ShardId(Partitioner.shardOf(change.key(), change.key().length, states.size()))));
@@ -185,7 +235,8 @@ public final class EngineRig implements AutoCloseable {
                 List.copyOf(failures.values()),
                 scanned,
                 written,
-                outcomes.stream().mapToLong(EpochOutcome::rowsChanged).sum());
+                outcomes.stream().mapToLong(EpochOutcome::rowsChanged).sum(),
+                outcomes.stream().mapToLong(EpochOutcome::rowsApplied).max().orElse(0));
     }
 
     /** The last epoch, read through a catalog that fits its dataflow. */

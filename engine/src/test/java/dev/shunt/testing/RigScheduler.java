@@ -6,12 +6,16 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
 
 /** Decides when an {@link EngineRig}'s tasks run and its messages arrive. */
 sealed interface RigScheduler extends Executor {
     void deliver(Runnable message);
 
     void await(CompletableFuture<?> future);
+
+    /** Lets the backfills work between two epochs: a random part of what they can do, or with {@code wholly} all of it. */
+    void runBackground(boolean wholly);
 
     /** All on the caller's thread, in an order drawn from a seed. Some messages come twice, perhaps epochs later. */
     final class Seeded implements RigScheduler {
@@ -45,6 +49,14 @@ sealed interface RigScheduler extends Executor {
             future.join();
         }
 
+        @Override
+        public void runBackground(boolean wholly) {
+            long steps = wholly || random.nextBoolean() ? Long.MAX_VALUE : random.nextInt(50);
+            while (steps > 0 && step()) {
+                steps--;
+            }
+        }
+
         /** Returns whether there was anything to run. */
         boolean step() {
             if (ready.isEmpty()) {
@@ -65,6 +77,11 @@ sealed interface RigScheduler extends Executor {
         @Override
         public void deliver(Runnable message) {
             message.run();
+        }
+
+        @Override
+        public void runBackground(boolean wholly) {
+            LockSupport.parkNanos(1_000_000);
         }
 
         @Override

@@ -13,6 +13,10 @@ public record Accumulator(int id, Kind kind) {
         NUMERIC_TOTAL,
         /** The least value, exactly as it was fed, or NULL. It survives deletes. */
         MINIMUM,
-        MAXIMUM
+        MAXIMUM;
+
+        public boolean isExtreme() {
+            return this == MINIMUM || this == MAXIMUM;
+        }
     }
 }

@@ -48,6 +48,15 @@ public sealed interface Store {
          * before the epoch. The two have the same shape, but for accumulators that only one of them names.
          */
         Optional<StoreId> forkOf();
+
+        /**
+         * Whether what a backfill builds can lie under it as it is. A check's inputs may differ in width, and a window keeps
+         * its results with its rows, so those two take it as changes.
+         */
+        default boolean takesSegments() {
+            return !(this instanceof Check)
+                    && !(this instanceof Ranking ranking && ranking.window().isPresent());
+        }
     }
 
     /**

@@ -35,6 +35,11 @@ record MemoryBudget(long heapBytes) {
         return heapBytes / 4;
     }
 
+    /** For the rows that backfills shuffle and sort. */
+    long buildBytes() {
+        return heapBytes / 8;
+    }
+
     long logBytes() {
         return heapBytes / 16;
     }

@@ -3,6 +3,8 @@ package dev.shunt.node;
 import dev.shunt.change.Units;
 import dev.shunt.console.Console;
 import dev.shunt.coordinator.CoordinatorService;
+import dev.shunt.engine.build.BuildResources;
+import dev.shunt.engine.build.DiskSpillFile;
 import dev.shunt.gateway.Gateway;
 import dev.shunt.health.Canaries;
 import dev.shunt.health.LocalHardware;
@@ -78,6 +80,11 @@ public final class Node {
         ExecutorService background = Executors.newCachedThreadPool(Urgency.PROMPT.daemons("background-"));
         ExecutorService compute = Executors.newFixedThreadPool(cores, Urgency.BULK.daemons("shard-"));
 
+        var builds = new BuildResources(
+                Executors.newFixedThreadPool(cores, Urgency.BACKGROUND.daemons("build-")),
+                cores,
+                memory.buildBytes(),
+                () -> new DiskSpillFile(folder.path()));
         var transport = new NettyTransport(
                 settings.self(),
                 settings.peers(),
@@ -100,7 +107,7 @@ public final class Node {
         canaries.start();
         new Worker(
                         incarnation,
-                        new Worker.Threads(new ThreadLoop("worker"), compute, background),
+                        new Worker.Threads(new ThreadLoop("worker"), compute, background, builds),
                         transport,
                         replicas,
                         loadFiles,

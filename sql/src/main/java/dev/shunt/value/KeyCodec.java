@@ -135,6 +135,19 @@ public final class KeyCodec {
         };
     }
 
+    /** Whether the bytes, which may be any, start with a whole ascending integer that is not negative. */
+    public static boolean startsWithNatural(byte[] key) {
+        return key.length > 0
+                && key[0] >= SMALL_INTEGER
+                && key[0] < LAST_SMALL_INTEGER + Long.BYTES
+                && key.length > key[0] - LAST_SMALL_INTEGER;
+    }
+
+    /** That integer. */
+    public static long firstNatural(byte[] key) {
+        return readInteger(new ByteReader(key), 0);
+    }
+
     /** Where the value that starts here ends. Most keys are ascending integers and dates, which need no reader. */
     public static int end(byte[] key, int start) {
         int at = key[start] == DATE ? start + 1 : start;

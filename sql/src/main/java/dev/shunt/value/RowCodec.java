@@ -101,6 +101,12 @@ public final class RowCodec {
         } else if (form.kind() == LongForm.Kind.NUMERIC && bits > -LEAST_WIDE && bits < LEAST_WIDE) {
             out.writeByte(NUMERIC_OF_SCALE + form.scale());
             out.writeSignedVarLong(bits);
+        } else if (form == LongForm.TIMESTAMP) {
+            out.writeByte(TIMESTAMP);
+            out.writeLong(bits);
+        } else if (form == LongForm.DATE) {
+            out.writeByte(DATE);
+            out.writeSignedVarLong((int) bits);
         } else {
             write(out, form.toValue(bits));
         }

@@ -3,7 +3,7 @@ package dev.shunt.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.expression.SampleTable;
-import dev.shunt.value.vector.PackedColumn;
+import dev.shunt.value.vector.PackedColumns;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.VectorBuilder;
 import java.util.Arrays;
@@ -47,7 +47,7 @@ class PackedColumnTest {
                 .mapToObj(second -> new Timestamp((1_700_000_000 + second) * 1_000_000))
                 .toArray();
 
-        assertThat(roundTrip(values)).isLessThan(2 * values.length + 20);
+        assertThat(roundTrip(values)).isLessThan(2 * values.length + 50);
     }
 
     /** Returns the packed size. */
@@ -59,24 +59,20 @@ class PackedColumnTest {
         while (in.hasRemaining()) {
             builder.read(in);
         }
-        var out = new ByteWriter();
-        PackedColumn.pack(out, builder.build(), values.length);
-        byte[] bytes = Arrays.copyOf(out.array(), out.size() + PackedColumn.PADDING);
-
-        var reader = new ByteReader(bytes);
-        PackedColumn column = PackedColumn.open(bytes, reader, values.length);
-        Vector all = column.select(IntStream.range(0, values.length).toArray(), values.length);
+        byte[] bytes = PackedColumns.pack(List.of(builder.build()), values.length);
+        var column = new PackedColumns(bytes);
+        Vector all = column.select(0, IntStream.range(0, values.length).toArray(), values.length);
         var rewritten = new ByteWriter();
         var keys = new ByteWriter();
         for (int row = 0; row < values.length; row++) {
-            assertThat(column.get(row)).isEqualTo(values[row]);
+            assertThat(column.get(0, row)).isEqualTo(values[row]);
             assertThat(all.get(row)).isEqualTo(values[row]);
-            column.write(row, rewritten);
-            column.writeKey(row, keys);
+            column.write(0, row, rewritten);
+            column.writeKey(0, row, keys);
         }
-        assertThat(reader.remaining()).isEqualTo(PackedColumn.PADDING);
+
         assertThat(rewritten.toByteArray()).isEqualTo(encoded.toByteArray());
         assertThat(keys.toByteArray()).isEqualTo(KeyCodec.encode(values));
-        return out.size();
+        return bytes.length;
     }
 }

@@ -5,10 +5,10 @@ import dev.shunt.coordinator.term.Roster;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
+import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.estimate.Countdown;
 import dev.shunt.ledger.Checkpoint;
@@ -29,9 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,7 +52,7 @@ final class EpochDriver {
     private EpochId epoch;
     private CommitPoint point;
     private Optional<Stage> stage = Optional.empty();
-    private Optional<FillPace> fills = Optional.empty();
+    private Optional<BuildDriver> fills = Optional.empty();
     private Optional<Countdown> countdown = Optional.empty();
     private Optional<Dataflow> unsent = Optional.empty();
     private Duration writesTakenAt;
@@ -118,7 +116,9 @@ final class EpochDriver {
 
     /** Whether a new generation would have next to nothing to replay. */
     boolean isAtCheckpoint() {
-        return caughtUp && checkpoints.isFresh();
+        return caughtUp
+                && checkpoints.isFresh()
+                && fills.filter(BuildDriver::isComputing).isEmpty();
     }
 
     Optional<FillProgress> progressSince(Checkpoint recorded) {
@@ -146,16 +146,14 @@ final class EpochDriver {
         });
     }
 
-    private Optional<FillBudget> nextPiece() {
-        FillPace.Waiting waiting = FillPace.Waiting.NOTHING;
+    private Optional<BuildOrder> nextPiece() {
+        BuildPace.Waiting waiting = BuildPace.Waiting.NOTHING;
         if (hasWrites()) {
             waiting = term.ledger().rowsAfter(point) >= pace.epochRows()
-                    ? FillPace.Waiting.BACKLOG
-                    : FillPace.Waiting.WRITES;
+                    ? BuildPace.Waiting.BACKLOG
+                    : BuildPace.Waiting.WRITES;
         }
-        return wantsToFill() && !scansEnded
-                ? fills.orElseThrow().take(term.loop().now(), waiting)
-                : Optional.empty();
+        return wantsToFill() && !scansEnded ? fills.orElseThrow().nextEpoch(waiting) : Optional.empty();
     }
 
     private void reviewWrites(boolean urgent) {
@@ -166,14 +164,14 @@ final class EpochDriver {
         boolean due = urgent
                 || term.ledger().interim().isPresent()
                 || !caughtUp
-                || (wantsToFill() && fills.orElseThrow().isReady(term.loop().now()))
+                || (wantsToFill() && scansEnded)
                 || term.loop().since(writesTakenAt).compareTo(INTERVAL) >= 0
                 || term.ledger().unpublishedRows() >= pace.epochRows();
         if (redefined || (hasWrites() && due)) {
             writesTakenAt = term.loop().now();
             workOfUpTo(caughtUp ? pace.epochRows() : term.limits().epochRows()).ifPresent(work -> {
                 enter(work);
-                run(work, wantsToFill() ? fills.orElseThrow().besideWrites() : FillBudget.of(0), false);
+                run(work, wantsToFill() ? fills.orElseThrow().besideWrites() : BuildOrder.NONE, false);
             });
         }
     }
@@ -196,8 +194,9 @@ final class EpochDriver {
         return fills.isPresent() && !filled && caughtUp && checkpoints.pressure() < PRESSURE_THAT_STOPS_FILLS;
     }
 
-    private void run(Ledger.Work work, FillBudget piece, boolean forFills) {
+    private void run(Ledger.Work work, BuildOrder piece, boolean forFills) {
         busy = true;
+        fills.ifPresent(builds -> builds.epochStarted(piece));
         Duration startedAt = term.loop().now();
         epoch = epoch.next();
         failures.epochStarted(point, work.writes().end());
@@ -214,7 +213,7 @@ final class EpochDriver {
                     reports.stream()
                             .mapToLong(report -> report.outcome().rowsChanged())
                             .sum(),
-                    piece.rows(),
+                    piece.changeRows(),
                     took.toMillis());
             measure(took, work.writes(), forFills, reports);
             finish(work, reports);
@@ -255,7 +254,10 @@ final class EpochDriver {
                 .isPresent();
         judgedFrom = judged ? term.ledger().committed() : CommitPoint.START;
         fills = journal.filling()
-                .map(running -> pace.begin(running.migration(), term.loop().now()));
+                .map(running -> new BuildDriver(
+                        term,
+                        workers,
+                        pace.begin(running.migration(), term.loop().now())));
         countdown = journal.filling().flatMap(Journal.Running::countdown);
     }
 
@@ -314,14 +316,9 @@ final class EpochDriver {
                 took,
                 forFills,
                 reports.stream().mapToDouble(EpochReport::unsavedPressure).max().orElse(0));
-        if (forFills) {
-            Set<Integer> scans = reports.stream()
-                    .flatMap(report -> report.outcome().rowsScannedByFill().keySet().stream())
-                    .collect(Collectors.toSet());
-            fills.orElseThrow().scanned(took, scans);
-        } else {
+        fills.ifPresent(builds -> builds.epochEnded(took, !forFills, reports));
+        if (!forFills) {
             pace.observe(took, writes.rows());
-            fills.ifPresent(turns -> turns.wrote(took, term.loop().now()));
         }
         if (caughtUp && fills.isEmpty() && !writes.includesLoad()) {
             pace.meter()

@@ -31,9 +31,9 @@ public final class Pace {
     }
 
     /** What was learnt of one dataflow says little about the next. */
-    FillPace begin(Migration migration, Duration now) {
+    BuildPace begin(Migration migration, Duration now) {
         epochRows = Math.min(FIRST_EPOCH_ROWS, epochRows);
-        return new FillPace(migration.pacing(), limits.fillRowsPerShard(), plainEpoch, now);
+        return new BuildPace(migration.pacing(), limits, plainEpoch, now);
     }
 
     /** What an epoch of writes has been taking. */

@@ -5,13 +5,25 @@ package dev.shunt.coordinator.term;
  *
  * @param backlogBytes committed writes that may wait for a checkpoint
  * @param epochRows the most written rows in one epoch
- * @param fillRowsPerShard the most rows that a shard scans for a migration in one epoch
+ * @param fillRowsPerShard the most rows that a shard applies as changes for a migration in one epoch
+ * @param scanRowsPerGrant the most rows that a shard scans for a migration before it hears from the coordinator again
  * @param fanOutEntries the most entries that an epoch may change on one node, beyond those that its writes explain
  * @param largeLoadRows no load with fewer rows lets other writes in between its slices, however long it takes
  */
-public record Limits(long backlogBytes, long epochRows, long fillRowsPerShard, long fanOutEntries, long largeLoadRows) {
-    /** With no limit that any write could reach. */
+public record Limits(
+        long backlogBytes,
+        long epochRows,
+        long fillRowsPerShard,
+        long scanRowsPerGrant,
+        long fanOutEntries,
+        long largeLoadRows) {
+    /** Scans are not held back. */
+    public Limits(long backlogBytes, long epochRows, long fillRowsPerShard, long fanOutEntries, long largeLoadRows) {
+        this(backlogBytes, epochRows, fillRowsPerShard, Integer.MAX_VALUE, fanOutEntries, largeLoadRows);
+    }
+
+    /** With no limit that any write could reach, and scans as slow as changes. */
     public Limits(long backlogBytes, long epochRows, long fillRowsPerShard) {
-        this(backlogBytes, epochRows, fillRowsPerShard, Integer.MAX_VALUE, Long.MAX_VALUE);
+        this(backlogBytes, epochRows, fillRowsPerShard, fillRowsPerShard, Integer.MAX_VALUE, Long.MAX_VALUE);
     }
 }

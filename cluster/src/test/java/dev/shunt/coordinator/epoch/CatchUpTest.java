@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunt.change.Budget;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.Units;
+import dev.shunt.coordinator.term.Limits;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
+import dev.shunt.engine.build.BuildOrder;
+import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.estimate.EstimateRig;
 import dev.shunt.estimate.Forecast;
 import dev.shunt.estimate.Judge;
@@ -99,7 +101,7 @@ class CatchUpTest {
             plan = rig.plan(TABLE + reader + VIEW);
             for (int epoch = 0; epoch < 10; epoch++) {
                 long before = rig.engine().written(table);
-                Duration took = timeOf(epoch(rig.live().dataflow(), INGEST, FillBudget.of(0)));
+                Duration took = timeOf(epoch(rig.live().dataflow(), INGEST, BuildOrder.NONE));
                 meter.committed(now, new CommitPoint(writes));
                 meter.countEpoch(now, took, List.of(Map.of(table, rig.engine().written(table) - before)));
             }
@@ -116,19 +118,23 @@ class CatchUpTest {
         /** Runs the migration to its end, checks the view, and says how long it took. */
         Duration migrate(Budget budget, int ingest) {
             Duration start = now;
-            var pace = new FillPace(forecast(budget).pacing(), 1_000, INTERVAL, now);
+            var pace = new BuildPace(forecast(budget).pacing(), new Limits(0, 0, 1_000), INTERVAL, now);
             boolean filled = false;
             while (!filled) {
                 assertThat(now.minus(start)).isLessThan(PATIENCE);
-                Optional<FillBudget> piece = pace.take(now, FillPace.Waiting.WRITES);
+                rig.engine().finishComputing();
+                BuildStatus status = rig.engine().status();
+                Optional<BuildOrder> piece = pace.take(now, BuildPace.Waiting.WRITES, status);
                 EpochOutcome outcome;
                 if (piece.isPresent()) {
                     outcome = rig.engine().epoch(plan.transition(), List.of(), piece.get());
-                    now = now.plus(timeOf(outcome));
-                    span = span.plus(timeOf(outcome));
-                    pace.scanned(timeOf(outcome), outcome.rowsScannedByFill().keySet());
+                    // The coordinator polls no faster than this.
+                    Duration took = Collections.max(List.of(timeOf(outcome), Duration.ofMillis(15)));
+                    now = now.plus(took);
+                    span = span.plus(took);
+                    pace.applied(took, outcome.rowsApplied());
                 } else {
-                    outcome = epoch(plan.transition(), ingest, pace.besideWrites());
+                    outcome = epoch(plan.transition(), ingest, pace.besideWrites(now, status));
                     pace.wrote(timeOf(outcome), now);
                 }
                 filled = outcome.filled();
@@ -144,7 +150,7 @@ class CatchUpTest {
         }
 
         /** Takes the writes that came during the epoch before. */
-        private EpochOutcome epoch(Dataflow dataflow, int ingest, FillBudget fills) {
+        private EpochOutcome epoch(Dataflow dataflow, int ingest, BuildOrder fills) {
             var changes = new ArrayList<RowChange>();
             for (long left = ingest * span.toMillis() / 1000; left > 0; left--) {
                 long key = keyOfWrite.applyAsLong(writes++);

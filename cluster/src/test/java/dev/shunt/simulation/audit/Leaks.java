@@ -3,6 +3,8 @@ package dev.shunt.simulation.audit;
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
+import dev.shunt.engine.segment.Segment;
+import dev.shunt.engine.segment.SegmentCatalog;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.simulation.disk.SimulatedDisk;
 import dev.shunt.simulation.disk.SimulatedReplicas;
@@ -15,8 +17,8 @@ import java.util.stream.Stream;
 
 /** What a node that has been quiet since the last checkpoint should no longer have. */
 public final class Leaks {
-    /** Those for the cursors and for the directory of overflow spaces. */
-    private static final int ENGINE_SPACES = 2;
+    /** Those for the catalog of segments, the backfills, and the directory of overflow spaces. */
+    private static final int ENGINE_SPACES = 3;
 
     /** Its directory, blocks and filters. */
     private static final int MORE_SPACES_OF_A_TABLE = 3;
@@ -51,8 +53,22 @@ public final class Leaks {
                 .count();
         long tables =
                 dataflow.stores().stream().filter(Store.Table.class::isInstance).count();
-        return contents.spaces().size()
-                        == dataflow.stores().size() + MORE_SPACES_OF_A_TABLE * tables + overflows + ENGINE_SPACES
-                && !ScanAudit.hasCursors(contents);
+        long segments = dataflow.stores().stream()
+                .flatMap(store -> SegmentCatalog.read(contents, store.id()).stream()
+                        .filter(segment -> !(store instanceof Store.Groups groups)
+                                || groups.accumulators().stream()
+                                        .map(Accumulator::id)
+                                        .anyMatch(segment.accumulators()::contains)))
+                .map(Segment::space)
+                .distinct()
+                .count();
+        return dataflow.storesById().keySet().containsAll(SegmentCatalog.stores(contents))
+                && contents.spaces().size()
+                        == dataflow.stores().size()
+                                + segments
+                                + MORE_SPACES_OF_A_TABLE * tables
+                                + overflows
+                                + ENGINE_SPACES
+                && !ScanAudit.hasBackfills(contents);
     }
 }

@@ -1,6 +1,9 @@
 package dev.shunt.simulation.audit;
 
+import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
+import dev.shunt.engine.program.Backfill;
+import dev.shunt.engine.program.Program;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.FillProgress;
 import dev.shunt.ledger.Journal;
@@ -13,11 +16,10 @@ import dev.shunt.simulation.world.World;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.StateReader;
 import dev.shunt.topology.ShardId;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,12 +29,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /**
- * No scanning that a recorded checkpoint holds is done again. Cursors never fall behind the checkpoint that their
- * generation began at; every generation begins at the newest; and the journal counts exactly what checkpoints hold.
+ * No backfill that a recorded checkpoint holds attached is done again: it stays attached, and nothing more is scanned for it.
+ * Every generation begins at the newest checkpoint, and the journal counts exactly what checkpoints hold.
  */
 public final class ScanAudit implements Observer {
-    /** Where the engine keeps each fill's cursor: the next key, or nothing once it has finished. */
-    static final int CURSORS = 1 << 30;
+    /** Where the engine keeps a record of each attached backfill. */
+    static final int BACKFILLS = 1 << 30;
 
     private static final byte[] ANY = new byte[0];
 
@@ -44,6 +46,13 @@ public final class ScanAudit implements Observer {
     private final Map<Long, EpochId> savedByGeneration = new HashMap<>();
     private final Map<Long, CheckpointId> startByGeneration = new HashMap<>();
     private Set<Integer> runningFills = Set.of();
+    private List<Backfill> runningBackfills = List.of();
+    private Dataflow compiled;
+
+    /** The fills all of whose backfills were attached in a checkpoint that some generation began at, and the first such generation. */
+    private final Map<Integer, Long> finishedBefore = new HashMap<>();
+
+    private long generation;
 
     ScanAudit(World world) {
         this.world = world;
@@ -67,7 +76,13 @@ public final class ScanAudit implements Observer {
                 var _ = reply.thenAccept(report -> ((ToWorker.EpochReport) report)
                         .outcome()
                         .rowsScannedByFill()
-                        .forEach((fill, rows) -> pieces.add(new Piece(order.epoch(), fill, rows))));
+                        .forEach((fill, rows) -> {
+                            world.check(
+                                    order.epoch().generation() < finishedBefore.getOrDefault(fill, Long.MAX_VALUE),
+                                    "fill %d was scanned again",
+                                    fill);
+                            pieces.add(new Piece(order.epoch(), fill, rows));
+                        }));
             }
             case ToWorker.CutCheckpoint order -> {
                 var _ = reply.thenRun(() -> cutAfter.put(order.checkpoint(), order.after()));
@@ -88,6 +103,13 @@ public final class ScanAudit implements Observer {
                 state.generation().number(), state.checkpoint().id());
         Optional<Journal.Running> filling = state.journal().filling();
         runningFills = filling.map(running -> fillsOf(running.plan())).orElse(Set.of());
+        Dataflow transition =
+                filling.map(running -> running.plan().transition()).orElse(Dataflow.EMPTY);
+        if (!transition.equals(compiled)) {
+            compiled = transition;
+            runningBackfills = Program.compile(transition).backfills();
+        }
+        generation = state.generation().number();
         if (!state.generation().equals(commit.before().generation()) && filling.isPresent()) {
             world.count(rowsSaved(runningFills) > 0 ? "fill: resumed from a checkpoint" : "fill: begun again");
         }
@@ -100,16 +122,16 @@ public final class ScanAudit implements Observer {
 
     @Override
     public void sealed(ShardId shard, StateReader start, StateReader now) {
-        for (int fill : runningFills) {
-            byte[] key = ByteBuffer.allocate(Integer.BYTES).putInt(fill).array();
-            byte[] saved = start.get(CURSORS, key);
-            byte[] current = now.get(CURSORS, key);
-            world.check(
-                    saved == null || (current != null && !isBehind(current, saved)),
-                    "fill %d went back on %s",
-                    fill,
-                    shard);
+        var finished = new HashSet<>(runningFills);
+        for (Backfill backfill : runningBackfills) {
+            byte[] key = StateReader.keyOf(backfill.id().number());
+            if (start.get(BACKFILLS, key) == null) {
+                backfill.fills().forEach(finished::remove);
+            } else {
+                world.check(now.get(BACKFILLS, key) != null, "%s went back on %s", backfill.id(), shard);
+            }
         }
+        finished.forEach(fill -> finishedBefore.putIfAbsent(fill, generation));
     }
 
     public static Set<Integer> fillsOf(Plan plan) {
@@ -122,9 +144,9 @@ public final class ScanAudit implements Observer {
         return fills;
     }
 
-    static boolean hasCursors(StateReader state) {
-        try (StateReader.Entries cursors = state.scan(CURSORS, ANY, ANY)) {
-            return cursors.next();
+    static boolean hasBackfills(StateReader state) {
+        try (StateReader.Entries records = state.scan(BACKFILLS, ANY, ANY)) {
+            return records.next();
         }
     }
 
@@ -138,10 +160,6 @@ public final class ScanAudit implements Observer {
                     saved,
                     progress);
         }
-    }
-
-    private static boolean isBehind(byte[] cursor, byte[] other) {
-        return cursor.length > 0 && (other.length == 0 || Arrays.compareUnsigned(cursor, other) < 0);
     }
 
     private long rows(Predicate<Piece> counted) {

@@ -26,7 +26,7 @@ public record ExchangeMessage(Round round, int part, int parts, Shipment shipmen
             writer.writeVarLong(encoded.size());
             writer.writeVarLong(parts.size());
             writer.writeVarLong(shipment.busyLevel());
-            writer.writeByte(shipment.fillingAbove() ? 1 : 0);
+
             for (Parcel parcel : part) {
                 writer.writeVarLong(parcel.shard());
                 writer.writeVarLong(parcel.length());
@@ -59,7 +59,7 @@ public record ExchangeMessage(Round round, int part, int parts, Shipment shipmen
         int part = reader.readVarInt();
         int parts = reader.readVarInt();
         int busyLevel = reader.readVarInt();
-        boolean fillingAbove = reader.readByte() != 0;
+
         List<Parcel> parcels = new ArrayList<>();
         while (reader.hasRemaining()) {
             int shard = reader.readVarInt();
@@ -67,6 +67,6 @@ public record ExchangeMessage(Round round, int part, int parts, Shipment shipmen
             parcels.add(new Parcel(shard, bytes, reader.position(), length));
             reader.skip(length);
         }
-        return new ExchangeMessage(round, part, parts, new Shipment(parcels, busyLevel, fillingAbove));
+        return new ExchangeMessage(round, part, parts, new Shipment(parcels, busyLevel));
     }
 }

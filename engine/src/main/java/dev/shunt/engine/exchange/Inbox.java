@@ -25,7 +25,7 @@ public final class Inbox {
         }
     }
 
-    /** What all shards sent to a store, or to a {@link dev.shunt.engine.program.FillInlet}, by its index. */
+    /** What all shards sent to a store, or to a backfill, by its index. */
     public List<Section> take(int inlet) {
         List<Section> sections = sectionsByInlet.remove(inlet);
         return sections == null ? List.of() : sections;

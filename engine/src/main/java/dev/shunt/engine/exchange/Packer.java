@@ -56,11 +56,6 @@ public final class Packer {
         add(shard, inlet, Section.spell(partial, scratch), partial.key().length);
     }
 
-    /** {@code partial} holds an entry's key, and after it the amounts. */
-    public void add(int inlet, Store store, ByteWriter partial, int keyLength) {
-        add(shardOf(store, partial.array(), keyLength), inlet, partial, keyLength);
-    }
-
     private int shardOf(Store store, byte[] key, int keyLength) {
         boolean byWholeKey = store instanceof Store.Groups groups && groups.partitionWidth() == groups.keyWidth();
         int length = byWholeKey ? keyLength : Keys.lengthOf(key, store.partitionWidth());

@@ -8,24 +8,22 @@ import java.util.List;
  *
  * @param busyLevel the first level, from the round's on, at which the senders know of any work, or {@link #IDLE}. Every
  *     node hears from all, so all find the same least one, and can skip the rounds before it
- * @param fillingAbove whether a sender has yet to finish a fill above the round's level, so that more rows are to come
  */
-public record Shipment(List<Parcel> parcels, int busyLevel, boolean fillingAbove) {
+public record Shipment(List<Parcel> parcels, int busyLevel) {
     public static final int IDLE = Integer.MAX_VALUE;
 
     public static Shipment merge(List<Shipment> shipments) {
         List<Parcel> parcels = new ArrayList<>();
         int busyLevel = IDLE;
-        boolean fillingAbove = false;
+
         for (Shipment shipment : shipments) {
             parcels.addAll(shipment.parcels);
             busyLevel = Math.min(busyLevel, shipment.busyLevel);
-            fillingAbove |= shipment.fillingAbove;
         }
-        return new Shipment(parcels, busyLevel, fillingAbove);
+        return new Shipment(parcels, busyLevel);
     }
 
     public Shipment withParcels(List<Parcel> others) {
-        return new Shipment(others, busyLevel, fillingAbove);
+        return new Shipment(others, busyLevel);
     }
 }

@@ -1,10 +1,11 @@
 package dev.shunt.engine.exchange;
 
 import dev.shunt.engine.row.KeyMap;
+import dev.shunt.engine.segment.SegmentCursor;
+import dev.shunt.engine.segment.SegmentShape;
 import dev.shunt.engine.store.Operator;
 import dev.shunt.engine.store.PartialAggregate;
 import dev.shunt.value.ByteReader;
-import dev.shunt.value.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -12,9 +13,11 @@ import java.util.function.Function;
 /** Unpacks partial aggregates for one store, and adds up those of each entry. */
 public final class Sums {
     private final Function<byte[], PartialAggregate> newPartial;
+    private final Operator operator;
     private final KeyMap<PartialAggregate> sums;
 
     public Sums(Operator operator, int expectedEntries) {
+        this.operator = operator;
         this.newPartial = operator::newPartial;
         this.sums = new KeyMap<>(expectedEntries);
     }
@@ -45,14 +48,9 @@ public final class Sums {
         return rows;
     }
 
-    /** All the sums, packed as in a {@link Section}. */
-    public byte[] pack() {
-        var packed = new ByteWriter();
-        var scratch = new ByteWriter();
-        for (PartialAggregate partial : partials()) {
-            Section.write(packed, Section.spell(partial, scratch), partial.key().length);
-        }
-        return packed.toByteArray();
+    /** Adds the row of a built segment on which a cursor stands. */
+    public void add(SegmentShape shape, SegmentCursor row) {
+        operator.addRow(shape, row, sums);
     }
 
     public int entries() {

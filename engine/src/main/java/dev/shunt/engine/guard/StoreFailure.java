@@ -9,7 +9,7 @@ public final class StoreFailure extends RuntimeException {
 
     private final transient List<StoreId> stores;
 
-    StoreFailure(List<StoreId> stores) {
+    public StoreFailure(List<StoreId> stores) {
         super("too much work for " + stores, null, false, false);
         this.stores = stores;
     }

@@ -15,7 +15,7 @@ final class Bucket implements AutoCloseable {
     static final int KEPT_ROWS = 4096;
     static final Bucket EMPTY = of(new ArrayList<>());
 
-    record Copies(byte[] position, Object[] row, long count) {}
+    record Copies(Object[] row, long count) {}
 
     private final List<Copies> kept;
     private final Reader reader;
@@ -135,7 +135,7 @@ final class Bucket implements AutoCloseable {
                 added = new KeyMap<>();
                 for (Change change : changes) {
                     if (change.after() != null) {
-                        added.putIfAbsent(change.afterAt(), change);
+                        added.putIfAbsent(change.position(), change);
                     }
                 }
             }
@@ -148,7 +148,7 @@ final class Bucket implements AutoCloseable {
                 long count = scan.count() - (change == null ? 0 : change.count());
                 Object[] row = count == 0 ? null : side.row(scan.row());
                 if (row != null) {
-                    return new Copies(scan.position(), row, count);
+                    return new Copies(row, count);
                 }
             }
             return null;

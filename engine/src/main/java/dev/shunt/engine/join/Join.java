@@ -15,7 +15,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 
 /** A compiled join, which all shards share. */
 public final class Join implements StoreReader {
@@ -33,17 +32,12 @@ public final class Join implements StoreReader {
         Evaluator condition = joined.condition().equals(Expression.TRUE) ? null : Evaluator.lenient(joined.condition());
         JoinKind kind = joined.kind();
         int width = left.width() + (kind.keepsRightColumns() ? right.width() : 0);
-        // The side that can have many rows for a key is the better outer side, as only that can be scanned in pieces.
+        // The side that can have many rows for a key is the better outer side, as that is gone through only once.
         boolean exchanged = kind == JoinKind.INNER && left.unique && !right.unique;
         passes.add(new Pass(kind == JoinKind.FULL ? JoinKind.LEFT : kind, exchanged, left, right, condition, width));
         if (kind == JoinKind.FULL) {
             passes.add(new Pass(JoinKind.ANTI, true, left, right, condition, width));
         }
-    }
-
-    /** Whether a row's position is its outer row's, and not its join key. */
-    boolean splitsKeys() {
-        return passes.size() == 1;
     }
 
     /** Whether a change of this side can give rows that depend on whether its key has others. */
@@ -70,20 +64,10 @@ public final class Join implements StoreReader {
         return new JoinScan(this, state, range);
     }
 
-    /**
-     * Finds the join's changes from its stores' changes, which the state must already hold.
-     *
-     * @param wanted the join keys whose changes anyone will use, or null for all
-     * @param reportsMoves whether to give rows that change only their position, which matters while a scan is under way
-     */
+    /** Finds the join's changes from its stores' changes, which the state must already hold. */
     public void derive(
-            StateReader state,
-            List<Change> leftChanges,
-            List<Change> rightChanges,
-            Predicate<byte[]> wanted,
-            boolean reportsMoves,
-            Consumer<Change> output) {
-        new JoinDelta(this, state, reportsMoves, output, Math.max(leftChanges.size(), rightChanges.size()))
-                .run(leftChanges, rightChanges, wanted);
+            StateReader state, List<Change> leftChanges, List<Change> rightChanges, Consumer<Change> output) {
+        new JoinDelta(this, state, output, Math.max(leftChanges.size(), rightChanges.size()))
+                .run(leftChanges, rightChanges);
     }
 }

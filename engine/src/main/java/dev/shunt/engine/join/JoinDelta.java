@@ -5,30 +5,28 @@ import dev.shunt.engine.row.KeyMap;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.storage.StateReader;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /** Sorts one epoch's changes of a join's sides by join key, and fetches the untouched rows that each key needs. */
 final class JoinDelta {
     private final Join join;
     private final StateReader state;
-    private final boolean reportsMoves;
+
     private final Consumer<Change> output;
     private final KeyMap<Touched> touched;
 
-    JoinDelta(Join join, StateReader state, boolean reportsMoves, Consumer<Change> output, int changes) {
+    JoinDelta(Join join, StateReader state, Consumer<Change> output, int changes) {
         this.touched = new KeyMap<>(changes);
-        this.reportsMoves = reportsMoves;
+
         this.join = join;
         this.state = state;
         this.output = output;
     }
 
-    void run(List<Change> leftChanges, List<Change> rightChanges, Predicate<byte[]> wanted) {
-        collect(join.left, leftChanges, wanted);
-        collect(join.right, rightChanges, wanted);
+    void run(List<Change> leftChanges, List<Change> rightChanges) {
+        collect(join.left, leftChanges);
+        collect(join.right, rightChanges);
         findUntouched(join.left, join.right);
         findUntouched(join.right, join.left);
         for (Touched key : touched.values()) {
@@ -37,7 +35,7 @@ final class JoinDelta {
                 for (Pass pass : join.passes) {
                     KeyDelta.Input outer = pass.exchanged() ? key.right : key.left;
                     KeyDelta.Input inner = pass.exchanged() ? key.left : key.right;
-                    new KeyDelta(pass, join.splitsKeys() ? null : key.key, outer, inner, output).run();
+                    new KeyDelta(pass, outer, inner, output).run();
                 }
             }
             // The rows of every key would otherwise stay in memory until the last is done.
@@ -46,18 +44,16 @@ final class JoinDelta {
         }
     }
 
-    private void collect(Side side, List<Change> changes, Predicate<byte[]> wanted) {
+    private void collect(Side side, List<Change> changes) {
         for (Change stored : changes) {
-            Change change = side.change(stored, reportsMoves);
+            Change change = side.change(stored);
             if (change == null) {
                 continue;
             }
-            byte[] position = change.afterAt();
+            byte[] position = change.position();
             int length = side.unique ? position.length : Keys.lengthOf(position, join.keyWidth);
-            if (wanted == null || wanted.test(Arrays.copyOf(position, length))) {
-                inputOf(touched.computeIfAbsent(position, 0, length, Touched::new), side)
-                        .add(change);
-            }
+            inputOf(touched.computeIfAbsent(position, 0, length, Touched::new), side)
+                    .add(change);
         }
     }
 

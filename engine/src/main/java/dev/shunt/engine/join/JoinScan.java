@@ -1,6 +1,5 @@
 package dev.shunt.engine.join;
 
-import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.RowScan;
 import dev.shunt.storage.StateReader;
 import dev.shunt.value.Supervision;
@@ -9,15 +8,11 @@ import java.util.Arrays;
 /** A merge join. For each join key it makes each pass, as a loop over inner rows within a loop over outer rows. */
 final class JoinScan implements RowScan {
     private final Join join;
-    private final long limit;
 
     /** The outer and the inner side of the first pass. */
     private final SideScan leading;
 
     private final SideScan following;
-    private byte[] stoppedAt;
-    private long rowsGiven;
-    private long outerRowsTaken;
 
     private byte[] key;
     private Bucket leadingRows;
@@ -33,15 +28,12 @@ final class JoinScan implements RowScan {
 
     JoinScan(Join join, StateReader state, Range range) {
         this.join = join;
-        this.limit = range.limit();
+
         boolean exchanged = join.passes.getFirst().exchanged();
-        // The range may start within a key, of which the inner side is then still needed whole.
-        byte[] firstKey =
-                range.from().length > range.prefix().length ? Keys.leading(range.from(), join.keyWidth) : range.from();
+
         this.leading = new SideScan(exchanged ? join.right : join.left, join.keyWidth, state, range);
         try {
-            this.following = new SideScan(
-                    exchanged ? join.left : join.right, join.keyWidth, state, Range.within(range.prefix(), firstKey));
+            this.following = new SideScan(exchanged ? join.left : join.right, join.keyWidth, state, range);
         } catch (RuntimeException failure) {
             leading.close();
             throw failure;
@@ -51,11 +43,11 @@ final class JoinScan implements RowScan {
 
     @Override
     public boolean next() {
-        while (stoppedAt == null) {
+        while (true) {
             Supervision.nextRow();
             if (innerRows != null) {
                 if (nextForOuterRow()) {
-                    rowsGiven++;
+
                     return true;
                 }
             } else if (outerRows != null) {
@@ -67,7 +59,6 @@ final class JoinScan implements RowScan {
                 return false;
             }
         }
-        return false;
     }
 
     private boolean nextKey() {
@@ -78,16 +69,12 @@ final class JoinScan implements RowScan {
             leading.skipTo(following.key());
         }
         key = leading.key();
-        if (!join.splitsKeys()
+        if (join.passes.size() > 1
                 && following.key() != null
                 && (key == null || Arrays.compareUnsigned(following.key(), key) < 0)) {
             key = following.key();
         }
         if (key == null) {
-            return false;
-        }
-        if (leadingRows != null && entriesRead() >= limit) {
-            stoppedAt = key;
             return false;
         }
         following.skipTo(key);
@@ -102,10 +89,7 @@ final class JoinScan implements RowScan {
         if (outer == null) {
             outerRows.close();
             outerRows = null;
-        } else if (join.splitsKeys() && Math.max(outerRowsTaken, rowsGiven) >= limit) {
-            stoppedAt = outer.position();
         } else {
-            outerRowsTaken++;
             innerRows = (nextPass == 1 ? followingRows : leadingRows).cursor();
             matched = false;
         }
@@ -118,7 +102,7 @@ final class JoinScan implements RowScan {
                 row = pass.pair(outer.row(), inner.row());
                 if (row != null) {
                     matched = true;
-                    count = outer.count() * inner.count();
+                    count = Math.multiplyExact(outer.count(), inner.count());
                     return true;
                 }
             } else if (pass.matches(outer.row(), inner.row())) {
@@ -135,7 +119,7 @@ final class JoinScan implements RowScan {
 
     @Override
     public byte[] position() {
-        return join.splitsKeys() ? outer.position() : key;
+        return key;
     }
 
     @Override
@@ -146,17 +130,6 @@ final class JoinScan implements RowScan {
     @Override
     public long count() {
         return count;
-    }
-
-    /** A join that multiplies rows is charged for what it gives, as that is then most of the work. */
-    @Override
-    public long entriesRead() {
-        return Math.max(leading.entriesRead() + following.entriesRead(), Math.max(outerRowsTaken, rowsGiven));
-    }
-
-    @Override
-    public byte[] stoppedAt() {
-        return stoppedAt;
     }
 
     @Override

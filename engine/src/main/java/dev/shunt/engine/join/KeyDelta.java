@@ -38,22 +38,16 @@ final class KeyDelta {
     }
 
     private final Pass pass;
-    private final byte[] sharedPosition;
+
     private final Input outer;
     private final Input inner;
     private final Consumer<Change> output;
 
-    /** The positions of the outer row in hand. */
-    private byte[] beforeAt;
-
-    private byte[] afterAt;
-
     private int pairsUncounted;
 
-    /** {@code sharedPosition} is null if each row has its outer row's. */
-    KeyDelta(Pass pass, byte[] sharedPosition, Input outer, Input inner, Consumer<Change> output) {
+    KeyDelta(Pass pass, Input outer, Input inner, Consumer<Change> output) {
         this.pass = pass;
-        this.sharedPosition = sharedPosition;
+
         this.outer = outer;
         this.inner = inner;
         this.output = output;
@@ -61,22 +55,17 @@ final class KeyDelta {
 
     void run() {
         for (Change change : outer.changes) {
-            turnTo(change.beforeAt(), change.afterAt());
+
             joinChanged(change);
         }
         if (untouchedMayChange()) {
             try (Bucket.Cursor rows = outer.untouched.cursor()) {
                 for (Bucket.Copies next = rows.next(); next != null; next = rows.next()) {
-                    turnTo(next.position(), next.position());
+
                     joinUntouched(next.row(), next.count());
                 }
             }
         }
-    }
-
-    private void turnTo(byte[] outerBeforeAt, byte[] outerAfterAt) {
-        beforeAt = sharedPosition == null ? outerBeforeAt : sharedPosition;
-        afterAt = sharedPosition == null ? outerAfterAt : sharedPosition;
     }
 
     /** Where only existence counts, the outer side is left unread unless the key gains or loses its last partner. */
@@ -165,7 +154,7 @@ final class KeyDelta {
     /** Returns the times at which the two match. Where both stay, the new row is the old one with what differs. */
     private int emitPair(Change first, Change second) {
         countPair();
-        long count = first.count() * second.count();
+        long count = Math.multiplyExact(first.count(), second.count());
         Object[] before = pass.pair(first.before(), second.before());
         if (before == null || first.after() == null || second.after() == null) {
             return emit(before, pass.pair(first.after(), second.after()), count);
@@ -175,7 +164,7 @@ final class KeyDelta {
         if (!pass.holds(after)) {
             return emit(before, null, count);
         }
-        output.accept(new Change(beforeAt, before, afterAt, after, count, changed));
+        output.accept(new Change(null, before, after, count, changed));
         return BOTH;
     }
 
@@ -183,7 +172,7 @@ final class KeyDelta {
     private int emit(Object[] before, Object[] after, long count) {
         int present = times(before != null, after != null);
         if (present != 0) {
-            output.accept(new Change(beforeAt, before, afterAt, after, count));
+            output.accept(new Change(null, before, after, count));
         }
         return present;
     }

@@ -5,8 +5,8 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.ColumnMask;
 import dev.shunt.engine.row.Projection;
+import dev.shunt.engine.row.RowScan;
 import dev.shunt.engine.store.EntryLayout;
-import dev.shunt.engine.store.KeyHead;
 import dev.shunt.engine.store.MultisetLayout;
 import dev.shunt.engine.store.StoreReader;
 import dev.shunt.expression.Expression;
@@ -16,9 +16,11 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 
 /** One side of a join: a store, filtered and projected. */
 final class Side {
+    private static final int MOST_FETCHED_ROWS = 32;
     final StoreReader layout;
 
     /** Whether a join key finds one entry at most, so that a get can stand in for a scan. */
@@ -57,40 +59,42 @@ final class Side {
             for (int index = 0; index < values.length; index++) {
                 Object[] row = values[index] == null ? null : row(decoder.apply(keys.get(index), values[index]));
                 if (row != null) {
-                    inputs.get(index).untouched = Bucket.of(new Bucket.Copies(keys.get(index), row, 1));
+                    inputs.get(index).untouched = Bucket.of(new Bucket.Copies(row, 1));
                 }
             }
             return;
         }
-        byte[][] heads = ((MultisetLayout) layout).heads(state, keys);
-        for (int index = 0; index < heads.length; index++) {
+        IntFunction<RowScan> scans = ((MultisetLayout) layout).fetch(state, keys);
+        for (int index = 0; index < keys.size(); index++) {
             KeyDelta.Input input = inputs.get(index);
-            input.untouched = untouched(state, keys.get(index), heads[index], input.changes);
+            try (RowScan rows = input.changes.size() > MOST_FETCHED_ROWS ? null : scans.apply(index)) {
+                Bucket few = rows == null ? null : untouched(rows, input.changes);
+                input.untouched = few == null ? Bucket.untouchedBy(input.changes, this, state, keys.get(index)) : few;
+            }
         }
     }
 
-    private Bucket untouched(StateReader state, byte[] key, byte[] entry, List<Change> changes) {
-        KeyHead head = new KeyHead(key, entry);
-        if (head.isSpread()) {
-            return Bucket.untouchedBy(changes, this, state, key);
-        }
+    /** Null if the key has too many rows to read before anyone asks. */
+    private Bucket untouched(RowScan stored, List<Change> changes) {
         List<Bucket.Copies> rows = null;
-        while (head.next()) {
-            long count = head.count() - added(head, changes);
-            byte[] position = count <= 0 ? null : head.position();
-            Object[] row = position == null ? null : row(((MultisetLayout) layout).row(position, key.length));
+        for (int read = 0; stored.next(); read++) {
+            if (read == MOST_FETCHED_ROWS) {
+                return null;
+            }
+            long count = stored.count() - (changes.isEmpty() ? 0 : added(stored.position(), changes));
+            Object[] row = count <= 0 ? null : row(stored.row());
             if (row != null) {
                 rows = rows == null ? new ArrayList<>(2) : rows;
-                rows.add(new Bucket.Copies(position, row, count));
+                rows.add(new Bucket.Copies(row, count));
             }
         }
         return rows == null ? Bucket.EMPTY : Bucket.of(rows);
     }
 
-    private static long added(KeyHead row, List<Change> changes) {
+    private static long added(byte[] position, List<Change> changes) {
         for (int index = 0; index < changes.size(); index++) {
             Change change = changes.get(index);
-            if (change.after() != null && row.compareTo(change.afterAt()) == 0) {
+            if (change.after() != null && Arrays.equals(position, change.position())) {
                 return change.count();
             }
         }
@@ -133,9 +137,8 @@ final class Side {
     }
 
     /** The side's change for a store's change, or null if it has none. */
-    Change change(Change stored, boolean reportsMoves) {
-        boolean moved = reportsMoves && !Arrays.equals(stored.beforeAt(), stored.afterAt());
-        if (!moved && !stored.affects(projection.mask())) {
+    Change change(Change stored) {
+        if (!stored.affects(projection.mask())) {
             return null;
         }
         Object[] before = row(stored.before());
@@ -143,7 +146,7 @@ final class Side {
         if (before == stored.before() && after == stored.after()) {
             return stored;
         }
-        Change change = new Change(stored.beforeAt(), before, stored.afterAt(), after, stored.count());
-        return change.isEmpty() && !(moved && after != null) ? null : change;
+        Change change = new Change(stored.position(), before, after, stored.count());
+        return change.isEmpty() ? null : change;
     }
 }

@@ -19,7 +19,6 @@ final class SideScan implements AutoCloseable {
     private final byte[] prefix;
     private RowScan scan;
     private byte[] key;
-    private long readByEarlierScans;
 
     SideScan(Side side, int keyWidth, StateReader state, RowScan.Range range) {
         this.side = side;
@@ -32,10 +31,6 @@ final class SideScan implements AutoCloseable {
     /** The join key of the next stored row, or null at the end. */
     byte[] key() {
         return key;
-    }
-
-    long entriesRead() {
-        return readByEarlierScans + (scan == null ? 0 : scan.entriesRead());
     }
 
     void skipTo(byte[] target) {
@@ -62,7 +57,7 @@ final class SideScan implements AutoCloseable {
             }
             Object[] row = side.row(scan.row());
             if (row != null) {
-                rows.add(new Bucket.Copies(scan.position(), row, scan.count()));
+                rows.add(new Bucket.Copies(row, scan.count()));
             }
             step();
         }
@@ -92,7 +87,7 @@ final class SideScan implements AutoCloseable {
     @Override
     public void close() {
         if (scan != null) {
-            readByEarlierScans += scan.entriesRead();
+
             scan.close();
             scan = null;
         }

@@ -1,31 +1,27 @@
 package dev.shunt.engine.program;
 
-import dev.shunt.algebra.JoinKind;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.engine.join.Join;
-import dev.shunt.engine.program.SourceNode.FillNode;
 import dev.shunt.engine.program.SourceNode.Input;
 import dev.shunt.engine.program.SourceNode.InputNode;
-import dev.shunt.engine.row.BatchProjection;
 import dev.shunt.engine.row.Projection;
+import dev.shunt.engine.segment.SegmentShape;
+import dev.shunt.engine.store.BatchInput;
 import dev.shunt.engine.store.FedValues;
 import dev.shunt.engine.store.Operator;
-import dev.shunt.engine.store.StoreReader;
 import dev.shunt.engine.store.TableOperator;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.SharedCalls;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SequencedMap;
 
 /** Goes through the stores once to learn the levels and what is read of each, and then builds the program. */
@@ -33,12 +29,8 @@ final class Compiler {
     private final Dataflow dataflow;
     private final Map<StoreId, StoreUse> stores = new LinkedHashMap<>();
     private final Map<Source, SourceUse> sources = new LinkedHashMap<>();
-    private final Map<Integer, SourceUse> sourceOfFill = new HashMap<>();
-
-    private int inletCount;
 
     Compiler(Dataflow dataflow) {
-        this.inletCount = dataflow.stores().size();
         this.dataflow = dataflow;
     }
 
@@ -52,10 +44,28 @@ final class Compiler {
         }
         List<StoreNode> nodes = stores.values().stream().map(Compiler::build).toList();
         nodes.forEach(node -> levels.get(node.level()).stores().add(node));
-        sources.forEach((source, use) -> levels.get(use.level).sources().add(build(source, use, nodes)));
-        Map<Integer, Integer> fillLevels = new HashMap<>();
-        sourceOfFill.forEach((fill, source) -> fillLevels.put(fill, source.level));
-        return new Program(nodes, levels, fillLevels, inletCount);
+        SequencedMap<StoreId, Backfill> backfills = backfills(nodes);
+        sources.forEach((source, use) -> levels.get(use.level).sources().add(build(source, use, nodes, backfills)));
+        return new Program(nodes, levels, List.copyOf(backfills.values()));
+    }
+
+    private SequencedMap<StoreId, Backfill> backfills(List<StoreNode> nodes) {
+        var order = new BackfillOrder(dataflow);
+        var backfills = new LinkedHashMap<StoreId, Backfill>();
+        for (StoreNode node : nodes) {
+            order.idOf(node.store().id()).ifPresent(id -> {
+                var target = (StoreNode.Derived) node;
+                List<BatchInput> inputs = target.operator().batchInputs(BackfillOrder.owed(target.store()));
+                List<SegmentShape> shapes =
+                        inputs.stream().map(BatchInput::shape).distinct().toList();
+                int inlet = nodes.size() + backfills.size();
+                backfills.put(
+                        node.store().id(),
+                        new Backfill(
+                                id, target, inlet, inputs, shapes, order.isTakenAsChanges(id), order.awaitedBy(id)));
+            });
+        }
+        return backfills;
     }
 
     private void survey(Store store) {
@@ -74,31 +84,14 @@ final class Compiler {
     private SourceUse survey(StoreInput storeInput, StoreUse target) {
         Source source = storeInput.flow().source();
         SourceUse use = sources.computeIfAbsent(source, this::survey);
-        use.inputs.add(new InputUse(storeInput, target.index, inletOf(storeInput, target)));
+        use.inputs.add(new InputUse(storeInput, target.index));
         if (source instanceof Source.Stored(StoreId store)) {
             storeInput
                     .flow()
                     .expressions()
                     .forEach(expression -> use(store).needed.or(Expressions.columns(expression)));
         }
-        if (storeInput.fill().isPresent()
-                && sourceOfFill.computeIfAbsent(storeInput.fill().getAsInt(), _ -> use) != use) {
-            throw new IllegalArgumentException("Fill " + storeInput.fill().getAsInt() + " has two sources");
-        }
         return use;
-    }
-
-    private int inletOf(StoreInput storeInput, StoreUse target) {
-        if (storeInput.fill().isEmpty() || !(target.store instanceof Store.Groups groups)) {
-            return target.index;
-        }
-        if (groups.forkOf().isPresent() && !target.fillInlets.isEmpty()) {
-            // What one fill of a fork retracts, another mostly gives again. In one spool the two cancel.
-            return target.fillInlets.firstEntry().getValue().index();
-        }
-        return target.fillInlets
-                .computeIfAbsent(storeInput.fill().getAsInt(), fill -> new FillInlet(inletCount++, fill))
-                .index();
     }
 
     private SourceUse survey(Source source) {
@@ -139,19 +132,12 @@ final class Compiler {
                 new StoreNode.Table(table, use.index, use.readerLevels, new TableOperator(table, use.needed));
             case Store.Derived derived ->
                 new StoreNode.Derived(
-                        derived,
-                        use.index,
-                        use.level,
-                        use.readerLevels,
-                        Operator.of(derived, use.needed),
-                        List.copyOf(use.fillInlets.values()));
+                        derived, use.index, use.level, use.readerLevels, Operator.of(derived, use.needed));
         };
     }
 
-    private SourceNode build(Source source, SourceUse use, List<StoreNode> nodes) {
-        List<InputNode> live = new ArrayList<>();
-        Map<Integer, FillNode> fills = new LinkedHashMap<>();
-        BitSet scanned = new BitSet();
+    private SourceNode build(Source source, SourceUse use, List<StoreNode> nodes, Map<StoreId, Backfill> backfills) {
+        List<InputNode> inputs = new ArrayList<>();
         List<Expression> expressions = new ArrayList<>();
         use.inputs.forEach(
                 inputUse -> expressions.addAll(inputUse.input().flow().expressions()));
@@ -160,44 +146,22 @@ final class Compiler {
             StoreInput storeInput = inputUse.input();
             Projection projection = Projection.of(storeInput.flow(), shared);
             StoreNode.Derived target = (StoreNode.Derived) nodes.get(inputUse.target());
-            InputNode node = new InputNode(
-                    target,
-                    inputUse.inlet(),
-                    projection.mask(),
-                    shared,
-                    target.operator().compiledInput(storeInput, projection),
-                    storeInput.fill().isPresent()
-                                    && source instanceof Source.Stored(StoreId id)
-                                    && use(id).store instanceof Store.Table
-                            ? Optional.of(new BatchProjection(storeInput.flow()))
-                            : Optional.empty());
-            if (storeInput.fill().isEmpty()) {
-                live.add(node);
-            } else {
-                fills.computeIfAbsent(storeInput.fill().getAsInt(), id -> new FillNode(id, new ArrayList<>()))
-                        .inputs()
-                        .add(node);
-                scanned.or(projection.inputs());
-            }
+            int inlet = storeInput.fill().isEmpty()
+                    ? target.index()
+                    : backfills.get(target.store().id()).inlet();
+            inputs.add(new InputNode(
+                    target, inlet, projection.mask(), shared, target.operator().compiledInput(storeInput, projection)));
         }
         Input input = switch (source) {
             case Source.Unit _ -> new Input.Unit();
-            case Source.Stored(StoreId id) -> new Input.Stored(use(id).index, StoreReader.of(use(id).store, scanned));
+            case Source.Stored(StoreId id) -> new Input.Stored(use(id).index);
             case Source.FedValues(StoreId id, int accumulator) ->
                 new Input.Values(use(id).index, new FedValues((Store.Groups) use(id).store, accumulator));
             case Source.Joined joined ->
                 new Input.Joined(
                         use(joined.left().store()).index, use(joined.right().store()).index, use.join);
         };
-        return new SourceNode(input, live, List.copyOf(fills.values()), awaitsMatches(source));
-    }
-
-    private boolean awaitsMatches(Source source) {
-        return source instanceof Source.Joined joined
-                && (joined.kind() == JoinKind.ANTI || joined.kind() == JoinKind.LEFT)
-                && use(joined.right().store()).store instanceof Store.Derived right
-                && right.inputs().stream()
-                        .anyMatch(storeInput -> storeInput.fill().isPresent());
+        return new SourceNode(input, inputs);
     }
 
     private static final class StoreUse {
@@ -205,7 +169,7 @@ final class Compiler {
         private final int index;
         private final BitSet needed = new BitSet();
         private final BitSet readerLevels = new BitSet();
-        private final SequencedMap<Integer, FillInlet> fillInlets = new LinkedHashMap<>();
+
         private int level;
 
         StoreUse(Store store, int index) {
@@ -225,5 +189,5 @@ final class Compiler {
         }
     }
 
-    private record InputUse(StoreInput input, int target, int inlet) {}
+    private record InputUse(StoreInput input, int target) {}
 }

@@ -2,17 +2,19 @@ package dev.shunt.engine.program;
 
 import dev.shunt.dataflow.Dataflow;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Level 0 holds the tables. A derived store lies one level below the deepest of its sources, and a source on the level
  * of the deepest of its stores. So a level's stores have all their input once the levels above are done.
  *
  * @param stores in the dataflow's order, which gives each its {@link StoreNode#index}
- * @param fillLevels the level of each fill's source
- * @param inletCount the number of stores and of their {@link FillInlet}s
- */
-public record Program(List<StoreNode> stores, List<Level> levels, Map<Integer, Integer> fillLevels, int inletCount) {
+ * */
+public record Program(List<StoreNode> stores, List<Level> levels, List<Backfill> backfills) {
+    /** Each store has an inlet, and so has each backfill. */
+    public int inletCount() {
+        return stores.size() + backfills.size();
+    }
+
     public record Level(List<StoreNode> stores, List<SourceNode> sources) {
         public boolean readsValuesOf(StoreNode store) {
             for (SourceNode source : sources) {

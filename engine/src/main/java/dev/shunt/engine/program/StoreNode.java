@@ -4,7 +4,6 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.engine.store.Operator;
 import dev.shunt.engine.store.TableOperator;
 import java.util.BitSet;
-import java.util.List;
 
 /** A store's place in a program. */
 public sealed interface StoreNode {
@@ -25,12 +24,6 @@ public sealed interface StoreNode {
         }
     }
 
-    record Derived(
-            Store.Derived store,
-            int index,
-            int level,
-            BitSet readerLevels,
-            Operator operator,
-            List<FillInlet> fillInlets)
+    record Derived(Store.Derived store, int index, int level, BitSet readerLevels, Operator operator)
             implements StoreNode {}
 }

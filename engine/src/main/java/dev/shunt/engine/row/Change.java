@@ -8,12 +8,11 @@ import java.util.Objects;
  * Some copies of one row replaced by as many of another. Keeping the two together lets a reader whose columns are the
  * same in both skip the change.
  *
- * <p>A row's position is its place in the order in which its source is scanned. Columns that no reader needs are null.
+ * <p>Columns that no reader needs are null.
  */
 public final class Change {
-    private final byte[] beforeAt;
+    private final byte[] position;
     private final Object[] before;
-    private final byte[] afterAt;
     private final Object[] after;
     private final long count;
     private final long changedColumns;
@@ -21,27 +20,22 @@ public final class Change {
     private Change widened;
 
     /** {@code before} is null in an insert, and {@code after} in a delete. {@code count} is positive. */
-    public Change(byte[] beforeAt, Object[] before, byte[] afterAt, Object[] after, long count) {
-        this(beforeAt, before, afterAt, after, count, difference(before, after));
+    public Change(byte[] position, Object[] before, Object[] after, long count) {
+        this(position, before, after, count, difference(before, after));
     }
 
     /** For a caller that knows a {@link ColumnMask} of all the columns that differ. */
-    public Change(byte[] beforeAt, Object[] before, byte[] afterAt, Object[] after, long count, long changedColumns) {
-        this.beforeAt = beforeAt;
+    public Change(byte[] position, Object[] before, Object[] after, long count, long changedColumns) {
+        this.position = position;
         this.before = before;
-        this.afterAt = afterAt;
         this.after = after;
         this.count = count;
         this.changedColumns = changedColumns;
     }
 
-    public static Change at(byte[] position, Object[] before, Object[] after, long count) {
-        return new Change(position, before, position, after, count);
-    }
-
     /** A row that stays as it is. */
     public static Change none(Object[] row, long count) {
-        return new Change(null, row, null, row, count, ColumnMask.NONE);
+        return new Change(null, row, row, count, ColumnMask.NONE);
     }
 
     /** The same change with room for its inputs' shared calls. All the inputs of its source get the same one. */
@@ -50,7 +44,7 @@ public final class Change {
             return this;
         }
         if (widenedFor != shared) {
-            widened = new Change(beforeAt, shared.widen(before), afterAt, shared.widen(after), count, changedColumns);
+            widened = new Change(position, shared.widen(before), shared.widen(after), count, changedColumns);
             widenedFor = shared;
         }
         return widened;
@@ -83,16 +77,13 @@ public final class Change {
         return first instanceof BigDecimal numeric ? numeric.equals(second) : Objects.equals(first, second);
     }
 
-    public byte[] beforeAt() {
-        return beforeAt;
-    }
-
     public Object[] before() {
         return before;
     }
 
-    public byte[] afterAt() {
-        return afterAt;
+    /** The new row's position in its store, or in a delete the old one's. It is null in the changes of a join. */
+    public byte[] position() {
+        return position;
     }
 
     public Object[] after() {

@@ -1,5 +1,7 @@
 package dev.shunt.engine.row;
 
+import java.util.Arrays;
+
 /** One shard's rows of a source within a {@link Range}, in the order of their positions. */
 public interface RowScan extends AutoCloseable {
     boolean next();
@@ -16,30 +18,32 @@ public interface RowScan extends AutoCloseable {
 
     Object[] row();
 
-    /** How many copies of the row there are; always positive. */
+    /** How many copies of the row there are. It is positive, unless the scan says otherwise. */
     long count();
-
-    /** The entries of the state that were read so far, whether or not they gave a row. */
-    long entriesRead();
-
-    /** Once {@link #next} was false: the position at which the range's limit stopped the scan, or null at the end. */
-    byte[] stoppedAt();
 
     @Override
     void close();
 
-    /**
-     * The positions that start with {@code prefix} and are at least {@code from}.
-     *
-     * @param limit once it has read this many entries, the scan stops ahead of the next position
-     */
-    record Range(byte[] prefix, byte[] from, long limit) {
+    /** The positions that start with {@code prefix} and are at least {@code from}. */
+    record Range(byte[] prefix, byte[] from) {
+        public static final Range ALL = within(Keys.EMPTY);
+
         public static Range within(byte[] prefix) {
             return within(prefix, prefix);
         }
 
         public static Range within(byte[] prefix, byte[] from) {
-            return new Range(prefix, from, Long.MAX_VALUE);
+            return new Range(prefix, from);
+        }
+
+        /** No position in the range is less. */
+        public byte[] start() {
+            return Arrays.compareUnsigned(from, prefix) > 0 ? from : prefix;
+        }
+
+        /** Whether the range is so wide that reading it should not fill any cache. */
+        public boolean isSweep() {
+            return prefix.length == 0;
         }
     }
 }

@@ -3,6 +3,7 @@ package dev.shunt.engine.shard;
 import dev.shunt.engine.exchange.Packer;
 import dev.shunt.engine.exchange.Parcel;
 import dev.shunt.engine.guard.EpochGuard;
+import dev.shunt.engine.program.Backfill;
 import dev.shunt.engine.program.Program;
 import dev.shunt.engine.program.SourceNode.InputNode;
 import dev.shunt.engine.program.StoreNode;
@@ -54,29 +55,25 @@ final class Outgoing {
         this.partialsByInlet = new ArrayList<>(Collections.nCopies(program.inletCount(), null));
     }
 
-    /** Feeds the rows that are behind the cursor. An update across it becomes an insert or a delete. */
-    void feed(InputNode input, List<Change> changes, FillCursor cursor) {
+    void add(InputNode input, List<Change> changes) {
         for (int start = 0; start < changes.size(); start += EpochGuard.ROWS_BETWEEN_COUNTS) {
-            feedCounting(
-                    input,
-                    changes.subList(start, Math.min(changes.size(), start + EpochGuard.ROWS_BETWEEN_COUNTS)),
-                    cursor);
+            addCounting(
+                    input, changes.subList(start, Math.min(changes.size(), start + EpochGuard.ROWS_BETWEEN_COUNTS)));
         }
     }
 
-    private void feedCounting(InputNode input, List<Change> changes, FillCursor cursor) {
+    private void addCounting(InputNode input, List<Change> changes) {
         int fed = 0;
         int made = 0;
         long keyBytes = 0;
         CompiledInput compiledInput = input.compiledInput();
         KeyMap<PartialAggregate> partials = null;
         for (Change change : changes) {
-            Change passed = cursor.finished() ? change : behind(change, cursor);
-            if (passed != null && passed.affects(input.mask())) {
+            if (change.affects(input.mask())) {
                 partials = partials == null ? partialsOf(input) : partials;
                 List<PartialAggregate> values = partials.values();
                 int known = values.size();
-                compiledInput.add(passed.widened(input.shared()), partials, scratch);
+                compiledInput.add(change.widened(input.shared()), partials, scratch);
                 fed++;
                 for (; known < values.size(); known++, made++) {
                     keyBytes += values.get(known).key().length;
@@ -94,17 +91,6 @@ final class Outgoing {
         }
         EpochGuard.countRows(fed);
         EpochGuard.countEntries(made, keyBytes);
-    }
-
-    private static Change behind(Change change, FillCursor cursor) {
-        boolean before = cursor.passed(change.beforeAt());
-        boolean after = cursor.passed(change.afterAt());
-        if (before == after) {
-            return before ? change : null;
-        }
-        return before
-                ? Change.at(change.beforeAt(), change.before(), null, change.count())
-                : Change.at(change.afterAt(), null, change.after(), change.count());
     }
 
     private KeyMap<PartialAggregate> partialsOf(InputNode input) {
@@ -134,12 +120,6 @@ final class Outgoing {
         return packersByLevel[store.level()];
     }
 
-    /** For a fill's batches. The caller flushes it. */
-    BatchPartials batchPartials(InputNode input) {
-        levels.set(input.target().level());
-        return new BatchPartials(input, packerFor(input.target()));
-    }
-
     /** What shipping held back for a store. The partial aggregates have distinct keys, and none is empty. */
     List<PartialAggregate> takeKept(StoreNode store) {
         List<PartialAggregate> partials = kept.remove(store.index());
@@ -153,8 +133,10 @@ final class Outgoing {
                 lastSizes[store.index()] = partials.values().size();
                 kept.put(store.index(), packerFor(store).addForOthers(own.number(), store, partials.values()));
             }
-            if (store instanceof StoreNode.Derived derived) {
-                derived.fillInlets().forEach(inlet -> pack(store, inlet.index()));
+        }
+        for (Backfill backfill : program.backfills()) {
+            if (backfill.target().level() == level) {
+                pack(backfill.target(), backfill.inlet());
             }
         }
         Packer packer = packersByLevel[level];

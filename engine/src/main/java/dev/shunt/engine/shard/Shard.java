@@ -1,17 +1,22 @@
 package dev.shunt.engine.shard;
 
-import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.build.BuiltSegment;
+import dev.shunt.engine.build.ShardSnapshot;
 import dev.shunt.engine.guard.EpochGuard;
-import dev.shunt.engine.program.FillInlet;
+import dev.shunt.engine.program.Backfill;
+import dev.shunt.engine.program.BackfillId;
 import dev.shunt.engine.program.Program;
 import dev.shunt.engine.program.StoreNode;
+import dev.shunt.engine.row.Keys;
+import dev.shunt.engine.segment.SegmentCatalog;
 import dev.shunt.storage.ShardState;
+import dev.shunt.storage.StateReader;
 import dev.shunt.topology.ShardId;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,26 +24,29 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
-/** What the engine knows of a led shard between epochs. All of it can be read again from the state. */
+/** What the engine knows of a led shard between epochs. All of it that counts can be read again from the state. */
 public final class Shard {
     final ShardId id;
     final int shardCount;
     final ShardState state;
     final SpaceReconciler spaces;
-    final FillCursors cursors;
     final Checks checks;
-
     final Map<StoreId, Long> rowsWrittenByTable = new HashMap<>();
-    private final Int2LongOpenHashMap rowsBeyondEntries = new Int2LongOpenHashMap();
+
+    /** By their stores' {@link StoreNode#index indexes}. */
+    final Map<Integer, ShardBackfill> backfills = new TreeMap<>();
+
     int[] lastPartials;
+
+    /** For each store's number, the rows that were written without an entry of their own in its space. */
+    private final Int2LongOpenHashMap rowsBeyondEntries = new Int2LongOpenHashMap();
+
+    /** The forks, and the stores that have a backfill. */
+    private final List<Store> migrating = new ArrayList<>();
+
     private Program program;
-
-    /** The spaces of each fork and of each store with a fill, by the store's number. */
-    private final Map<Integer, Set<Integer>> migrating = new TreeMap<>();
-
-    /** The stores that may have a spool. */
-    private final List<StoreNode.Derived> spooling = new ArrayList<>();
 
     /** Reads the state, so it belongs on the shard's thread. */
     public Shard(ShardId id, int shardCount, ShardState state) {
@@ -46,63 +54,96 @@ public final class Shard {
         this.id = id;
         this.state = state;
         this.spaces = new SpaceReconciler(state);
-        this.cursors = new FillCursors(state);
         this.checks = new Checks(state);
     }
 
-    @SuppressWarnings("ReferenceEquality") // A dataflow is compiled once, so another program is another object.
-    public ShardEpoch begin(Program next, FillBudget fills, EpochGuard guard) {
-        if (next != program) {
-            adopt(next);
-        }
-        return new ShardEpoch(this, next, fills, guard);
-    }
-
-    private void adopt(Program next) {
+    /** Makes the state that of a program, whichever it was for. */
+    public void adopt(Program next) {
+        adoptBackfills(next.backfills());
         List<Store> stores = next.stores().stream().map(StoreNode::store).toList();
-        spaces.reconcile(stores);
+        spaces.reconcile(stores, backfillSpaces());
         checks.reconcile(stores);
         migrating.clear();
-        for (Store store : stores) {
-            if (store instanceof Store.Derived derived && isMigrating(derived)) {
-                migrating.put(store.id().number(), spaces.of(store));
-            }
-        }
-        spooling.clear();
         for (StoreNode node : next.stores()) {
-            if (node instanceof StoreNode.Derived derived
-                    && !derived.fillInlets().isEmpty()) {
-                spooling.add(derived);
+            if (node.store() instanceof Store.Derived derived
+                    && (derived.forkOf().isPresent() || backfills.containsKey(node.index()))) {
+                migrating.add(derived);
             }
         }
-        cursors.retain(next.fillLevels().keySet());
         lastPartials = new int[next.inletCount()];
         program = next;
     }
 
-    private static boolean isMigrating(Store.Derived store) {
-        return store.forkOf().isPresent()
-                || store.inputs().stream().anyMatch(input -> input.fill().isPresent());
-    }
-
-    /** The levels of the sources that a fill has yet to finish, and of the stores that have a spool to drain. */
-    BitSet unfilledLevels() {
-        BitSet levels = new BitSet();
-        program.fillLevels().forEach((fill, level) -> {
-            if (!cursors.of(fill).finished()) {
-                levels.set(level);
-            }
-        });
-        for (StoreNode.Derived store : spooling) {
-            if (store.fillInlets().stream()
-                    .anyMatch(inlet -> !spool(store, inlet).isEmpty())) {
-                levels.set(store.level());
+    private void adoptBackfills(List<Backfill> wanted) {
+        var known = new HashMap<BackfillId, ShardBackfill>();
+        backfills.values().forEach(own -> known.put(own.backfill().id(), own));
+        var recorded = new TreeMap<Long, byte[]>();
+        try (StateReader.Entries entries = state.scan(SpaceReconciler.BACKFILLS, Keys.EMPTY, Keys.EMPTY)) {
+            while (entries.next()) {
+                recorded.put(ByteBuffer.wrap(entries.key()).getLong(), entries.value());
             }
         }
-        return levels;
+        backfills.clear();
+        for (Backfill backfill : wanted) {
+            byte[] record = recorded.remove(backfill.id().number());
+            ShardBackfill own =
+                    known.computeIfAbsent(backfill.id(), _ -> new ShardBackfill(backfill, state, spaces, record));
+            own.recompiled(backfill);
+            backfills.put(backfill.target().index(), own);
+        }
+        recorded.keySet().forEach(number -> state.delete(SpaceReconciler.BACKFILLS, StateReader.keyOf(number)));
     }
 
-    /** Since the state was opened: the entries written, with each row of a table or an index counted as one. */
+    private Set<Integer> backfillSpaces() {
+        return backfills.values().stream()
+                .flatMapToInt(ShardBackfill::spaces)
+                .boxed()
+                .collect(Collectors.toSet());
+    }
+
+    public ShardEpoch begin(BuildStep step, EpochGuard guard) {
+        Map<Integer, Long> writtenBefore = migrationWrites();
+        for (ShardBackfill own : backfills.values()) {
+            guard.run(List.of(own.backfill().target().store().id()), () -> takeBuilt(own, step));
+        }
+        if (!step.starting().isEmpty()) {
+            step.starting()
+                    .forEach(
+                            backfill -> backfills.get(backfill.target().index()).start());
+            step.scans().accept(new ShardSnapshot(id, state.seal(), spaces.overflowsNow()));
+        }
+        return new ShardEpoch(this, program, step.order(), guard, writtenBefore);
+    }
+
+    private void takeBuilt(ShardBackfill own, BuildStep step) {
+        BackfillId backfill = own.backfill().id();
+        if (step.attaching().contains(backfill)) {
+            rowsBeyondEntries.addTo(backfill.store(), own.attach(step.builder().segments(backfill, id)));
+        } else if (own.phase() == ShardBackfill.Phase.RUNNING) {
+            List<BuiltSegment> built = step.builder().segments(backfill, id);
+            own.store(built, step.order().advances() ? step.builder().bytesForEachShard() : 0);
+        }
+    }
+
+    /** Backfills start and are attached on all shards at once, so any shard can answer this and the next for all. */
+    public boolean isWaiting(Backfill backfill) {
+        return backfills.get(backfill.target().index()).phase() == ShardBackfill.Phase.WAITING;
+    }
+
+    public boolean isRunning(Backfill backfill) {
+        return backfills.get(backfill.target().index()).phase() == ShardBackfill.Phase.RUNNING;
+    }
+
+    public boolean isDone(Backfill backfill) {
+        return backfills.get(backfill.target().index()).isDone();
+    }
+
+    /** Whether an attached backfill has changes left to apply. */
+    public boolean isApplying() {
+        return backfills.values().stream().anyMatch(ShardBackfill::isApplying);
+    }
+
+    /** Since the state was opened: the entries written, with each row of a table, an index or a segment counted as one. */
     public long written(Store store) {
         return store instanceof Store.Table
                 ? rowsWrittenByTable.getOrDefault(store.id(), 0L)
@@ -122,22 +163,22 @@ public final class Shard {
         return result;
     }
 
-    Spool spool(StoreNode store, FillInlet inlet) {
-        return new Spool(state, spaces, store.store().id(), inlet.fill());
-    }
-
-    /** The spaces that a migration writes: those of its forks, of the stores that it fills, and of their spools. */
+    /** The spaces that a migration writes: those of its forks, of the stores that it fills, and of its backfills. */
     public Set<Integer> migratingSpaces() {
-        Set<Integer> all = new HashSet<>();
-        migrating.values().forEach(all::addAll);
-        spooling.forEach(node -> all.addAll(spaces.spools(node.store())));
+        Set<Integer> all = new HashSet<>(backfillSpaces());
+        for (Store store : migrating) {
+            all.addAll(spaces.of(store));
+            SegmentCatalog.read(state, store.id()).forEach(segment -> all.add(segment.space()));
+        }
         return all;
     }
 
     /** The entries written to each migrating store since the state was opened. */
     Map<Integer, Long> migrationWrites() {
         Map<Integer, Long> written = new TreeMap<>();
-        migrating.forEach((store, owned) -> owned.forEach(space -> written.merge(store, written(space), Long::sum)));
+        migrating.forEach(store -> written.put(
+                store.id().number(),
+                spaces.of(store).stream().mapToLong(this::written).sum()));
         return written;
     }
 }

@@ -1,12 +1,14 @@
 package dev.shunt.engine.shard;
 
-import dev.shunt.dataflow.FillBudget;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.exchange.Inbox;
 import dev.shunt.engine.exchange.Parcel;
+import dev.shunt.engine.exchange.Section;
 import dev.shunt.engine.exchange.Shipment;
+import dev.shunt.engine.exchange.Sums;
 import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.engine.program.Program;
 import dev.shunt.engine.program.SourceNode;
@@ -18,10 +20,10 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** One shard going through the levels of one epoch. Its methods are called one at a time. */
@@ -29,7 +31,7 @@ public final class ShardEpoch {
     private final Shard shard;
     private final Program program;
     private final Outgoing outgoing;
-    private final FillScans fills;
+    private final BuildOrder order;
     private final EpochGuard guard;
     private final Map<Integer, Long> writtenBefore;
 
@@ -40,17 +42,31 @@ public final class ShardEpoch {
     private final Int2ObjectMap<List<PartialAggregate>> applied = new Int2ObjectOpenHashMap<>();
 
     private final BitSet levelsWithChanges = new BitSet();
-    private final BitSet unfilledLevels;
+    /** The inlets of the backfills that have not started, and so want no changes. */
+    private final BitSet closedInlets = new BitSet();
+
+    /** The levels of the stores whose backfills have changes to apply. */
+    private final BitSet applyingLevels = new BitSet();
+
     private long rowsChanged;
 
-    ShardEpoch(Shard shard, Program program, FillBudget budget, EpochGuard guard) {
+    /** How much of the order's {@link BuildOrder#changeRows} is spent. */
+    private long rowsApplied;
+
+    ShardEpoch(Shard shard, Program program, BuildOrder order, EpochGuard guard, Map<Integer, Long> writtenBefore) {
         this.guard = guard;
         this.shard = shard;
         this.program = program;
         this.outgoing = new Outgoing(program, shard.id, shard.shardCount, shard.lastPartials);
-        this.fills = new FillScans(shard.id, shard.state, shard.spaces, shard.cursors, outgoing, budget);
-        this.writtenBefore = shard.migrationWrites();
-        this.unfilledLevels = shard.unfilledLevels();
+        this.order = order;
+        this.writtenBefore = writtenBefore;
+        for (ShardBackfill own : shard.backfills.values()) {
+            if (own.phase() == ShardBackfill.Phase.WAITING) {
+                closedInlets.set(own.backfill().inlet());
+            } else if (own.isApplying()) {
+                applyingLevels.set(own.backfill().target().level());
+            }
+        }
     }
 
     /** Level 0. */
@@ -70,18 +86,42 @@ public final class ShardEpoch {
                 publish(table, made);
             }
         }
-        runSources(0, false);
+        runSources(0);
     }
 
     /** Any other level, given all that the shards sent to this one for it. */
-    public void runLevel(int level, List<Parcel> parcels, boolean fillingAbove) {
-        Intake intake = new Intake(shard, fills, new Inbox(parcels), outgoing, fillingAbove);
+    public void runLevel(int level, List<Parcel> parcels) {
+        Inbox inbox = new Inbox(parcels);
         for (StoreNode node : program.levels().get(level).stores()) {
             if (node instanceof StoreNode.Derived derived) {
-                guard.run(List.of(derived.store().id()), () -> apply(derived, intake.take(derived)));
+                guard.run(List.of(derived.store().id()), () -> apply(derived, gather(derived, inbox)));
             }
         }
-        runSources(level, fillingAbove);
+        runSources(level);
+    }
+
+    /** The partial aggregates that a store applies now. */
+    private List<PartialAggregate> gather(StoreNode.Derived store, Inbox inbox) {
+        List<Section> direct = inbox.take(store.index());
+        List<PartialAggregate> kept = outgoing.takeKept(store);
+        ShardBackfill own = shard.backfills.get(store.index());
+        if (direct.isEmpty() && own == null) {
+            return kept;
+        }
+        Sums sums = new Sums(
+                store.operator(),
+                kept.size() + direct.stream().mapToInt(Section::partials).sum());
+        sums.startWith(kept);
+        direct.forEach(sums::add);
+        if (own != null && own.phase() != ShardBackfill.Phase.WAITING) {
+            // Only what is taken as changes has readers, which its rows may fan out to.
+            long price = own.backfill().asChanges()
+                    ? own.backfill().fills().map(order::surchargeOf).max().orElse(1)
+                    : 1;
+            long budget = order.advances() ? Math.max(1, (order.changeRows() - rowsApplied) / price) : 0;
+            rowsApplied += price * own.take(inbox.take(own.backfill().inlet()), budget, sums);
+        }
+        return sums.partials();
     }
 
     private void apply(StoreNode.Derived node, List<PartialAggregate> partials) {
@@ -112,13 +152,21 @@ public final class ShardEpoch {
         }
     }
 
-    private void runSources(int level, boolean fillingAbove) {
+    private void runSources(int level) {
         for (SourceNode source : program.levels().get(level).sources()) {
             if (levelsWithChanges.get(level) || source.input() instanceof Input.Values) {
-                guard.run(source.targets(), () -> feedChanges(source));
-            }
-            if (unfilledLevels.get(level) && !(fillingAbove && source.awaitsMatches())) {
-                guard.run(source.filledTargets(), () -> fills.advance(source, () -> arrivals(source.input())));
+                List<SourceNode.InputNode> inputs = closedInlets.isEmpty()
+                        ? source.inputs()
+                        : source.inputs().stream()
+                                .filter(input -> !closedInlets.get(input.inlet()))
+                                .toList();
+                if (!inputs.isEmpty()) {
+                    guard.run(
+                            inputs.stream()
+                                    .map(input -> input.target().store().id())
+                                    .toList(),
+                            () -> passOn(source.input(), inputs));
+                }
             }
         }
         applied.clear();
@@ -126,83 +174,27 @@ public final class ShardEpoch {
                 .removeIf(store -> program.stores().get(store).readerLevels().length() <= level + 1);
     }
 
-    private void feedChanges(SourceNode source) {
-        switch (source.input()) {
+    private void passOn(Input source, List<SourceNode.InputNode> inputs) {
+        Consumer<List<Change>> give = batch -> {
+            for (int index = 0; index < inputs.size() && !batch.isEmpty(); index++) {
+                SourceNode.InputNode input = inputs.get(index);
+                guard.run(List.of(input.target().store().id()), () -> outgoing.add(input, batch));
+            }
+        };
+        switch (source) {
             case Input.Unit _ -> {}
-            case Input.Stored stored -> feed(source, changesOf(stored.store()));
-            case Input.Values values -> feed(source, changesOf(values));
+            case Input.Stored stored -> give.accept(changesOf(stored.store()));
+            case Input.Values values -> give.accept(changesOf(values));
             case Input.Joined joined -> {
-                FillCursor furthest = furthest(source);
                 List<Change> left = changesOf(joined.left());
                 List<Change> right = changesOf(joined.right());
-                if (furthest.started() && !(left.isEmpty() && right.isEmpty())) {
-                    Batcher batcher = new Batcher(batch -> {
-                        rowsChanged += batch.size();
-                        feed(source, batch);
-                    });
-                    joined.join()
-                            .derive(
-                                    shard.state,
-                                    left,
-                                    right,
-                                    furthest.finished() ? null : furthest::passed,
-                                    isScanning(source),
-                                    batcher);
+                if (!(left.isEmpty() && right.isEmpty())) {
+                    Batcher batcher = new Batcher(give.andThen(batch -> rowsChanged += batch.size()));
+                    joined.join().derive(shard.state, left, right, batcher);
                     batcher.flush();
                 }
             }
         }
-    }
-
-    private boolean isScanning(SourceNode source) {
-        return source.fills().stream()
-                .map(fill -> shard.cursors.of(fill.id()))
-                .anyMatch(cursor -> cursor.started() && !cursor.finished());
-    }
-
-    /** No input wants the changes beyond this. */
-    private FillCursor furthest(SourceNode source) {
-        if (!source.inputs().isEmpty()) {
-            return FillCursor.END;
-        }
-        return source.fills().stream()
-                .map(fill -> shard.cursors.of(fill.id()))
-                .max(Comparator.naturalOrder())
-                .orElseThrow();
-    }
-
-    private void feed(SourceNode source, List<Change> batch) {
-        source.inputs().forEach(storeInput -> feed(storeInput, batch, FillCursor.END));
-        for (SourceNode.FillNode fill : source.fills()) {
-            FillCursor cursor = shard.cursors.of(fill.id());
-            if (cursor.started()) {
-                fill.inputs().forEach(storeInput -> feed(storeInput, batch, cursor));
-            }
-        }
-    }
-
-    private void feed(SourceNode.InputNode input, List<Change> batch, FillCursor cursor) {
-        if (!batch.isEmpty()) {
-            guard.run(List.of(input.target().store().id()), () -> outgoing.feed(input, batch, cursor));
-        }
-    }
-
-    private long arrivals(Input input) {
-        return switch (input) {
-            case Input.Unit _ -> 0;
-            case Input.Stored stored -> arrivals(stored.store());
-            case Input.Values values ->
-                changesOf(values).stream()
-                        .filter(change -> change.before() == null)
-                        .count();
-            case Input.Joined joined -> arrivals(joined.left()) + arrivals(joined.right());
-        };
-    }
-
-    private long arrivals(int store) {
-        return changesOf(store).stream()
-                .filter(change -> change.before() == null)
-                .count();
     }
 
     private List<Change> changesOf(Input.Values input) {
@@ -218,22 +210,16 @@ public final class ShardEpoch {
         BitSet busy = new BitSet();
         busy.or(outgoing.levels());
         busy.or(levelsWithChanges);
-        if (fills.hasBudget()) {
-            busy.or(unfilledLevels);
+        if (order.advances()) {
+            busy.or(applyingLevels);
         }
         int busyLevel = busy.nextSetBit(level);
-        boolean fillingAbove = hasAnyAbove(unfilledLevels, level) && hasAnyAbove(shard.unfilledLevels(), level);
-        return new Shipment(outgoing.ship(level), busyLevel < 0 ? Shipment.IDLE : busyLevel, fillingAbove);
-    }
-
-    private static boolean hasAnyAbove(BitSet levels, int level) {
-        return levels.previousSetBit(level - 1) >= 0;
+        return new Shipment(outgoing.ship(level), busyLevel < 0 ? Shipment.IDLE : busyLevel);
     }
 
     public ShardReport report() {
         Map<Integer, Long> written = shard.migrationWrites();
         written.replaceAll((store, total) -> total - writtenBefore.get(store));
-        return new ShardReport(
-                shard.unfilledLevels().isEmpty(), shard.checks.failures(), fills.scannedByFill(), written, rowsChanged);
+        return new ShardReport(shard.checks.failures(), written, rowsChanged, rowsApplied);
     }
 }

@@ -6,8 +6,4 @@ import java.util.Map;
 
 /** One shard's part of an epoch's outcome. */
 public record ShardReport(
-        boolean filled,
-        List<RowFailure> failures,
-        Map<Integer, Long> rowsScannedByFill,
-        Map<Integer, Long> rowsWrittenByStore,
-        long rowsChanged) {}
+        List<RowFailure> failures, Map<Integer, Long> rowsWrittenByStore, long rowsChanged, long rowsApplied) {}

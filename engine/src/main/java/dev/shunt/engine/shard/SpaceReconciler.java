@@ -4,45 +4,44 @@ import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.row.Keys;
+import dev.shunt.engine.segment.Segment;
+import dev.shunt.engine.segment.SegmentCatalog;
 import dev.shunt.engine.table.TableSpaces;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StateReader;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ToIntBiFunction;
 
 /**
  * Makes a shard's spaces be those that a dataflow asks for, whichever dataflow they were made for.
  *
  * <p>A store's space has the store's number. The overflow of a MINIMUM or MAXIMUM cannot have the accumulator's, which
  * a fork shares with its origin. So it gets a number of this shard's own, which a directory in the state records.
- * So does a {@link Spool}, which has a space only while it holds something.
+ * Segments and buffers get such numbers too. A segment is freed once no store names it.
  */
 final class SpaceReconciler {
-    /** The dataflow's numbers stay below these. */
-    static final int CURSORS = 1 << 30;
+    /** Has a record for each attached backfill. */
+    static final int BACKFILLS = SegmentCatalog.SPACE + 1;
 
-    private static final int DIRECTORY = CURSORS + 1;
+    private static final int DIRECTORY = BACKFILLS + 1;
+    private static final List<Integer> FIXED = List.of(SegmentCatalog.SPACE, BACKFILLS, DIRECTORY);
 
     /** The directory's entry for the greatest number given out, so that none is used twice. */
     private static final long LAST_NUMBER = -1;
-
-    /** Tells a fill from an accumulator of the same number. */
-    private static final long SPOOL_BIT = 1L << 31;
 
     private final ShardState state;
     private final Map<Long, Integer> directory = new TreeMap<>();
 
     SpaceReconciler(ShardState state) {
         this.state = state;
-        for (int space : List.of(CURSORS, DIRECTORY)) {
+        for (int space : FIXED) {
             if (!state.spaces().contains(space)) {
                 state.create(space);
             }
@@ -57,15 +56,18 @@ final class SpaceReconciler {
     }
 
     /** Origins are forked before anything is dropped, as a fork may replace its origin in one step. */
-    void reconcile(List<Store> stores) {
+    void reconcile(List<Store> stores, Set<Integer> usedByBackfills) {
         Map<StoreId, Store> named = new HashMap<>();
         stores.forEach(store -> named.put(store.id(), store));
         Set<Integer> present = new TreeSet<>(state.spaces());
-        Set<Integer> wanted = new HashSet<>(List.of(CURSORS, DIRECTORY));
+        Set<Integer> wanted = new HashSet<>(FIXED);
+        wanted.addAll(usedByBackfills);
         for (Store store : stores) {
             establish(store, named, present);
             wanted.addAll(of(store));
-            wanted.addAll(spools(store));
+        }
+        for (StoreId store : SegmentCatalog.stores(state)) {
+            retainSegments(store, named.get(store)).forEach(segment -> wanted.add(segment.space()));
         }
         for (long entry : List.copyOf(directory.keySet())) {
             if (entry != LAST_NUMBER && !wanted.contains(directory.get(entry))) {
@@ -75,6 +77,20 @@ final class SpaceReconciler {
         }
         present.removeAll(wanted);
         present.forEach(state::drop);
+    }
+
+    /** {@code store} is null if the dataflow no longer has it. */
+    private List<Segment> retainSegments(StoreId id, Store store) {
+        List<Segment> all = SegmentCatalog.read(state, id);
+        List<Segment> kept = all.stream()
+                .filter(segment -> store instanceof Store.Groups groups
+                        ? groups.accumulators().stream().map(Accumulator::id).anyMatch(segment.accumulators()::contains)
+                        : store != null)
+                .toList();
+        if (kept.size() < all.size()) {
+            SegmentCatalog.write(state, id, kept);
+        }
+        return kept;
     }
 
     private void establish(Store store, Map<StoreId, Store> named, Set<Integer> present) {
@@ -88,6 +104,7 @@ final class SpaceReconciler {
                 own(store).forEach(state::create);
             } else if (present.contains(origin.number())) {
                 state.fork(store.id().number(), origin.number());
+                SegmentCatalog.write(state, store.id(), SegmentCatalog.read(state, origin));
             } else {
                 throw new IllegalStateException(store.id() + " is a fork of " + origin + ", which the shard lacks");
             }
@@ -100,15 +117,26 @@ final class SpaceReconciler {
         }
     }
 
-    private int allocate(long entry, Integer inherited) {
-        int space = directory.getOrDefault(LAST_NUMBER, DIRECTORY) + 1;
-        record(LAST_NUMBER, space);
+    private void allocate(long entry, Integer inherited) {
+        int space = nextNumber();
         record(entry, space);
         if (inherited == null) {
             state.create(space);
         } else {
             state.fork(space, inherited);
         }
+    }
+
+    /** A new space, which lasts until a reconciliation finds that nothing uses it. */
+    int create() {
+        int space = nextNumber();
+        state.create(space);
+        return space;
+    }
+
+    private int nextNumber() {
+        int space = Math.incrementExact(directory.getOrDefault(LAST_NUMBER, DIRECTORY));
+        record(LAST_NUMBER, space);
         return space;
     }
 
@@ -124,32 +152,13 @@ final class SpaceReconciler {
         return directory.get(entry(store, accumulator));
     }
 
-    OptionalInt spool(StoreId store, int fill) {
-        Integer space = directory.get(spoolEntry(store, fill));
-        return space == null ? OptionalInt.empty() : OptionalInt.of(space);
+    /** Like {@link #overflow}, for any thread, and as the spaces are now. */
+    ToIntBiFunction<StoreId, Integer> overflowsNow() {
+        Map<Long, Integer> now = new HashMap<>(directory);
+        return (store, accumulator) -> now.get(entry(store, accumulator));
     }
 
-    int addSpool(StoreId store, int fill) {
-        return allocate(spoolEntry(store, fill), null);
-    }
-
-    void dropSpool(StoreId store, int fill) {
-        long entry = spoolEntry(store, fill);
-        state.drop(directory.remove(entry));
-        state.delete(DIRECTORY, bytes(entry));
-    }
-
-    List<Integer> spools(Store store) {
-        List<Integer> spaces = new ArrayList<>();
-        if (store instanceof Store.Groups groups) {
-            groups.inputs()
-                    .forEach(input -> input.fill()
-                            .ifPresent(fill -> spool(store.id(), fill).ifPresent(spaces::add)));
-        }
-        return spaces;
-    }
-
-    /** All the spaces that hold a store. */
+    /** All the spaces that hold a store, but for its segments. */
     Set<Integer> of(Store store) {
         Set<Integer> spaces = new HashSet<>(own(store));
         extremes(store).forEach(accumulator -> spaces.add(overflow(store.id(), accumulator)));
@@ -168,17 +177,13 @@ final class SpaceReconciler {
             return List.of();
         }
         return groups.accumulators().stream()
-                .filter(each -> each.kind() == Accumulator.Kind.MINIMUM || each.kind() == Accumulator.Kind.MAXIMUM)
+                .filter(each -> each.kind().isExtreme())
                 .map(Accumulator::id)
                 .toList();
     }
 
     private static long entry(StoreId store, int accumulator) {
         return ((long) store.number() << Integer.SIZE) | accumulator;
-    }
-
-    private static long spoolEntry(StoreId store, int fill) {
-        return entry(store, fill) | SPOOL_BIT;
     }
 
     private static byte[] bytes(long entry) {

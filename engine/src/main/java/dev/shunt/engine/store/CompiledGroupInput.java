@@ -1,14 +1,11 @@
 package dev.shunt.engine.store;
 
 import dev.shunt.dataflow.Accumulator.Kind;
-import dev.shunt.engine.row.BatchProjection;
 import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.KeyMap;
 import dev.shunt.engine.row.Projection;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
-import dev.shunt.value.vector.Batch;
-import dev.shunt.value.vector.Vector;
 import java.math.BigDecimal;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -20,7 +17,7 @@ final class CompiledGroupInput implements CompiledInput {
     private final int[] accumulators;
     private final long[] accumulatorMasks;
     private final boolean[] totals;
-    private final Kind[] kinds;
+
     private final long groupMask;
     private final Function<byte[], PartialAggregate> newPartial;
 
@@ -28,7 +25,7 @@ final class CompiledGroupInput implements CompiledInput {
     CompiledGroupInput(Projection projection, int keyWidth, int[] accumulators, Kind[] kinds) {
         this.projection = projection;
         this.keyWidth = keyWidth;
-        this.kinds = kinds;
+
         this.accumulators = accumulators;
         this.accumulatorMasks = IntStream.range(keyWidth, keyWidth + accumulators.length)
                 .mapToLong(column -> projection.columnMask(column, column + 1))
@@ -53,7 +50,7 @@ final class CompiledGroupInput implements CompiledInput {
     }
 
     private void addRow(Object[] row, long count, KeyMap<PartialAggregate> partials, ByteWriter scratch) {
-        long copies = projection.weight(row) * count;
+        long copies = Math.multiplyExact(projection.weight(row), count);
         if (copies == 0) {
             return;
         }
@@ -73,7 +70,7 @@ final class CompiledGroupInput implements CompiledInput {
     }
 
     private void updateWithinGroup(Change change, KeyMap<PartialAggregate> partials, ByteWriter scratch) {
-        long copies = projection.weight(change.after()) * change.count();
+        long copies = Math.multiplyExact(projection.weight(change.after()), change.count());
         if (copies == 0) {
             return;
         }
@@ -89,49 +86,6 @@ final class CompiledGroupInput implements CompiledInput {
                 }
             }
         }
-    }
-
-    @Override
-    public void add(Batch rows, BatchProjection batches, PartialSink sink) {
-        Batch passed = batches.filter(rows);
-        long[] weights = batches.weights(passed);
-        Vector[] amounts = batches.columns(passed, keyWidth, keyWidth + accumulators.length);
-        int[] adding = new int[passed.size()];
-        int count = findAdding(amounts, weights, adding);
-        Vector[] keys = batches.columns(passed.select(adding, count), 0, keyWidth);
-        var partial = new ByteWriter();
-        for (int index = 0; index < count; index++) {
-            int row = adding[index];
-            partial.reset();
-            for (Vector key : keys) {
-                key.writeKey(index, partial);
-            }
-            int keyLength = partial.size();
-            for (int amount = 0; amount < amounts.length; amount++) {
-                int accumulator = accumulators[amount];
-                GroupPartial.writeAmount(partial, accumulator, kinds[accumulator], amounts[amount], row, weights[row]);
-            }
-            GroupPartial.writeEnd(partial);
-            sink.add(partial, keyLength);
-        }
-    }
-
-    /** Lists the rows that add something, so that no key is read for the others, and returns how many there are. */
-    private int findAdding(Vector[] amounts, long[] weights, int[] adding) {
-        for (int amount = 0; amount < amounts.length; amount++) {
-            Vector vector = amounts[amount];
-            long[] numbers = totals[amount] && vector instanceof Vector.Longs longs ? longs.values() : null;
-            for (int row = 0; row < adding.length; row++) {
-                adding[row] |= (vector.isNull(row) ? 0 : 1) & (numbers == null || numbers[row] != 0 ? 1 : 0);
-            }
-        }
-        int count = 0;
-        for (int row = 0; row < adding.length; row++) {
-            int adds = weights[row] == 0 ? 0 : adding[row];
-            adding[count] = row;
-            count += adds;
-        }
-        return count;
     }
 
     private GroupPartial partialOf(Object[] row, KeyMap<PartialAggregate> partials, ByteWriter scratch) {

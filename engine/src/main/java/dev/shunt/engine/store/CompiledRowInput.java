@@ -1,12 +1,9 @@
 package dev.shunt.engine.store;
 
-import dev.shunt.engine.row.BatchProjection;
 import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.KeyMap;
 import dev.shunt.engine.row.Projection;
 import dev.shunt.value.ByteWriter;
-import dev.shunt.value.vector.Batch;
-import dev.shunt.value.vector.Vector;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
 
@@ -25,31 +22,10 @@ record CompiledRowInput(Projection projection, BiConsumer<ByteWriter, Object[]> 
             return;
         }
         if (before != null) {
-            count(before, -removed * change.count(), partials, scratch);
+            count(before, Math.multiplyExact(-removed, change.count()), partials, scratch);
         }
         if (after != null) {
-            count(after, added * change.count(), partials, scratch);
-        }
-    }
-
-    @Override
-    public void add(Batch rows, BatchProjection batches, PartialSink sink) {
-        Batch passed = batches.filter(rows);
-        long[] weights = batches.weights(passed);
-        Vector[] columns = batches.columns(passed, 0, projection.width());
-        var row = new Object[columns.length];
-        var partial = new ByteWriter();
-        for (int index = 0; index < passed.size(); index++) {
-            if (weights[index] != 0) {
-                for (int column = 0; column < row.length; column++) {
-                    row[column] = columns[column].get(index);
-                }
-                partial.reset();
-                entryKey.accept(partial, row);
-                int keyLength = partial.size();
-                partial.writeSignedVarLong(weights[index]);
-                sink.add(partial, keyLength);
-            }
+            count(after, Math.multiplyExact(added, change.count()), partials, scratch);
         }
     }
 

@@ -22,12 +22,17 @@ final class Counts {
     static void store(ShardState state, int space, byte[] key, long count) {
         if (count == 0) {
             state.delete(space, key);
-        } else if (count == 1) {
-            state.put(space, key, ONE);
         } else {
-            ByteWriter writer = new ByteWriter();
-            writer.writeSignedVarLong(count);
-            state.put(space, key, writer.toByteArray());
+            state.put(space, key, encode(count));
         }
+    }
+
+    static byte[] encode(long count) {
+        if (count == 1) {
+            return ONE;
+        }
+        ByteWriter writer = new ByteWriter();
+        writer.writeSignedVarLong(count);
+        return writer.toByteArray();
     }
 }

@@ -2,16 +2,21 @@ package dev.shunt.engine.store;
 
 import dev.shunt.dataflow.Accumulator.Kind;
 import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.row.RowScan;
+import dev.shunt.engine.segment.RowOrder;
 import dev.shunt.storage.StateReader;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.KeyCodec;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiFunction;
 
 final class GroupLayout implements EntryLayout {
+    private final StoreId store;
     private final int space;
+    private final RowOrder[] segmentOrders;
     private final int keyWidth;
     private final int[] ids;
     private final Kind[] kinds;
@@ -23,6 +28,47 @@ final class GroupLayout implements EntryLayout {
         this.ids = GroupRecord.ids(groups.accumulators());
         this.kinds = GroupRecord.kinds(groups.accumulators());
         this.needed = new NeededColumns(columns);
+        this.store = groups.id();
+        RowOrder byKey = RowOrder.byKey(keyWidth);
+        this.segmentOrders = Arrays.stream(kinds)
+                .map(kind -> !kind.isExtreme()
+                        ? byKey
+                        : byKey.then(new RowOrder.Key(keyWidth, kind == Kind.MAXIMUM, false))
+                                .then(new RowOrder.Exact(keyWidth)))
+                .toArray(RowOrder[]::new);
+    }
+
+    StoreId store() {
+        return store;
+    }
+
+    int keyWidth() {
+        return keyWidth;
+    }
+
+    Kind kind(int accumulator) {
+        return kinds[accumulator];
+    }
+
+    /** The position of the accumulator with this id, or -1. */
+    int positionOf(int id) {
+        int position = ids.length - 1;
+        while (position >= 0 && ids[position] != id) {
+            position--;
+        }
+        return position;
+    }
+
+    /** The order of a segment that holds this accumulator. */
+    RowOrder segmentOrder(int accumulator) {
+        return segmentOrders[accumulator];
+    }
+
+    StateReader.Entries entries(StateReader state, RowScan.Range range, boolean whole) {
+        var segments = new GroupSegments(this, state, range.isSweep(), whole);
+        return segments.newest() == 0
+                ? state.scan(space, range.prefix(), range.from())
+                : new GroupEntries(segments, space, state, range);
     }
 
     GroupRecord newRecord() {
@@ -39,12 +85,17 @@ final class GroupLayout implements EntryLayout {
 
     @Override
     public byte[][] getAll(StateReader state, List<byte[]> keys) {
-        return state.getAll(space, keys);
+        byte[][] records = state.getAll(space, keys);
+        var segments = new GroupSegments(this, state, false, false);
+        for (int index = 0; index < records.length; index++) {
+            records[index] = segments.complete(keys.get(index), records[index]);
+        }
+        return records;
     }
 
     @Override
     public RowScan scan(StateReader state, RowScan.Range range) {
-        return new EntryScan(this, state.scan(space, range.prefix(), range.from()), range.limit());
+        return new GroupScan(this, entries(state, range, false));
     }
 
     @Override

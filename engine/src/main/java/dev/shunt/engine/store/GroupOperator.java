@@ -4,7 +4,10 @@ import dev.shunt.dataflow.Accumulator.Kind;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.engine.row.Change;
+import dev.shunt.engine.row.KeyMap;
 import dev.shunt.engine.row.Projection;
+import dev.shunt.engine.segment.SegmentCursor;
+import dev.shunt.engine.segment.SegmentShape;
 import dev.shunt.storage.ShardState;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
@@ -17,12 +20,14 @@ import java.util.function.IntUnaryOperator;
 
 /** Maintains groups. A record lasts while any accumulator holds something, even if the group has no row. */
 final class GroupOperator implements Operator {
+    private final Store.Groups groups;
     private final GroupLayout layout;
     private final int keyWidth;
     private final int[] ids;
     private final Kind[] kinds;
 
     GroupOperator(Store.Groups groups, BitSet needed) {
+        this.groups = groups;
         this.layout = new GroupLayout(groups, needed);
         this.keyWidth = groups.keyWidth();
         this.ids = GroupRecord.ids(groups.accumulators());
@@ -38,6 +43,26 @@ final class GroupOperator implements Operator {
         }
         int[] positions = input.accumulators().stream().mapToInt(named::indexOf).toArray();
         return new CompiledGroupInput(projection, keyWidth, positions, kinds);
+    }
+
+    @Override
+    public List<BatchInput> batchInputs(List<StoreInput> inputs) {
+        return GroupBatchInput.of(groups, layout, inputs);
+    }
+
+    @Override
+    public void addRow(SegmentShape shape, SegmentCursor row, KeyMap<PartialAggregate> partials) {
+        byte[] key = row.key(keyWidth);
+        var partial = (GroupPartial) partials.computeIfAbsent(key, 0, key.length, this::newPartial);
+        for (int column = 0; column < shape.accumulators().size(); column++) {
+            int accumulator = layout.positionOf(shape.accumulators().get(column));
+            Object value = row.get(keyWidth + column);
+            boolean integral = kinds[accumulator] == Kind.BIGINT_TOTAL && value instanceof BigDecimal;
+            partial.add(
+                    accumulator,
+                    integral ? new BigDecimal(((BigDecimal) value).toBigIntegerExact()) : value,
+                    row.weight());
+        }
     }
 
     @Override
@@ -57,6 +82,7 @@ final class GroupOperator implements Operator {
 
     private final class Batch {
         private final ShardState state;
+        private final GroupSegments segments;
         private final IntUnaryOperator overflowSpaces;
         private final GroupRecord record = layout.newRecord();
         private final ByteWriter writer = new ByteWriter();
@@ -70,12 +96,15 @@ final class GroupOperator implements Operator {
 
         Batch(ShardState state, IntUnaryOperator overflowSpaces) {
             this.state = state;
+            this.segments = new GroupSegments(layout, state, false, true);
             this.overflowSpaces = overflowSpaces;
         }
 
         void apply(GroupPartial partial, byte[] stored) {
-            record.open(stored);
+            record.open(segments.complete(partial.key(), stored));
             writer.reset();
+            GroupRecord.writeMark(segments.newest(), writer);
+            int markBytes = writer.size();
             boolean noticed = false;
             for (int accumulator = 0; accumulator < kinds.length; accumulator++) {
                 boolean touched = partial.touches(accumulator);
@@ -87,7 +116,8 @@ final class GroupOperator implements Operator {
                     record.copyField(accumulator, writer);
                 }
             }
-            if (writer.size() == 0) {
+            // A record with no field still hides what the segments have.
+            if (writer.size() == markBytes && !segments.has(partial.key())) {
                 state.delete(layout.space(), partial.key());
             } else {
                 state.put(layout.space(), partial.key(), writer.toByteArray());
@@ -119,7 +149,10 @@ final class GroupOperator implements Operator {
                 case MINIMUM, MAXIMUM -> {
                     Extremes extremes = record.extremes(accumulator);
                     int space = overflowSpaces.applyAsInt(ids[accumulator]);
-                    extremes.apply(partial.values(accumulator), new Overflow(state, space, partial.key()));
+                    extremes.apply(
+                            partial.values(accumulator),
+                            new Overflow(state, space, partial.key()),
+                            taken -> segments.values(accumulator, partial.key(), taken));
                     record.writeField(accumulator, extremes, writer, scratch);
                     updated[accumulator] = extremes.value();
                 }
@@ -137,7 +170,7 @@ final class GroupOperator implements Operator {
                     }
                 }
             }
-            Change change = Change.at(key, record.hasRow() ? before : null, after, 1);
+            Change change = new Change(key, record.hasRow() ? before : null, after, 1);
             if (!change.isEmpty()) {
                 changes.add(change);
             }

@@ -6,7 +6,6 @@ import dev.shunt.value.ByteWriter;
 import dev.shunt.value.LongForm;
 import dev.shunt.value.Numerics;
 import dev.shunt.value.RowCodec;
-import dev.shunt.value.vector.Vector;
 import java.math.BigDecimal;
 
 /** What some rows add to each accumulator of one group. */
@@ -217,36 +216,7 @@ final class GroupPartial extends PartialAggregate {
                 }
             }
         }
-        writeEnd(writer);
-    }
-
-    /** Writes what some copies of one row add to an accumulator, as a part of a partial aggregate. */
-    static void writeAmount(ByteWriter writer, int accumulator, Kind kind, Vector amounts, int row, long copies) {
-        if (amounts.isNull(row)) {
-            return;
-        }
-        if (kind == Kind.MINIMUM || kind == Kind.MAXIMUM) {
-            writer.writeVarLong(2L * accumulator + 2);
-            writer.writeVarLong(1);
-            amounts.write(row, writer);
-            writer.writeSignedVarLong(copies);
-        } else if (amounts instanceof Vector.Longs longs
-                && (longs.form() == LongForm.INTEGER || kind == Kind.NUMERIC_TOTAL)
-                && isExact(longs.values()[row], copies)) {
-            if (longs.values()[row] != 0) {
-                writeSum(
-                        writer,
-                        accumulator,
-                        kind,
-                        longs.values()[row] * copies,
-                        longs.form().scale());
-            }
-        } else {
-            Object amount = amounts.get(row);
-            BigDecimal exact = amount instanceof Long integer ? BigDecimal.valueOf(integer) : (BigDecimal) amount;
-            writer.writeVarLong(2L * accumulator + 2);
-            RowCodec.write(writer, exact.multiply(BigDecimal.valueOf(copies)));
-        }
+        writer.writeVarLong(0);
     }
 
     private static void writeSum(ByteWriter writer, int accumulator, Kind kind, long digits, int scale) {
@@ -257,10 +227,6 @@ final class GroupPartial extends PartialAggregate {
             writer.writeVarLong(2L * accumulator + 2);
             RowCodec.write(writer, LongForm.numeric(scale), digits);
         }
-    }
-
-    static void writeEnd(ByteWriter writer) {
-        writer.writeVarLong(0);
     }
 
     @Override

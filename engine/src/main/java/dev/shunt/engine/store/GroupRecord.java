@@ -2,10 +2,13 @@ package dev.shunt.engine.store;
 
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Accumulator.Kind;
+import dev.shunt.engine.segment.Totals;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
+import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCodec;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 
@@ -18,6 +21,9 @@ final class GroupRecord {
     private static final int INTEGER = 0;
     private static final int NUMERIC = 1;
     private static final int EXTREMES = 2;
+    /** Not a field, but the newest segment whose fields were copied into the record. It comes first, if at all. */
+    private static final int MARK = 3;
+
     private static final int ABSENT = -1;
 
     private final int[] ids;
@@ -57,7 +63,7 @@ final class GroupRecord {
         if (value == null) {
             return;
         }
-        ByteReader reader = new ByteReader(value);
+        ByteReader reader = new ByteReader(value, copiedThrough(value) == 0 ? 0 : 1 + Integer.BYTES);
         int expected = 0;
         while (reader.hasRemaining()) {
             int start = reader.position();
@@ -79,6 +85,34 @@ final class GroupRecord {
                 valueStart[accumulator] = payload;
                 fieldEnd[accumulator] = reader.position();
                 expected = accumulator + 1;
+            }
+        }
+    }
+
+    /** The space of the newest segment whose fields a stored record has, or 0. The record may be null. */
+    static int copiedThrough(byte[] value) {
+        return value == null || value.length == 0 || value[0] != MARK ? 0 : new ByteReader(value, 1).readInt();
+    }
+
+    static void writeMark(int copiedThrough, ByteWriter writer) {
+        if (copiedThrough != 0) {
+            writer.writeByte(MARK);
+            writer.writeInt(copiedThrough);
+        }
+    }
+
+    /** Writes a total from a segment, where its class and scale mean nothing, in the form that the accumulator keeps. */
+    void writeTotal(int accumulator, Object total, ByteWriter writer) {
+        if (kinds[accumulator] == Kind.NUMERIC_TOTAL) {
+            writeField(accumulator, (BigDecimal) KeyCodec.canonical(Totals.exact(total)), writer);
+        } else if (total instanceof Long small) {
+            writeField(accumulator, small, writer);
+        } else {
+            BigInteger integer = ((BigDecimal) total).toBigIntegerExact();
+            if (integer.bitLength() < Long.SIZE) {
+                writeField(accumulator, integer.longValue(), writer);
+            } else {
+                writeField(accumulator, new BigDecimal(integer), writer);
             }
         }
     }

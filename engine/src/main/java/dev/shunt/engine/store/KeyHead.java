@@ -9,7 +9,7 @@ import java.util.Arrays;
  * order of their bytes. An update is then one write in place, and a join finds the rows by one get. Once they outgrow
  * it they are <em>spread</em>: each has an entry under its position, and the head only counts those, until none is left.
  */
-public final class KeyHead {
+final class KeyHead {
     /** Any change rewrites the whole head. A single row stays in it whatever its size. */
     static final int MOST_BYTES = 512;
 
@@ -24,7 +24,7 @@ public final class KeyHead {
     private long count;
 
     /** {@code value} is null if the key has no head. */
-    public KeyHead(byte[] key, byte[] value) {
+    KeyHead(byte[] key, byte[] value) {
         this.key = key;
         this.value = value == null ? NO_ROWS : value;
         this.reader = new ByteReader(this.value);
@@ -43,7 +43,7 @@ public final class KeyHead {
         writer.writeSignedVarLong(count);
     }
 
-    public boolean isSpread() {
+    boolean isSpread() {
         return spreadRows > 0;
     }
 
@@ -51,7 +51,7 @@ public final class KeyHead {
         return spreadRows;
     }
 
-    public boolean next() {
+    boolean next() {
         if (!reader.hasRemaining()) {
             return false;
         }
@@ -63,19 +63,19 @@ public final class KeyHead {
         return true;
     }
 
-    /** Never zero, but it may be negative while fills run. */
-    public long count() {
+    /** Never zero, and negative where it retracts from the store's segment. */
+    long count() {
         return count;
     }
 
-    public byte[] position() {
+    byte[] position() {
         byte[] position = Arrays.copyOf(key, key.length + rowEnd - rowStart);
         System.arraycopy(value, rowStart, position, key.length, rowEnd - rowStart);
         return position;
     }
 
     /** Compares the current row's position with another of the same key. */
-    public int compareTo(byte[] position) {
+    int compareTo(byte[] position) {
         return Arrays.compareUnsigned(value, rowStart, rowEnd, position, key.length, position.length);
     }
 

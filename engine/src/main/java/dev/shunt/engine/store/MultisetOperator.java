@@ -1,10 +1,13 @@
 package dev.shunt.engine.store;
 
+import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.KeyMap;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.Projection;
+import dev.shunt.engine.segment.SegmentCursor;
+import dev.shunt.expression.Expression;
 import dev.shunt.storage.ShardState;
 import dev.shunt.value.ByteWriter;
 import java.util.ArrayList;
@@ -16,8 +19,21 @@ import java.util.function.IntUnaryOperator;
 final class MultisetOperator implements Operator {
     private final MultisetLayout layout;
 
-    MultisetOperator(int space, int keyWidth, BitSet needed) {
-        this.layout = new MultisetLayout(space, keyWidth, needed);
+    private final int partitionWidth;
+
+    /** Whether an input retracts what another gives. Otherwise no row's count can fall below zero. */
+    private final boolean mayOweRows;
+
+    MultisetOperator(Store.Derived store, BitSet needed) {
+        this.layout = new MultisetLayout(store.id(), store.keyColumns().size(), needed);
+        this.partitionWidth = store.partitionWidth();
+        this.mayOweRows =
+                store.inputs().stream().anyMatch(input -> !input.flow().copies().equals(Expression.ONE));
+    }
+
+    @Override
+    public List<BatchInput> batchInputs(List<StoreInput> inputs) {
+        return RowBatchInput.of(inputs, layout, partitionWidth, List.of());
     }
 
     @Override
@@ -39,7 +55,7 @@ final class MultisetOperator implements Operator {
                     .add((RowPartial) partial);
         }
         List<byte[]> keys = byKey.keys();
-        byte[][] heads = layout.heads(state, keys);
+        byte[][] heads = state.getAll(layout.space, keys);
         Batch batch = new Batch(state);
         for (int index = 0; index < heads.length; index++) {
             batch.apply(keys.get(index), heads[index], byKey.values().get(index));
@@ -51,6 +67,9 @@ final class MultisetOperator implements Operator {
         private final ShardState state;
         private final ByteWriter writer = new ByteWriter(2 * KeyHead.MOST_BYTES);
         private final List<Change> changes = new ArrayList<>();
+        /** Null if the store has none, or it cannot matter. */
+        private final SegmentCursor segment;
+
         private byte[] key;
 
         /** A row that came or went, and waits for one to be paired with. */
@@ -60,6 +79,7 @@ final class MultisetOperator implements Operator {
 
         Batch(ShardState state) {
             this.state = state;
+            this.segment = mayOweRows ? layout.segment(state, false) : null;
         }
 
         void apply(byte[] next, byte[] stored, List<RowPartial> partials) {
@@ -140,14 +160,18 @@ final class MultisetOperator implements Operator {
          * they are paired again. Any pairing within one key is right; a good one lets the change stop sooner.
          */
         private void report(RowPartial partial, long before, long after) {
-            long shown = Math.max(after, 0) - Math.max(before, 0);
+            long shown = after - before;
+            if (mayOweRows && (before < 0 || after < 0)) {
+                long built = builtCopies(partial.key());
+                shown = Math.max(built + after, 0) - Math.max(built + before, 0);
+            }
             if (shown == 0) {
                 return;
             }
             if (unpaired != null && unpairedCopies == -shown) {
                 RowPartial gone = shown < 0 ? partial : unpaired;
                 RowPartial come = shown < 0 ? unpaired : partial;
-                changes.add(new Change(gone.key(), row(gone), come.key(), row(come), Math.abs(shown)));
+                changes.add(new Change(come.key(), row(gone), row(come), Math.abs(shown)));
                 unpaired = null;
             } else {
                 reportUnpaired();
@@ -156,12 +180,21 @@ final class MultisetOperator implements Operator {
             }
         }
 
+        /** A segment's weights are positive, so it matters only where the store's own count is negative. */
+        private long builtCopies(byte[] position) {
+            if (segment == null) {
+                return 0;
+            }
+            segment.seek(position);
+            return segment.isWithin(position) ? segment.weight() : 0;
+        }
+
         private void reportUnpaired() {
             if (unpaired != null) {
                 changes.add(
                         unpairedCopies > 0
-                                ? Change.at(unpaired.key(), null, row(unpaired), unpairedCopies)
-                                : Change.at(unpaired.key(), row(unpaired), null, -unpairedCopies));
+                                ? new Change(unpaired.key(), null, row(unpaired), unpairedCopies)
+                                : new Change(unpaired.key(), row(unpaired), null, -unpairedCopies));
                 unpaired = null;
             }
         }

@@ -1,85 +1,58 @@
 package dev.shunt.engine.store;
 
-import dev.shunt.engine.row.Keys;
-import dev.shunt.storage.StateReader;
-import java.util.Arrays;
+import dev.shunt.engine.row.RowScan;
+import dev.shunt.engine.segment.SegmentCursor;
 
-/** Gives the rows in heads and those that are spread alike, and counts each as an entry. */
-final class MultisetScan extends LimitedScan {
+/** Adds a store's own entries to the rows of its segment, and gives those whose sum is positive. */
+final class MultisetScan implements RowScan {
     private final MultisetLayout layout;
-    private final Range range;
+    private final CountedEntries changes;
+    private final SegmentCursor segment;
+    private final byte[] prefix;
+    private boolean hasChange;
 
-    /** Null if one head has all the range's rows. */
-    private final StateReader.Entries entries;
-
-    private KeyHead head;
-    private int keyLength;
-    private byte[] position;
+    // Which of the two have the present row, and so must move on before the next.
+    private boolean inChanges = true;
+    private boolean inSegment;
     private long count;
 
-    MultisetScan(MultisetLayout layout, StateReader state, Range range) {
-        super(range.limit());
+    /** {@code segment} is null if there is none. */
+    MultisetScan(MultisetLayout layout, CountedEntries changes, SegmentCursor segment, Range range) {
         this.layout = layout;
-        this.range = range;
-        byte[] from = range.from();
-        keyLength = Keys.lengthIfWhole(from, layout.keyWidth);
-        boolean oneKey = keyLength > 0 && keyLength == range.prefix().length && Keys.startsWith(from, range.prefix());
-        if (oneKey || (keyLength >= 0 && keyLength < from.length)) {
-            byte[] key = Arrays.copyOf(from, keyLength);
-            head = new KeyHead(key, state.get(layout.space, key));
+        this.changes = changes;
+        this.segment = segment;
+        this.prefix = range.prefix();
+        if (segment != null) {
+            segment.seek(range.start());
         }
-        entries = oneKey && !head.isSpread() ? null : state.scan(layout.space, range.prefix(), from);
     }
 
     @Override
     public boolean next() {
-        while (advance()) {
-            if (stopsHere()) {
-                return false;
+        do {
+            if (inChanges) {
+                hasChange = changes.next();
             }
-            countEntry();
-            if (count > 0) {
-                return true;
+            if (inSegment) {
+                segment.next();
             }
-        }
-        return false;
-    }
-
-    private boolean advance() {
-        while (!advanceInHead()) {
-            if (entries == null || !entries.next()) {
-                return false;
-            }
-            position = entries.key();
-            keyLength = Keys.lengthOf(position, layout.keyWidth);
-            if (keyLength < position.length) {
-                count = Counts.of(entries.value());
-                return true;
-            }
-            head = new KeyHead(position, entries.value());
-        }
-        return true;
-    }
-
-    private boolean advanceInHead() {
-        while (head != null && head.next()) {
-            position = head.position();
-            count = head.count();
-            if (entriesRead() > 0 || Arrays.compareUnsigned(position, range.from()) >= 0) {
-                return true;
-            }
-        }
-        return false;
+            boolean hasBuilt = segment != null && segment.isWithin(prefix);
+            int order = hasBuilt && hasChange ? segment.compareTo(changes.position()) : hasBuilt ? -1 : 1;
+            inSegment = order <= 0;
+            inChanges = hasChange && order >= 0;
+            count = (inSegment ? segment.weight() : 0) + (inChanges ? changes.count() : 0);
+        } while (count <= 0 && (inSegment || inChanges));
+        return count > 0;
     }
 
     @Override
     public byte[] position() {
-        return position;
+        return inChanges ? changes.position() : segment.position();
     }
 
     @Override
     public Object[] row() {
-        return layout.row(position, keyLength);
+        return inChanges ? changes.row() : layout.row(segment);
     }
 
     @Override
@@ -89,8 +62,6 @@ final class MultisetScan extends LimitedScan {
 
     @Override
     public void close() {
-        if (entries != null) {
-            entries.close();
-        }
+        changes.close();
     }
 }

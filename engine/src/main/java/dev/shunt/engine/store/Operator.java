@@ -3,7 +3,10 @@ package dev.shunt.engine.store;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.engine.row.Change;
+import dev.shunt.engine.row.KeyMap;
 import dev.shunt.engine.row.Projection;
+import dev.shunt.engine.segment.SegmentCursor;
+import dev.shunt.engine.segment.SegmentShape;
 import dev.shunt.storage.ShardState;
 import java.util.BitSet;
 import java.util.List;
@@ -15,13 +18,22 @@ public interface Operator {
     static Operator of(Store.Derived store, BitSet needed) {
         return switch (store) {
             case Store.Groups groups -> new GroupOperator(groups, needed);
-            case Store.Index index -> new MultisetOperator(index.id().number(), index.keyWidth(), needed);
-            case Store.Check check -> new MultisetOperator(check.id().number(), 1, needed);
+            case Store.Index index -> new MultisetOperator(index, needed);
+            case Store.Check check -> new MultisetOperator(check, needed);
             case Store.Ranking ranking -> new RankingOperator(ranking);
         };
     }
 
     CompiledInput compiledInput(StoreInput input, Projection projection);
+
+    /** Some of the store's inputs, for a bulk build. */
+    List<BatchInput> batchInputs(List<StoreInput> inputs);
+
+    /** Adds a row that was built for one of {@link #batchInputs}, for a store that must take it as a change. */
+    default void addRow(SegmentShape shape, SegmentCursor row, KeyMap<PartialAggregate> partials) {
+        byte[] position = row.position();
+        ((RowPartial) partials.computeIfAbsent(position, 0, position.length, RowPartial::new)).add(row.weight());
+    }
 
     PartialAggregate newPartial(byte[] key);
 

@@ -7,13 +7,15 @@ import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCodec;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * The values of one group's MINIMUM or MAXIMUM that its record has no room for. They are the sum of two parts.
  *
- * <p>The <em>pack</em> is one entry under the group's own key, with the values that overflowed first. A fill gives a
- * group all its values together, so nearly all of them cost a few bytes there and not an entry. Later changes never
+ * <p>The <em>pack</em> is one entry under the group's own key, with the values that overflowed first. One epoch may
+ * give a group many values, and nearly all of them then cost a few bytes there and not an entry. A group whose values
+ * came from a build has its segment in the place of a pack. Later changes never
  * touch it: each value has an entry of its own, whose count is negative if it retracts from the pack.
  */
 final class Overflow {
@@ -54,23 +56,35 @@ final class Overflow {
         }
     }
 
-    /** Moves the most extreme values to an empty multiset until it has so many, and returns whether any entry is left. */
+    /** {@code sortedValues} is how many of the pack's or the segment's were taken. */
+    record Moved(int sortedValues, boolean anyLeft) {}
+
+    /** Moves the most extreme values to an empty multiset until it has so many, and returns whether any is left. */
     boolean moveTo(ValueCounts target, int wanted) {
+        byte[] stored = state.get(space, group);
+        ValueCounts pack = stored == null
+                ? new ValueCounts(target.greatestFirst())
+                : ValueCounts.read(new ByteReader(stored), target.greatestFirst());
+        Moved moved = moveTo(target, wanted, pack.inOrder());
+        if (moved.sortedValues > 0) {
+            writePack(pack, moved.sortedValues, pack.size());
+        }
+        return moved.anyLeft;
+    }
+
+    /** The same, given the values of the pack or of the segment. */
+    Moved moveTo(ValueCounts target, int wanted, SortedValues sorted) {
         List<byte[]> moved = new ArrayList<>();
-        ValueCounts pack = new ValueCounts(target.greatestFirst());
-        int unpacked = 0;
+        int taken = 0;
         boolean hasEntry;
-        try (StateReader.Entries entries = state.scan(space, group, group)) {
+        try (StateReader.Entries entries = state.scan(space, group, Arrays.copyOf(group, group.length + 1))) {
             hasEntry = entries.next();
-            if (hasEntry && entries.key().length == group.length) {
-                pack = ValueCounts.read(new ByteReader(entries.value()), target.greatestFirst());
-                hasEntry = entries.next();
-            }
-            while (target.size() < wanted && (hasEntry || unpacked < pack.size())) {
+            while (target.size() < wanted && (hasEntry || sorted.hasValue())) {
                 Object single = hasEntry ? valueAt(entries.key()) : null;
-                int order = !hasEntry ? -1 : unpacked == pack.size() ? 1 : pack.compare(pack.value(unpacked), single);
-                Object value = order <= 0 ? pack.value(unpacked) : single;
-                long count = order <= 0 ? pack.count(unpacked++) : 0;
+                int order = !hasEntry ? -1 : !sorted.hasValue() ? 1 : target.compare(sorted.value(), single);
+                Object value = order <= 0 ? sorted.value() : single;
+                long count = order <= 0 ? sorted.take() : 0;
+                taken += order <= 0 ? 1 : 0;
                 if (order >= 0) {
                     count += Counts.of(entries.value());
                     moved.add(entries.key());
@@ -82,10 +96,7 @@ final class Overflow {
             }
         }
         moved.forEach(key -> state.delete(space, key));
-        if (unpacked > 0) {
-            writePack(pack, unpacked, pack.size());
-        }
-        return hasEntry || unpacked < pack.size();
+        return new Moved(taken, hasEntry || sorted.hasValue());
     }
 
     private void writePack(ValueCounts values, int first, int end) {
@@ -105,7 +116,7 @@ final class Overflow {
     }
 
     /** The keys of the entries that the values from {@code first} on would have. The most extreme comes first. */
-    static List<byte[]> keys(byte[] group, ValueCounts values, int first) {
+    private static List<byte[]> keys(byte[] group, ValueCounts values, int first) {
         List<byte[]> keys = new ArrayList<>(values.size() - first);
         ByteWriter writer = new ByteWriter();
         for (int index = first; index < values.size(); index++) {

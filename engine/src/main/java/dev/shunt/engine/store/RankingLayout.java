@@ -4,6 +4,7 @@ import dev.shunt.algebra.SortKey;
 import dev.shunt.dataflow.Store;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.RowScan;
+import dev.shunt.engine.segment.RowOrder;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.storage.StateReader;
 import dev.shunt.value.ByteReader;
@@ -11,17 +12,33 @@ import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCodec;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** A ranking keeps its rows in order but not their ranks, which are counted on reading. */
 final class RankingLayout implements StoreReader {
     private final Store.Ranking ranking;
     private final Evaluator[] order;
 
+    /** All the rows by their entries' keys, whatever their rank. */
+    final MultisetLayout entries;
+
     RankingLayout(Store.Ranking ranking) {
         this.ranking = ranking;
         this.order = ranking.order().stream()
                 .map(key -> Evaluator.lenient(key.value()))
                 .toArray(Evaluator[]::new);
+        this.entries = new MultisetLayout(
+                ranking.id(), ranking.keyWidth() + order.length, new BitSet(), false, this::segmentOrder);
+    }
+
+    private RowOrder segmentOrder(int width) {
+        int rowWidth = width - order.length;
+        RowOrder by = RowOrder.byKey(ranking.keyWidth());
+        for (int index = 0; index < order.length; index++) {
+            SortKey key = ranking.order().get(index);
+            by = by.then(new RowOrder.Key(rowWidth + index, key.descending(), key.nullsFirst()));
+        }
+        return by.thenByRow(rowWidth);
     }
 
     void writeEntryKey(ByteWriter writer, Object[] row) {

@@ -1,5 +1,6 @@
 package dev.shunt.engine.store;
 
+import dev.shunt.algebra.SortKey;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.engine.guard.EpochGuard;
@@ -32,6 +33,15 @@ final class RankingOperator implements Operator {
     @Override
     public CompiledInput compiledInput(StoreInput input, Projection projection) {
         return new CompiledRowInput(projection, layout::writeEntryKey);
+    }
+
+    @Override
+    public List<BatchInput> batchInputs(List<StoreInput> inputs) {
+        return RowBatchInput.of(
+                inputs,
+                layout.entries,
+                ranking.keyWidth(),
+                ranking.order().stream().map(SortKey::value).toList());
     }
 
     @Override
@@ -85,18 +95,18 @@ final class RankingOperator implements Operator {
             int order = old == null ? 1 : now == null ? -1 : Arrays.compareUnsigned(old.entryKey, now.entryKey);
             long kept = order == 0 ? Math.min(old.count, now.count) : 0;
             if (order == 0 && old.rank != now.rank) {
-                changes.add(Change.at(partition, row(old), row(now), kept));
+                changes.add(new Change(partition, row(old), row(now), kept));
             }
             if (order <= 0) {
                 beforeIndex++;
                 if (old.count > kept) {
-                    changes.add(Change.at(partition, row(old), null, old.count - kept));
+                    changes.add(new Change(partition, row(old), null, old.count - kept));
                 }
             }
             if (order >= 0) {
                 afterIndex++;
                 if (now.count > kept) {
-                    changes.add(Change.at(partition, null, row(now), now.count - kept));
+                    changes.add(new Change(partition, null, row(now), now.count - kept));
                 }
             }
         }

@@ -3,17 +3,24 @@ package dev.shunt.engine.store;
 import dev.shunt.algebra.RankKind;
 import dev.shunt.dataflow.Store;
 import dev.shunt.engine.row.Keys;
+import dev.shunt.engine.row.RowScan;
 import dev.shunt.storage.StateReader;
 import java.util.Arrays;
 
 /** Counts ranks along each partition, and skips what lies beyond the limit. A row's position is its partition. */
-final class RankingScan extends LimitedScan {
+final class RankingScan implements RowScan {
+    /** A seek costs about as much as this many steps. */
+    private static final int STEPS_BEFORE_SEEK = 24;
+
     private final Store.Ranking ranking;
     private final RankingLayout layout;
     private final StateReader state;
     private final Range range;
     private final long lastRank;
-    private StateReader.Entries entries;
+    private RowScan entries;
+
+    /** Whether {@link #entries} stands on an entry that is yet to be ranked. */
+    private boolean isAhead;
 
     private byte[] partition;
     private byte[] entryKey;
@@ -26,13 +33,13 @@ final class RankingScan extends LimitedScan {
     private long unnumbered;
 
     RankingScan(Store.Ranking ranking, RankingLayout layout, StateReader state, Range range) {
-        super(range.limit());
+
         this.layout = layout;
         this.ranking = ranking;
         this.state = state;
         this.range = range;
         this.lastRank = ranking.limit().orElse(Long.MAX_VALUE);
-        this.entries = state.scan(ranking.id().number(), range.prefix(), range.from());
+        this.entries = layout.entries.scan(state, range);
     }
 
     @Override
@@ -52,27 +59,19 @@ final class RankingScan extends LimitedScan {
             rank++;
             return true;
         }
-        while (entries != null && entries.next()) {
-            byte[] key = entries.key();
-            if ((partition == null || !Keys.startsWith(key, partition)) && !enterPartition(key)) {
-                return false;
-            }
-            countEntry();
-            long copies = Counts.of(entries.value());
-            if (copies > 0) {
-                rank(key, copies);
-                return true;
-            }
+        if (entries == null || !(isAhead || entries.next())) {
+            return false;
         }
-        return false;
-    }
-
-    private boolean enterPartition(byte[] key) {
-        partition = Keys.leading(key, ranking.keyWidth());
-        entryKey = null;
-        rowsBefore = 0;
-        rank = 0;
-        return !stopsHere();
+        isAhead = false;
+        byte[] key = entries.position();
+        if (partition == null || !Keys.startsWith(key, partition)) {
+            partition = Keys.leading(key, ranking.keyWidth());
+            entryKey = null;
+            rowsBefore = 0;
+            rank = 0;
+        }
+        rank(key, entries.count());
+        return true;
     }
 
     private void rank(byte[] key, long copies) {
@@ -91,11 +90,19 @@ final class RankingScan extends LimitedScan {
     }
 
     private void skipPartition() {
-        close();
         unnumbered = 0;
+        boolean isLast = partition.length <= range.prefix().length;
+        for (int steps = 0; steps < STEPS_BEFORE_SEEK && !isLast; steps++) {
+            isLast = !entries.next();
+            isAhead = !isLast && !Keys.startsWith(entries.position(), partition);
+            if (isAhead) {
+                return;
+            }
+        }
+        close();
         byte[] beyond = Keys.beyond(partition);
-        if (beyond != null && partition.length > range.prefix().length) {
-            entries = state.scan(ranking.id().number(), range.prefix(), beyond);
+        if (beyond != null && !isLast) {
+            entries = layout.entries.scan(state, Range.within(range.prefix(), beyond));
         }
     }
 

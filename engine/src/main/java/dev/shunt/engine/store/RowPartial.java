@@ -23,9 +23,13 @@ final class RowPartial extends PartialAggregate {
         return row;
     }
 
+    void add(long copies) {
+        count = Math.addExact(count, copies);
+    }
+
     void add(Object[] fed, long copies) {
         row = fed;
-        count += copies;
+        add(copies);
     }
 
     @Override
@@ -35,7 +39,7 @@ final class RowPartial extends PartialAggregate {
 
     @Override
     public int addFrom(ByteReader reader) {
-        count += reader.readSignedVarLong();
+        add(reader.readSignedVarLong());
         return 1;
     }
 

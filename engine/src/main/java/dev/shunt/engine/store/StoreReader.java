@@ -11,8 +11,8 @@ public interface StoreReader {
         return switch (store) {
             case Store.Table table -> new TableLayout(table, needed);
             case Store.Groups groups -> new GroupLayout(groups, needed);
-            case Store.Index index -> new MultisetLayout(index.id().number(), index.keyWidth(), needed);
-            case Store.Check check -> new MultisetLayout(check.id().number(), 1, needed);
+            case Store.Index index -> new MultisetLayout(index.id(), index.keyWidth(), needed);
+            case Store.Check check -> new MultisetLayout(check.id(), 1, needed);
             case Store.Ranking ranking
             when ranking.window().isPresent() -> (state, range) -> new WindowScan(ranking, state, range);
             case Store.Ranking ranking -> new RankingLayout(ranking);

@@ -1,11 +1,10 @@
 package dev.shunt.engine.store;
 
 import dev.shunt.dataflow.Store;
-import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.RowScan;
-import dev.shunt.engine.table.Segment;
-import dev.shunt.engine.table.Segments;
+import dev.shunt.engine.table.MergedBlock;
+import dev.shunt.engine.table.MergedBlocks;
 import dev.shunt.engine.table.TableReader;
 import dev.shunt.storage.StateReader;
 import dev.shunt.value.ByteReader;
@@ -49,28 +48,20 @@ public final class TableLayout implements EntryLayout {
 
     @Override
     public RowScan scan(StateReader state, RowScan.Range range) {
-        return new TableScan(this, new TableReader(table, state).scan(range.prefix(), range.from()), range.limit());
+        return new TableScan(this, new TableReader(table, state).scan(range.prefix(), range.from()));
     }
 
     /** For a reader that takes rows in batches, and in any order. */
-    public Segments segments(StateReader state, byte[] from) {
+    public MergedBlocks mergedBlocks(StateReader state, byte[] from) {
         return new TableReader(table, state).scan(Keys.EMPTY, from);
     }
 
-    /** A segment's packed rows before a place. */
-    public Batch packedRows(Segment segment, int until) {
-        return segment.packedBefore(until, missingValues);
+    public Batch.Source packedColumns(MergedBlock merged) {
+        return merged.packedColumns(missingValues);
     }
 
-    /** Its other rows before a place, as inserts. */
-    public List<Change> looseRows(Segment segment, int until) {
-        return segment.looseBefore(until).stream()
-                .map(loose -> Change.at(loose.key(), null, row(loose.key(), loose.row()), 1))
-                .toList();
-    }
-
-    Object[] row(Segment segment, int place) {
+    Object[] row(MergedBlock merged, int place) {
         Object[] row = missingValues.clone();
-        return segment.unpack(place, slots, row) ? row : row(Keys.EMPTY, segment.row(place));
+        return merged.unpack(place, slots, row) ? row : row(Keys.EMPTY, merged.row(place));
     }
 }

@@ -27,7 +27,7 @@ public final class TableOperator {
     public int apply(ShardState state, List<RowChange> writes, List<Change> changes) {
         return new TableWriter(table, state).write(writes, (write, old) -> {
             Change change =
-                    Change.at(write.key(), decode(write, old), decode(write, write.deletes() ? null : write.row()), 1);
+                    new Change(write.key(), decode(write, old), decode(write, write.deletes() ? null : write.row()), 1);
             if (!change.isEmpty()) {
                 changes.add(change);
             }

@@ -1,63 +1,56 @@
 package dev.shunt.engine.store;
 
-import dev.shunt.engine.table.Segment;
-import dev.shunt.engine.table.Segments;
+import dev.shunt.engine.row.RowScan;
+import dev.shunt.engine.table.MergedBlock;
+import dev.shunt.engine.table.MergedBlocks;
 import java.util.Arrays;
 
-/** A table's rows one by one. Each counts as an entry. */
-final class TableScan extends LimitedScan {
+/** A table's rows one by one. */
+final class TableScan implements RowScan {
     private final TableLayout layout;
-    private final Segments segments;
-    private Segment segment;
+    private final MergedBlocks mergedBlocks;
+    private MergedBlock merged;
     private int place;
 
-    TableScan(TableLayout layout, Segments segments, long limit) {
-        super(limit);
+    TableScan(TableLayout layout, MergedBlocks mergedBlocks) {
         this.layout = layout;
-        this.segments = segments;
+        this.mergedBlocks = mergedBlocks;
     }
 
     @Override
     public boolean next() {
-        if (segment == null || ++place >= segment.size()) {
-            segment = segments.next();
+        if (merged == null || ++place >= merged.size()) {
+            merged = mergedBlocks.next();
             place = 0;
         }
-        if (segment == null) {
-            return false;
-        }
-        if (stopsHere()) {
-            return false;
-        }
-        countEntry();
-        return true;
+        return merged != null;
     }
 
     /** Within the block at hand, which a new scan would have to read again. */
     @Override
     public boolean skipTo(byte[] position) {
         int low = place + 1;
-        int high = segment.size();
+        int high = merged.size();
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (Arrays.compareUnsigned(segment.key(middle), position) < 0) {
+            if (Arrays.compareUnsigned(merged.key(middle), position) < 0) {
                 low = middle + 1;
             } else {
                 high = middle;
             }
         }
-        place = low < segment.size() ? low - 1 : place;
-        return low < segment.size();
+        place = low < merged.size() ? low - 1 : place;
+        return low < merged.size();
     }
 
     @Override
     public byte[] position() {
-        return segment.key(place);
+        return merged.key(place);
     }
 
     @Override
     public Object[] row() {
-        return layout.row(segment, place);
+        return layout.row(merged, place);
     }
 
     @Override
@@ -67,6 +60,6 @@ final class TableScan extends LimitedScan {
 
     @Override
     public void close() {
-        segments.close();
+        mergedBlocks.close();
     }
 }

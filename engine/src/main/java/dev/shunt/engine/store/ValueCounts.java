@@ -9,7 +9,7 @@ import java.util.Arrays;
 
 /**
  * A multiset of values with signed counts. Once tidied, it holds each value once, the most extreme first. The values
- * are longs for as long as they share a form, as a fill passes every row of a table through here.
+ * are longs for as long as they share a form.
  */
 final class ValueCounts {
     private static final int FIRST_CAPACITY = 4;
@@ -162,6 +162,28 @@ final class ValueCounts {
     private void append(long count) {
         tidy = tidy && (size == 0 || compareAt(size - 1, size) < 0);
         counts[size++] = count;
+    }
+
+    /** Goes through a tidy multiset. */
+    SortedValues inOrder() {
+        return new SortedValues() {
+            private int next;
+
+            @Override
+            public boolean hasValue() {
+                return next < size;
+            }
+
+            @Override
+            public Object value() {
+                return ValueCounts.this.value(next);
+            }
+
+            @Override
+            public long take() {
+                return counts[next++];
+            }
+        };
     }
 
     /** Keeps only the first values of a tidy multiset. */

@@ -151,7 +151,7 @@ final class WindowPartition {
 
     /** {@code results} is null for a row that is gone. */
     private void report(Row row, Object[] results) {
-        changes.add(Change.at(
+        changes.add(new Change(
                 WindowPage.key(partition, row.slot),
                 row.storedResults == null ? null : row.with(row.storedResults, orderKeys),
                 results == null ? null : row.with(results, orderKeys),

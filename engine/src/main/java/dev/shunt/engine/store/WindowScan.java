@@ -2,6 +2,7 @@ package dev.shunt.engine.store;
 
 import dev.shunt.dataflow.Store;
 import dev.shunt.engine.row.Keys;
+import dev.shunt.engine.row.RowScan;
 import dev.shunt.storage.StateReader;
 import java.util.Arrays;
 import java.util.Collections;
@@ -9,7 +10,7 @@ import java.util.Iterator;
 import org.rocksdb.Range;
 
 /** Reads the rows of a ranking that has a window from its {@linkplain WindowPage pages}. A position is a partition and a slot. */
-final class WindowScan extends LimitedScan {
+final class WindowScan implements RowScan {
     private final Store.Ranking store;
     private final StateReader.Entries pages;
     private final byte[] from;
@@ -19,7 +20,7 @@ final class WindowScan extends LimitedScan {
     private byte[] position;
 
     WindowScan(Store.Ranking store, StateReader state, Range range) {
-        super(range.limit());
+
         this.store = store;
         this.from = range.from();
         this.pages = state.scan(store.id().number(), range.prefix(), from);
@@ -42,10 +43,7 @@ final class WindowScan extends LimitedScan {
             row = rows.next();
             position = WindowPage.key(partition, row.slot);
         } while (Arrays.compareUnsigned(position, from) < 0);
-        if (stopsHere()) {
-            return false;
-        }
-        countEntry();
+
         return true;
     }
 

@@ -1,11 +1,11 @@
 package dev.shunt.engine.table;
 
-import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.LongForm;
-import dev.shunt.value.vector.PackedColumn;
+import dev.shunt.value.vector.PackedColumns;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.VectorBuilder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -14,34 +14,29 @@ import java.util.List;
  * missing value there. Keys are not stored, as the key's slots give them. For one thread.
  */
 final class Block {
+    /** The rows' widths are the first column, and their slots the others. */
+    private static final int FIRST_SLOT = 1;
+
+    private final PackedColumns columns;
     private final int size;
-    private final int bytes;
     private final int leastWidth;
-    private final PackedColumn widths;
-    private final PackedColumn[] slots;
+    private final int mostWidth;
     private final List<Integer> keySlots;
     private final ByteWriter scratch = new ByteWriter();
 
     Block(byte[] packed, List<Integer> keySlots) {
-        var in = new ByteReader(packed);
         this.keySlots = keySlots;
-        bytes = packed.length;
-        size = in.readVarInt();
-        leastWidth = in.readVarInt();
-        slots = new PackedColumn[in.readVarInt()];
-        widths = PackedColumn.open(packed, in, size);
-        Arrays.setAll(slots, _ -> PackedColumn.open(packed, in, size));
+        columns = new PackedColumns(packed);
+        size = columns.rows();
+        leastWidth = (int) columns.least(0);
+        mostWidth = columns.width() - FIRST_SLOT;
     }
 
     /** There is a vector for each slot of the widest row. Narrower rows have NULL in the others. */
     static byte[] pack(long[] widths, List<Vector> slots) {
-        var out = new ByteWriter(4 * widths.length * slots.size());
-        out.writeVarLong(widths.length);
-        out.writeVarLong(Arrays.stream(widths).min().orElse(0));
-        out.writeVarLong(slots.size());
-        PackedColumn.pack(out, new Vector.Longs(LongForm.INTEGER, widths, null), widths.length);
-        slots.forEach(slot -> PackedColumn.pack(out, slot, widths.length));
-        return Arrays.copyOf(out.array(), out.size() + PackedColumn.PADDING);
+        var columns = new ArrayList<>(slots);
+        columns.addFirst(new Vector.Longs(LongForm.INTEGER, widths, null));
+        return PackedColumns.pack(columns, widths.length);
     }
 
     int size() {
@@ -49,11 +44,11 @@ final class Block {
     }
 
     int bytes() {
-        return bytes;
+        return columns.sizeInBytes();
     }
 
     int width(int row) {
-        return leastWidth == slots.length ? leastWidth : ((Long) widths.get(row)).intValue();
+        return (int) columns.getLong(0, row);
     }
 
     /** The row with this key, or else the complement of the first row after it. No row before {@code from} is. */
@@ -89,7 +84,7 @@ final class Block {
     private void writeKey(int row) {
         scratch.reset();
         for (int part = 0; part < keySlots.size(); part++) {
-            slots[keySlots.get(part)].writeKey(row, scratch);
+            columns.writeKey(FIRST_SLOT + keySlots.get(part), row, scratch);
         }
     }
 
@@ -99,20 +94,20 @@ final class Block {
         scratch.reset();
         scratch.writeVarLong(width);
         for (int slot = 0; slot < width; slot++) {
-            slots[slot].write(row, scratch);
+            columns.write(FIRST_SLOT + slot, row, scratch);
         }
         return scratch.toByteArray();
     }
 
     Object value(int slot, int row, Object missing) {
-        return slot < width(row) ? slots[slot].get(row) : missing;
+        return slot < width(row) ? columns.get(FIRST_SLOT + slot, row) : missing;
     }
 
     Vector select(int slot, int[] rows, int count, Object missing) {
-        if (slot < leastWidth || (missing == null && slot < slots.length)) {
-            return slots[slot].select(rows, count);
+        if (slot < leastWidth || (missing == null && slot < mostWidth)) {
+            return columns.select(FIRST_SLOT + slot, rows, count);
         }
-        if (slot >= slots.length) {
+        if (slot >= mostWidth) {
             return Vector.repeating(missing);
         }
         var values = new VectorBuilder(count);

@@ -78,29 +78,29 @@ public final class TableReader {
     }
 
     /** The rows whose keys start with {@code prefix} and are at least {@code from}, a block at a time. */
-    public Segments scan(byte[] prefix, byte[] from) {
-        return new Segments(this, prefix, Arrays.compareUnsigned(from, prefix) > 0 ? from : prefix);
+    public MergedBlocks scan(byte[] prefix, byte[] from) {
+        return new MergedBlocks(this, prefix, Arrays.compareUnsigned(from, prefix) > 0 ? from : prefix);
     }
 
     /** All the rows of the block that an entry of the directory lists. */
-    public Segment segment(byte[] position, byte[] value) {
-        return segment(Listing.decode(position, value), Keys.EMPTY, Keys.EMPTY);
+    public MergedBlock merged(byte[] position, byte[] value) {
+        return merged(Listing.decode(position, value), Keys.EMPTY, Keys.EMPTY);
     }
 
-    /** At least as many as {@link #segment} would give. */
+    /** At least as many as {@link #merged} would give. */
     public static int mostRows(byte[] position, byte[] value) {
         Listing listing = Listing.decode(position, value);
         return listing.rows() + listing.pending();
     }
 
     /** {@code from} starts with {@code prefix}. */
-    Segment segment(Listing listing, byte[] prefix, byte[] from) {
+    MergedBlock merged(Listing listing, byte[] prefix, byte[] from) {
         if (!listing.mayHold(from)) {
-            return new Segment(null, 0, 0, List.of());
+            return new MergedBlock(null, 0, 0, List.of());
         }
-        Block block = block(listing);
+        Block block = block(listing, prefix.length == 0);
         byte[] beyond = Keys.beyond(prefix);
-        return new Segment(
+        return new MergedBlock(
                 block,
                 block.ceiling(from),
                 beyond == null ? block.size() : block.ceiling(beyond),
@@ -109,8 +109,19 @@ public final class TableReader {
 
     /** Null if the listing has none. */
     Block block(Listing listing) {
+        return block(listing, false);
+    }
+
+    /** A sweep reads each block once, and would only push the others out of the cache. */
+    private byte[] blockBytes(Listing listing, boolean sweeping) {
+        return sweeping
+                ? state.get(spaces.blocks(), listing.blockKey())
+                : state.getImmutable(spaces.blocks(), listing.number(), bytes -> bytes);
+    }
+
+    private Block block(Listing listing, boolean sweeping) {
         if (listing.rows() > 0 && (lastBlock == null || lastNumber != listing.number())) {
-            lastBlock = new Block(state.get(spaces.blocks(), listing.blockKey()), table.keyColumns());
+            lastBlock = new Block(blockBytes(listing, sweeping), table.keyColumns());
             lastNumber = listing.number();
         }
         return listing.rows() > 0 ? lastBlock : null;

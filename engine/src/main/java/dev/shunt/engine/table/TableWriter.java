@@ -107,7 +107,8 @@ public final class TableWriter {
         List<RowChange> pending = reader.pending(listing, Keys.EMPTY, Keys.EMPTY);
         var all = new ArrayList<>(pending);
         all.addAll(changes);
-        var segment = new Segment(reader.block(listing), 0, listing.rows(), pending.isEmpty() ? changes : latest(all));
+        var merged =
+                new MergedBlock(reader.block(listing), 0, listing.rows(), pending.isEmpty() ? changes : latest(all));
         pending.forEach(change -> state.delete(spaces.pending(), listing.pendingKey(change.key())));
         if (listing.rows() > 0) {
             state.delete(spaces.blocks(), listing.blockKey());
@@ -115,26 +116,26 @@ public final class TableWriter {
         if (listing.filtered()) {
             state.delete(spaces.filters(), listing.blockKey());
         }
-        if (segment.size() == 0) {
+        if (merged.size() == 0) {
             state.delete(spaces.directory(), listing.position());
         } else {
-            replace(listing, segment);
+            replace(listing, merged);
         }
     }
 
     /** The last block is cut into full ones and a rest, as a table mostly grows at its end. Others are cut evenly. */
-    private void replace(Listing listing, Segment segment) {
-        int size = segment.size();
-        int full = Math.clamp((long) BLOCK_BYTES * size / Math.max(1, segment.bytes()), 1, Vector.MOST_ROWS);
+    private void replace(Listing listing, MergedBlock merged) {
+        int size = merged.size();
+        int full = Math.clamp((long) BLOCK_BYTES * size / Math.max(1, merged.bytes()), 1, Vector.MOST_ROWS);
         int blocks = Math.ceilDiv(size, full);
         int rows = listing.fence() == null ? full : Math.ceilDiv(size, blocks);
         long number = takeNumbers(blocks);
         for (int from = 0; from < size; from += rows) {
             int until = Math.min(size, from + rows);
-            byte[] greatest = segment.key(until - 1);
+            byte[] greatest = merged.key(until - 1);
             var made =
                     new Listing(until == size ? listing.fence() : greatest, number++, until - from, 0, false, greatest);
-            state.put(spaces.blocks(), made.blockKey(), segment.pack(from, until));
+            state.put(spaces.blocks(), made.blockKey(), merged.pack(from, until));
             list(made);
         }
     }

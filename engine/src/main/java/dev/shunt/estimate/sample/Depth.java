@@ -1,6 +1,7 @@
 package dev.shunt.estimate.sample;
 
 import dev.shunt.dataflow.Store;
+import dev.shunt.engine.store.StoredEntries;
 import dev.shunt.storage.StateSnapshot;
 import dev.shunt.topology.ShardId;
 import java.util.List;
@@ -35,7 +36,7 @@ public record Depth(int entriesPerShard, int stride) {
         if (stride > 1) {
             Optional<EntryRun> all = store instanceof Store.Table table
                     ? TableSampler.whole(state, table, FEW_ENTRIES)
-                    : Sampler.whole(state, space, FEW_ENTRIES);
+                    : Sampler.whole(StoredEntries.of(state, (Store.Derived) store), space, FEW_ENTRIES);
             if (all.isPresent() || (shard.number() + space) % stride != 0) {
                 return all.stream().toList();
             }
@@ -43,7 +44,7 @@ public record Depth(int entriesPerShard, int stride) {
         long seed = ((long) shard.number() << Integer.SIZE) + space;
         List<EntryRun> runs = store instanceof Store.Table table
                 ? TableSampler.sample(state, table, entriesPerShard, seed)
-                : Sampler.sample(state, space, entriesPerShard, seed);
+                : Sampler.sample(StoredEntries.of(state, (Store.Derived) store), space, entriesPerShard, seed);
         return runs.stream().map(run -> run.scaled(stride)).toList();
     }
 }

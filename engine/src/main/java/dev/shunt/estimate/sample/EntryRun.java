@@ -27,12 +27,12 @@ public record EntryRun(List<byte[]> keys, List<byte[]> values, double weight) {
                         .sum();
     }
 
-    /** A state in which every space holds just these entries. */
+    /** A state in which a scan of any space gives just these entries, and a get finds nothing. */
     StateReader asState() {
         return new StateReader() {
             @Override
             public byte[] get(int space, byte[] key) {
-                throw new UnsupportedOperationException("A run can only be scanned");
+                return null;
             }
 
             @Override

@@ -16,10 +16,10 @@ import java.util.stream.IntStream;
  * the keys are spread: common keys one by one, and the rest as if the side with fewer keys had only keys of the other.
  *
  * @param pairs the pairs of rows with equal keys, which the condition has to look at
- * @param indivisiblePairs the most that a fill must make in one epoch, because they have one position
+ *
  * @param partners the most rows that one row of either side is paired with, as far as common keys show
  */
-public record JoinSample(Sample rows, double pairs, double indivisiblePairs, double partners) {
+public record JoinSample(Sample rows, double pairs, double partners) {
     /** Rare keys are taken to match, so some share must be allowed for those that do not. */
     private static final double LEAST_UNMATCHED = 0.01;
 
@@ -44,31 +44,28 @@ public record JoinSample(Sample rows, double pairs, double indivisiblePairs, dou
         ToDoubleFunction<List<Object>> onLeft = left.rowsOfKey(keys);
         ToDoubleFunction<List<Object>> onRight = right.rowsOfKey(keys);
         double pairs = Math.max(0, keys - common.size()) * onLeft.applyAsDouble(null) * onRight.applyAsDouble(null);
-        double indivisible = 0;
+
         double partners = 0;
         for (List<Object> key : common) {
             double lefts = onLeft.applyAsDouble(key);
             double rights = onRight.applyAsDouble(key);
             pairs += lefts * rights;
             partners = Math.max(partners, Math.max(lefts, rights));
-            indivisible =
-                    Math.max(indivisible, join.kind() == JoinKind.FULL ? lefts * rights : Math.min(lefts, rights));
         }
         // Whatever the samples suggest, a row finds at most one partner on a side whose key is unique.
         pairs = Math.min(pairs, rightStore.unique ? left.columns.size() : pairs);
         pairs = Math.min(pairs, leftStore.unique ? right.columns.size() : pairs);
         Sample paired = pairs == 0 ? Sample.EMPTY : pair(left, right, left.size() >= right.size() ? onRight : onLeft);
-        return of(join, left, right, paired.scaled(pairs / paired.size()), indivisible, partners);
+        return of(join, left, right, paired.scaled(pairs / paired.size()), partners);
     }
 
-    private static JoinSample of(
-            Source.Joined join, Side left, Side right, Sample paired, double indivisible, double partners) {
+    private static JoinSample of(Source.Joined join, Side left, Side right, Sample paired, double partners) {
         if (!join.kind().keepsRightColumns()) {
             // The search for a match ends at the first.
             double matched = Math.min(1, paired.where(join.condition()).size() / left.size());
             Sample kept = left.columns.scaled(
                     join.kind() == JoinKind.SEMI ? matched : Math.max(LEAST_UNMATCHED, 1 - matched));
-            return new JoinSample(kept, left.columns.size(), 0, partners);
+            return new JoinSample(kept, left.columns.size(), partners);
         }
         Sample rows = paired.where(join.condition());
         double matches = rows.size();
@@ -78,7 +75,7 @@ public record JoinSample(Sample rows, double pairs, double indivisiblePairs, dou
         if (join.kind() == JoinKind.FULL) {
             rows = rows.plus(right.unmatched(matches, left.width, 0));
         }
-        return new JoinSample(rows, paired.size(), indivisible, partners);
+        return new JoinSample(rows, paired.size(), partners);
     }
 
     /** Gives each row of the larger side a partner: one with its key if the sample has that, or else any. */

@@ -1,7 +1,7 @@
 package dev.shunt.estimate.sample;
 
 import dev.shunt.dataflow.Store;
-import dev.shunt.engine.table.Segment;
+import dev.shunt.engine.table.MergedBlock;
 import dev.shunt.engine.table.TableReader;
 import dev.shunt.engine.table.TableSpaces;
 import dev.shunt.storage.StateSnapshot;
@@ -19,8 +19,8 @@ final class TableSampler {
             return run.weight() * mostRows;
         }
 
-        Segment read(TableReader reader) {
-            return reader.segment(run.keys().get(index), run.values().get(index));
+        MergedBlock read(TableReader reader) {
+            return reader.merged(run.keys().get(index), run.values().get(index));
         }
     }
 
@@ -39,14 +39,14 @@ final class TableSampler {
         var runs = new ArrayList<EntryRun>();
         double next = stride * new SplittableRandom(seed).nextDouble();
         for (Drawn block : blocks) {
-            Segment segment = next < block.weight() ? block.read(reader) : null;
+            MergedBlock merged = next < block.weight() ? block.read(reader) : null;
             for (; next < block.weight(); next += stride) {
-                int size = segment.size();
+                int size = merged.size();
                 int pieces = Math.ceilDiv(size, Sampler.RUN_ENTRIES);
                 int piece = (int) (pieces * next / block.weight());
                 if (piece < pieces) {
                     double weight = stride * pieces / block.mostRows;
-                    runs.add(rowsOf(segment, piece * size / pieces, (piece + 1) * size / pieces, weight));
+                    runs.add(rowsOf(merged, piece * size / pieces, (piece + 1) * size / pieces, weight));
                 }
             }
             next -= block.weight();
@@ -58,12 +58,12 @@ final class TableSampler {
     static Optional<EntryRun> whole(StateSnapshot state, Store.Table table, int most) {
         var keys = new ArrayList<byte[]>();
         var rows = new ArrayList<byte[]>();
-        try (var segments = new TableReader(table, state).scan(new byte[0], new byte[0])) {
-            for (Segment segment = segments.next(); segment != null; segment = segments.next()) {
-                if (keys.size() + segment.size() > most) {
+        try (var mergedBlocks = new TableReader(table, state).scan(new byte[0], new byte[0])) {
+            for (MergedBlock merged = mergedBlocks.next(); merged != null; merged = mergedBlocks.next()) {
+                if (keys.size() + merged.size() > most) {
                     return Optional.empty();
                 }
-                EntryRun run = rowsOf(segment, 0, segment.size(), 1);
+                EntryRun run = rowsOf(merged, 0, merged.size(), 1);
                 keys.addAll(run.keys());
                 rows.addAll(run.values());
             }
@@ -84,10 +84,10 @@ final class TableSampler {
         return blocks;
     }
 
-    private static EntryRun rowsOf(Segment segment, int from, int until, double weight) {
+    private static EntryRun rowsOf(MergedBlock merged, int from, int until, double weight) {
         return new EntryRun(
-                IntStream.range(from, until).mapToObj(segment::key).toList(),
-                IntStream.range(from, until).mapToObj(segment::row).toList(),
+                IntStream.range(from, until).mapToObj(merged::key).toList(),
+                IntStream.range(from, until).mapToObj(merged::row).toList(),
                 weight);
     }
 }

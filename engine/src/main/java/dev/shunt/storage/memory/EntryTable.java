@@ -101,6 +101,11 @@ public final class EntryTable {
         return pages.value(entry);
     }
 
+    /** Like {@link #read}, but it does not count as a use. */
+    public byte[] peek(int entry) {
+        return pages.value(entry);
+    }
+
     /** Caches what was read from below, null for an absence, if there is room. */
     public void remember(byte[] key, byte[] value, long epoch) {
         int hash = HashSlots.hash(key);

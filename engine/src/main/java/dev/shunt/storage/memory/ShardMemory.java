@@ -9,6 +9,7 @@ public final class ShardMemory {
     private final Pool pinned;
     private final Pool mirrors;
     private final Pool cache;
+    private final BlockCache blocks;
     private final AtomicInteger caches = new AtomicInteger();
 
     public ShardMemory(long bytes) {
@@ -17,6 +18,7 @@ public final class ShardMemory {
         // Mirrors take twice this for a moment, while an install makes new ones.
         mirrors = new Pool(bytes * 6 / 100);
         cache = new Pool(bytes * 44 / 100);
+        blocks = new BlockCache(cache.limit * 2 / 3, cache);
     }
 
     /** Sealed changes that no installed checkpoint holds. Only whoever schedules work can keep this in bounds. */
@@ -34,6 +36,10 @@ public final class ShardMemory {
         return mirrors;
     }
 
+    public BlockCache blocks() {
+        return blocks;
+    }
+
     public ShardCache openShardCache() {
         return new ShardCache(cache, caches);
     }
@@ -42,6 +48,8 @@ public final class ShardMemory {
     public static final class Pool {
         private final long limit;
         private final AtomicLong used = new AtomicLong();
+
+        private final AtomicLong lent = new AtomicLong();
 
         private Pool(long limit) {
             this.limit = Math.max(1, limit);
@@ -53,11 +61,16 @@ public final class ShardMemory {
 
         /** 1 at the limit. */
         public double share() {
-            return (double) used.get() / limit;
+            return (double) used.get() / limit();
+        }
+
+        /** Lowers the limit by what another purpose takes. */
+        void lend(long bytes) {
+            lent.addAndGet(bytes);
         }
 
         long limit() {
-            return limit;
+            return Math.max(1, limit - lent.get());
         }
     }
 }

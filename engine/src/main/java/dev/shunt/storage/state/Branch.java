@@ -69,6 +69,10 @@ final class Branch {
         return origin == null ? layer.get(key) : Overlays.get(chain, key);
     }
 
+    byte[] getWithoutCaching(byte[] key) {
+        return origin == null ? layer.getWithoutCaching(key) : Overlays.get(chain, key);
+    }
+
     void countReads(int entries) {
         read += entries;
     }

@@ -5,6 +5,7 @@ import dev.shunt.storage.StateSnapshot;
 import dev.shunt.storage.StorageException;
 import dev.shunt.storage.disk.DiskVersion;
 import dev.shunt.storage.disk.LayerChains;
+import dev.shunt.storage.memory.BlockCache;
 import dev.shunt.storage.run.Run;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -29,6 +30,7 @@ final class History implements AutoCloseable {
 
     private final RunLedger ledger;
     private final MirrorKeeper mirrorKeeper;
+    private final BlockCache.Scope blocks;
     private final Map<CheckpointId, Cut> cuts = new HashMap<>();
     /** The leader may be reading these, until its next seal. */
     private final List<DiskVersion> superseded = new ArrayList<>();
@@ -43,7 +45,8 @@ final class History implements AutoCloseable {
     /** No run may hold changes from both sides of a cut. */
     private long lastCutEpoch;
 
-    History(DiskVersion disk, RunLedger ledger, MirrorKeeper mirrorKeeper) {
+    History(DiskVersion disk, RunLedger ledger, MirrorKeeper mirrorKeeper, BlockCache.Scope blocks) {
+        this.blocks = blocks;
         this.ledger = ledger;
         this.mirrorKeeper = mirrorKeeper;
         Int2ObjectOpenHashMap<LayerImage> images = new Int2ObjectOpenHashMap<>();
@@ -96,7 +99,7 @@ final class History implements AutoCloseable {
         view = next;
         reading = false;
         releaseSuperseded();
-        return new ViewSnapshot(next, ledger);
+        return new ViewSnapshot(next, ledger, blocks);
     }
 
     private LayerImage add(LayerImage image, Run written) {

@@ -2,14 +2,19 @@ package dev.shunt.storage.state;
 
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.ShardState;
+import dev.shunt.storage.StateReader;
 import dev.shunt.storage.StateSnapshot;
 import dev.shunt.storage.disk.DiskVersion;
+import dev.shunt.storage.memory.BlockCache;
 import dev.shunt.storage.memory.ShardCache;
 import dev.shunt.storage.memory.ShardMemory;
 import dev.shunt.storage.run.KeyRange;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * A led shard. While one thread works on it as a {@link ShardState}, any other may call {@link #cut}, {@link #installed}
@@ -20,11 +25,18 @@ public final class LeaderState implements ShardState {
     private final ShardCache cache;
     private final OpenLayers layers;
     private final Spaces spaces;
+    private final BlockCache.Scope blocks;
+
+    /** The spaces that have had an entry in the cache of blocks, and those of them that were dropped since the last seal. */
+    private final Set<Integer> cachedSpaces = new HashSet<>();
+
+    private final Set<Integer> droppedSpaces = new HashSet<>();
 
     /** Takes over the caller's hold on the version. */
     public LeaderState(DiskVersion disk, ShardMemory budget) {
         MirrorKeeper mirrors = new MirrorKeeper(budget.mirrors());
-        history = new History(disk, new RunLedger(budget), mirrors);
+        blocks = budget.blocks().openScope();
+        history = new History(disk, new RunLedger(budget), mirrors, blocks);
         cache = budget.openShardCache();
         layers = new OpenLayers(history, cache, mirrors);
         spaces = new Spaces(layers, disk.manifest().layout());
@@ -33,6 +45,20 @@ public final class LeaderState implements ShardState {
     @Override
     public byte[] get(int space, byte[] key) {
         return openSpaces().get(space).get(key);
+    }
+
+    @Override
+    public <T> T getImmutable(int space, long number, Function<byte[], T> decoder) {
+        Branch branch = openSpaces().get(space);
+        branch.countReads(1);
+        return blocks.get(
+                space,
+                number,
+                () -> {
+                    cachedSpaces.add(space);
+                    return branch.getWithoutCaching(StateReader.keyOf(number));
+                },
+                decoder);
     }
 
     @Override
@@ -66,6 +92,9 @@ public final class LeaderState implements ShardState {
     @Override
     public void drop(int space) {
         openSpaces().drop(space);
+        if (cachedSpaces.remove(space)) {
+            droppedSpaces.add(space);
+        }
     }
 
     @Override
@@ -76,6 +105,9 @@ public final class LeaderState implements ShardState {
     @Override
     public void delete(int space, byte[] key) {
         openSpaces().get(space).write(key, null);
+        if (key.length == Long.BYTES && cachedSpaces.contains(space)) {
+            blocks.forget(space, ByteBuffer.wrap(key).getLong());
+        }
     }
 
     @Override
@@ -86,6 +118,10 @@ public final class LeaderState implements ShardState {
     @Override
     public StateSnapshot seal() {
         openSpaces().fold();
+        if (!droppedSpaces.isEmpty()) {
+            blocks.forgetAll(droppedSpaces::contains);
+            droppedSpaces.clear();
+        }
         return layers.seal(spaces.layout());
     }
 
@@ -112,5 +148,6 @@ public final class LeaderState implements ShardState {
     public void close() {
         history.close();
         cache.close();
+        blocks.forgetAll(_ -> true);
     }
 }

@@ -65,6 +65,11 @@ final class OpenLayer implements LayerReader {
         return values;
     }
 
+    byte[] getWithoutCaching(byte[] key) {
+        int entry = table.find(key);
+        return entry == EntryTable.UNKNOWN ? sealed().get(key) : table.peek(entry);
+    }
+
     /** A key above the disk's greatest is cheap to look up again, and is mostly about to be written. */
     private void remember(SealedLayer below, byte[] key, byte[] value) {
         if (below.image().diskReaches(key)) {

@@ -1,11 +1,14 @@
 package dev.shunt.storage.state;
 
+import dev.shunt.storage.StateReader;
 import dev.shunt.storage.StateSnapshot;
 import dev.shunt.storage.StorageException;
+import dev.shunt.storage.memory.BlockCache;
 import dev.shunt.storage.run.KeyRange;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 
 /** A hold on one view. */
 final class ViewSnapshot implements StateSnapshot {
@@ -14,7 +17,10 @@ final class ViewSnapshot implements StateSnapshot {
 
     private final RunLedger ledger;
 
-    ViewSnapshot(View view, RunLedger ledger) {
+    private final BlockCache.Scope blocks;
+
+    ViewSnapshot(View view, RunLedger ledger, BlockCache.Scope blocks) {
+        this.blocks = blocks;
         this.held = new AtomicReference<>(view);
         this.ledger = ledger;
         view.disk().retain();
@@ -24,6 +30,12 @@ final class ViewSnapshot implements StateSnapshot {
     @Override
     public byte[] get(int space, byte[] key) {
         return Overlays.get(chain(space), key);
+    }
+
+    @Override
+    public <T> T getImmutable(int space, long number, Function<byte[], T> decoder) {
+        openView();
+        return blocks.get(space, number, () -> get(space, StateReader.keyOf(number)), decoder);
     }
 
     @Override

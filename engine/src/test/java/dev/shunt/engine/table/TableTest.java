@@ -168,10 +168,10 @@ class TableTest {
 
     private void compare(byte[] prefix, byte[] from) {
         var rows = new ArrayList<String>();
-        try (Segments segments = new TableReader(TABLE, state).scan(prefix, from)) {
-            for (Segment segment = segments.next(); segment != null; segment = segments.next()) {
-                for (int place = 0; place < segment.size(); place++) {
-                    rows.add(show(segment.key(place), segment.row(place)));
+        try (MergedBlocks mergedBlocks = new TableReader(TABLE, state).scan(prefix, from)) {
+            for (MergedBlock merged = mergedBlocks.next(); merged != null; merged = mergedBlocks.next()) {
+                for (int place = 0; place < merged.size(); place++) {
+                    rows.add(show(merged.key(place), merged.row(place)));
                 }
             }
         }

@@ -2,58 +2,88 @@ package dev.shunt.expression.vector;
 
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expression.Call;
 import dev.shunt.expression.Expressions;
+import dev.shunt.expression.Function;
 import dev.shunt.value.vector.Batch;
 import dev.shunt.value.vector.Vector;
-import dev.shunt.value.vector.VectorBuilder;
+import dev.shunt.value.vector.Vectors;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
-/** Runs the row evaluator: once for each entry if it reads just one column with a small dictionary, else for each row. */
+/** Runs the row evaluator: once for each entry if it has just one input with a small dictionary, else for each row. */
 final class RowByRow implements VectorEvaluator {
-    private final Expression expression;
-    private final int[] inputs;
+    private final List<VectorEvaluator> inputs;
     private final Evaluator evaluator;
 
-    RowByRow(Expression expression) {
-        this.expression = expression;
-        this.inputs = Expressions.columns(expression).stream().toArray();
-        this.evaluator =
-                Evaluator.lenient(Expressions.remap(expression, column -> Arrays.binarySearch(inputs, column)));
+    /** The columns of {@code expression} are the inputs' results. */
+    private RowByRow(Expression expression, List<VectorEvaluator> inputs) {
+        this.inputs = inputs;
+        this.evaluator = Evaluator.lenient(expression);
     }
 
-    /** Whether it is a function of one text column. Its dictionary then saves more than any kernel could. */
-    boolean readsOnlyText() {
-        return inputs.length == 1 && readsText(expression);
+    /**
+     * FAILURE_OF must see its argument fail, which a lenient input would hide. And for a function of one text column, the
+     * column's dictionary saves more than any kernel could.
+     */
+    static boolean mustTakeWhole(Call call) {
+        return call.function() == Function.FAILURE_OF
+                || (Expressions.columns(call).cardinality() == 1 && readsText(call));
     }
 
     private static boolean readsText(Expression part) {
-        return part instanceof Expression.Call call
+        return part instanceof Call call
                 ? call.arguments().stream().anyMatch(RowByRow::readsText)
                 : part instanceof Expression.Column && part.type().kind().textual();
     }
 
+    static RowByRow whole(Call call) {
+        int[] columns = Expressions.columns(call).stream().toArray();
+        return new RowByRow(
+                Expressions.remap(call, column -> Arrays.binarySearch(columns, column)),
+                Arrays.stream(columns)
+                        .<VectorEvaluator>mapToObj(column -> batch -> batch.column(column))
+                        .toList());
+    }
+
+    /** Takes only the call itself row by row, and its arguments as vectors. */
+    static RowByRow outermost(Call call, VectorCompiler compiler) {
+        var inputs = new ArrayList<VectorEvaluator>();
+        var arguments = new ArrayList<Expression>();
+        for (Expression argument : call.arguments()) {
+            if (Expressions.columns(argument).isEmpty()) {
+                arguments.add(argument);
+            } else {
+                arguments.add(new Expression.Column(inputs.size(), argument.type()));
+                inputs.add(compiler.compile(argument));
+            }
+        }
+        return new RowByRow(new Call(call.function(), arguments, call.type()), inputs);
+    }
+
     @Override
     public Vector evaluate(Batch batch) {
-        var columns = new Vector[inputs.length];
-        Arrays.setAll(columns, input -> batch.column(inputs[input]));
-        var row = new Object[inputs.length];
-        if (inputs.length == 1
-                && columns[0] instanceof Vector.Coded coded
-                && coded.dictionary().length < batch.size()) {
-            var results = new VectorBuilder(coded.dictionary().length);
-            for (Object entry : coded.dictionary()) {
-                row[0] = entry;
-                results.add(evaluator.evaluate(row));
+        var columns = new Vector[inputs.size()];
+        Arrays.setAll(columns, input -> inputs.get(input).evaluate(batch));
+        var row = new Object[columns.length];
+        if (columns.length == 1
+                && columns[0] instanceof Vector.Coded(Object[] dictionary, int[] codes)
+                && dictionary.length < batch.size()) {
+            var results = new Object[dictionary.length];
+            for (int code = 0; code < results.length; code++) {
+                row[0] = dictionary[code];
+                results[code] = evaluator.evaluate(row);
             }
-            return results.build().select(coded.codes(), batch.size());
+            return Vectors.of(results, results.length).select(codes, batch.size());
         }
-        var results = new VectorBuilder(batch.size());
-        for (int index = 0; index < batch.size(); index++) {
+        var results = new Object[batch.size()];
+        for (int index = 0; index < results.length; index++) {
             for (int input = 0; input < row.length; input++) {
                 row[input] = columns[input].get(index);
             }
-            results.add(evaluator.evaluate(row));
+            results[index] = evaluator.evaluate(row);
         }
-        return results.build();
+        return Vectors.of(results, results.length);
     }
 }

@@ -1,7 +1,11 @@
 package dev.shunt.value.vector;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 
 /** Some rows, by column. A column is read only when it is asked for, and only for the rows that are still wanted. */
 public final class Batch {
@@ -13,13 +17,36 @@ public final class Batch {
     private final Source source;
     private final int[] rows;
     private final int size;
-    private final Int2ObjectMap<Vector> columns = new Int2ObjectArrayMap<>();
+
+    /** The batch that this one was selected from, and the selection; both null if there is none. */
+    private final Batch parent;
+
+    private final int[] rowsOfParent;
+    private final Int2ObjectMap<Vector> columns = new Int2ObjectOpenHashMap<>();
+    private Map<Object, Vector> results;
 
     /** The first {@code size} of a source's {@code rows}, which are at most {@link Vector#MOST_ROWS}. */
     public Batch(Source source, int[] rows, int size) {
+        this(source, rows, size, null, null);
+    }
+
+    private Batch(Source source, int[] rows, int size, Batch parent, int[] rowsOfParent) {
         this.source = source;
         this.rows = rows;
         this.size = size;
+        this.parent = parent;
+        this.rowsOfParent = rowsOfParent;
+    }
+
+    /** One whose columns are each computed for all rows at once. */
+    public static Batch of(int size, IntFunction<Vector> columns) {
+        var whole = new Batch((column, _, _) -> columns.apply(column), null, size);
+        return new Batch(
+                (column, rows, count) -> count == size
+                        ? whole.column(column)
+                        : whole.column(column).select(rows, count),
+                Vectors.ascending(size),
+                size);
     }
 
     public int size() {
@@ -35,7 +62,27 @@ public final class Batch {
         return vector;
     }
 
-    /** The first {@code count} of these rows, which ascend. */
+    /** What a computation gives for these rows. It runs only if neither this batch nor one that includes it has run it. */
+    public Vector remember(Function<Batch, Vector> computation) {
+        Vector result = recall(computation);
+        if (result == null) {
+            result = computation.apply(this);
+        }
+        results = results == null ? new IdentityHashMap<>() : results;
+        results.put(computation, result);
+        return result;
+    }
+
+    private Vector recall(Object computation) {
+        Vector result = results == null ? null : results.get(computation);
+        if (result != null || parent == null) {
+            return result;
+        }
+        Vector wider = parent.recall(computation);
+        return wider == null ? null : wider.select(rowsOfParent, size);
+    }
+
+    /** The first {@code count} of these rows, which ascend. The array must not be changed afterwards. */
     public Batch select(int[] wanted, int count) {
         if (count == size) {
             return this;
@@ -44,7 +91,7 @@ public final class Batch {
         for (int index = 0; index < count; index++) {
             selected[index] = rows[wanted[index]];
         }
-        return new Batch(source, selected, count);
+        return new Batch(source, selected, count, this, wanted);
     }
 
     /** The rows for which a condition is TRUE. */

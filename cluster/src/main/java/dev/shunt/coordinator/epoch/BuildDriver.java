@@ -1,0 +1,112 @@
+package dev.shunt.coordinator.epoch;
+
+import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.engine.build.BuildOrder;
+import dev.shunt.engine.build.BuildStatus;
+import dev.shunt.engine.program.BackfillId;
+import dev.shunt.protocol.ToWorker;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Follows the backfills of one dataflow. The engines know which may start when; this only tells each epoch what all of them
+ * agree on, and asks for an epoch when they need one. Between epochs it polls them.
+ */
+final class BuildDriver {
+    /** Each stage of a migration waits half of this for nothing. */
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(15);
+
+    private final LeaderTerm term;
+    private final GenerationWorkers workers;
+    private final BuildPace pace;
+    private BuildStatus status = BuildStatus.UNKNOWN;
+
+    /** What the last epoch that could start backfills was told is done. */
+    private Set<BackfillId> orderedDone = Set.of();
+
+    /** Rises as an epoch starts and again as it ends, so it is odd during one. */
+    private long epochEvents;
+
+    private boolean polling;
+
+    BuildDriver(LeaderTerm term, GenerationWorkers workers, BuildPace pace) {
+        this.term = term;
+        this.workers = workers;
+        this.pace = pace;
+    }
+
+    /** Whether a new generation would have to start some backfill anew. */
+    boolean isComputing() {
+        return status.computing();
+    }
+
+    /** The order for an epoch without writes, if the backfills need one and it is their turn. They must not all be done. */
+    Optional<BuildOrder> nextEpoch(BuildPace.Waiting waiting) {
+        boolean needed = status.wantsEpoch()
+                || !status.computing()
+                || !status.computed().isEmpty()
+                || !orderedDone.containsAll(status.done());
+        if (!needed) {
+            poll();
+        }
+        return needed ? pace.take(term.loop().now(), waiting, status) : Optional.empty();
+    }
+
+    BuildOrder besideWrites() {
+        return pace.besideWrites(term.loop().now(), status);
+    }
+
+    void epochStarted(BuildOrder order) {
+        epochEvents++;
+        if (order.advances()) {
+            orderedDone = order.agreed().done();
+        }
+    }
+
+    void epochEnded(Duration took, boolean hadWrites, List<ToWorker.EpochReport> reports) {
+        epochEvents++;
+        agree(reports.stream().map(ToWorker.EpochReport::builds).toList());
+        if (hadWrites) {
+            pace.wrote(took, term.loop().now());
+        } else {
+            pace.applied(
+                    took,
+                    reports.stream()
+                            .mapToLong(report -> report.outcome().rowsApplied())
+                            .max()
+                            .orElse(0));
+        }
+    }
+
+    /** The coordinator reviews all after each reply, which brings the next poll. */
+    private void poll() {
+        if (polling) {
+            return;
+        }
+        polling = true;
+        term.loop().schedule(POLL_INTERVAL, () -> {
+            long sentAt = epochEvents;
+            if (sentAt % 2 == 1 || term.hasEnded()) {
+                polling = false;
+                return;
+            }
+            long scanRows = pace.grantScans(term.loop().now());
+            workers.order(
+                    ToWorker.POLL_BUILDS,
+                    (_, fence) ->
+                            new ToWorker.PollBuilds(fence, workers.generation().number(), scanRows),
+                    statuses -> {
+                        polling = false;
+                        if (epochEvents == sentAt) {
+                            agree(statuses);
+                        }
+                    });
+        });
+    }
+
+    private void agree(List<BuildStatus> statuses) {
+        status = statuses.stream().reduce(BuildStatus::and).orElseThrow();
+    }
+}

@@ -1,0 +1,137 @@
+package dev.shunt.coordinator.epoch;
+
+import dev.shunt.coordinator.term.Limits;
+import dev.shunt.engine.build.BuildOrder;
+import dev.shunt.engine.build.BuildStatus;
+import dev.shunt.estimate.Pacing;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Shares the cluster between one migration and the writes.
+ *
+ * <p>Scans and sorts run in the background, and are held back only if the migration has a share of the processors. What
+ * needs an epoch takes turns with the writes: attaching a result, and applying a patch or a buffer. The migration's turn is as
+ * long as leaves the writes well within their lag, and its epochs carry no writes. So a small migration waits for no write,
+ * and a piece of the wrong size costs little.
+ */
+final class BuildPace {
+    /** A piece for less than this part of a turn would be mostly overhead. */
+    private static final double LEAST_PART_OF_TURN = 0.25;
+
+    private static final double SECONDS_BETWEEN_PIECES_OF_A_SHARE = 0.25;
+
+    /** A share is given in scanned rows. Each of those has paid for its part in a patch already. */
+    private static final int APPLIED_FOR_ONE_SCANNED = 4;
+
+    /** Nothing is known yet of what a row costs the stores below. */
+    private static final double FIRST_ROWS = 4_000;
+
+    private static final double FEWEST_ROWS = 50;
+    private static final int GROWTH = 3;
+
+    /** An epoch of writes takes this part of a piece along, which is enough to empty a small buffer. */
+    private static final int PART_BESIDE_WRITES = 8;
+
+    /** What waits for the shards besides the migration. */
+    enum Waiting {
+        NOTHING,
+        WRITES,
+        /** More writes than their next epoch can take. */
+        BACKLOG
+    }
+
+    private final Optional<Double> allowedRowsPerSecond;
+    private final Map<Integer, Integer> surcharges;
+    private final Limits limits;
+    private double rowsPerSecond = Double.MAX_VALUE;
+    private double mostNextRows = FIRST_ROWS;
+    private double lastRows;
+    private double writeEpoch;
+    private double turnStart;
+    private double lastPieceAt;
+    private double scansGrantedAt;
+    private boolean lastPieceWasFull;
+
+    /** {@code writeEpoch} is how long the writes have been taking. */
+    BuildPace(Pacing pacing, Limits limits, Duration writeEpoch, Duration now) {
+        allowedRowsPerSecond = pacing.allowedRowsPerSecond();
+        surcharges = new TreeMap<>(pacing.surcharges());
+        this.limits = limits;
+        this.writeEpoch = seconds(writeEpoch);
+        turnStart = seconds(now);
+        lastPieceAt = turnStart - SECONDS_BETWEEN_PIECES_OF_A_SHARE;
+        scansGrantedAt = turnStart;
+    }
+
+    /** How many more rows each shard may scan. */
+    long grantScans(Duration now) {
+        if (allowedRowsPerSecond.isEmpty()) {
+            return limits.scanRowsPerGrant();
+        }
+        long earned = (long) (allowedRowsPerSecond.get() * (seconds(now) - scansGrantedAt));
+        scansGrantedAt += earned / allowedRowsPerSecond.get();
+        return Math.min(earned, limits.scanRowsPerGrant());
+    }
+
+    /** The order for an epoch without writes that starts now, unless it is the writes' turn. */
+    Optional<BuildOrder> take(Duration at, Waiting waiting, BuildStatus status) {
+        double now = seconds(at);
+        if (waiting == Waiting.NOTHING) {
+            turnStart = now;
+        }
+        double turn = Pacing.turnSeconds(writeEpoch, waiting == Waiting.BACKLOG);
+        double left = turnStart + turn - now;
+        boolean hadPiece = lastPieceAt >= turnStart;
+        boolean resting = allowedRowsPerSecond.isPresent()
+                && lastPieceWasFull
+                && now - lastPieceAt < SECONDS_BETWEEN_PIECES_OF_A_SHARE;
+        if (resting || (waiting != Waiting.NOTHING && hadPiece && left < LEAST_PART_OF_TURN * turn)) {
+            return Optional.empty();
+        }
+        lastRows = rowsFor(Math.max(left, LEAST_PART_OF_TURN * turn), now);
+        lastPieceAt = now;
+        return Optional.of(new BuildOrder(status, grantScans(at), (long) lastRows, surcharges));
+    }
+
+    BuildOrder besideWrites(Duration now, BuildStatus status) {
+        long rows = allowedRowsPerSecond.isPresent()
+                ? 1
+                : (long) rowsFor(Pacing.LONGEST_TURN_SECONDS, seconds(now)) / PART_BESIDE_WRITES;
+        return new BuildOrder(status, grantScans(now), Math.max(1, rows), surcharges);
+    }
+
+    private double rowsFor(double seconds, double now) {
+        double wanted = Math.max(FEWEST_ROWS, Math.min(rowsPerSecond * seconds, mostNextRows));
+        double earned = allowedRowsPerSecond
+                .map(allowed -> allowed
+                        * APPLIED_FOR_ONE_SCANNED
+                        * Math.max(now - lastPieceAt, SECONDS_BETWEEN_PIECES_OF_A_SHARE))
+                .orElse(wanted);
+        return Math.clamp(Math.min(wanted, earned), 1, limits.fillRowsPerShard());
+    }
+
+    /** An epoch that {@link #take} ordered has ended. Only one that used much of its piece says what a row costs. */
+    void applied(Duration took, long rows) {
+        lastPieceWasFull = rows >= lastRows / 2;
+        if (lastPieceWasFull) {
+            rowsPerSecond = rows / Math.max(seconds(took), 1e-3);
+            mostNextRows = GROWTH * lastRows;
+        } else {
+            // The next backfill may have far more below it.
+            mostNextRows = Math.min(mostNextRows, GROWTH * FIRST_ROWS);
+        }
+    }
+
+    /** The writes have had their turn. */
+    void wrote(Duration took, Duration now) {
+        writeEpoch = (writeEpoch + seconds(took)) / 2;
+        turnStart = seconds(now);
+    }
+
+    private static double seconds(Duration duration) {
+        return duration.toNanos() / 1e9;
+    }
+}

@@ -1,0 +1,20 @@
+package dev.shunt.engine.build;
+
+import java.util.List;
+
+/** Work that is done a step at a time, by one thread at a time. */
+interface BuildTask {
+    /** The backfills that it works for. If it throws they fail, and once they have all ended it is dropped. */
+    List<RunningBackfill> owners();
+
+    /** Whether a step may start now. Whoever makes this true wakes the scheduler. */
+    default boolean isReady() {
+        return true;
+    }
+
+    /** Returns whether there is more to do. */
+    boolean step();
+
+    /** Called once, whether it ended, failed or was dropped. */
+    default void close() {}
+}

@@ -1,0 +1,197 @@
+package dev.shunt.engine.build;
+
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.program.Backfill;
+import dev.shunt.engine.program.BackfillId;
+import dev.shunt.engine.program.Program;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.ShardId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** One node's running backfills, for one generation. Safe from any thread. */
+public final class BulkBuilder {
+    final BuildResources resources;
+    final List<NodeId> leaders;
+    final SortedSet<NodeId> peers;
+    final SortedSet<ShardId> led;
+    final TaskScheduler scheduler;
+    final AtomicLong chunkBytes = new AtomicLong();
+    final AtomicLong unacknowledgedBytes = new AtomicLong();
+
+    private final Map<BackfillId, RunningBackfill> running = new TreeMap<>();
+
+    /** How many more rows each shard may scan. A scan reads whole batches, so this may be a debt. */
+    private final Map<ShardId, AtomicLong> allowances = new TreeMap<>();
+
+    private Map<Integer, Long> rowsScannedByFill = new TreeMap<>();
+
+    /** Messages of backfills that a peer has started, in an epoch that has not begun here. */
+    private final List<Runnable> early = new ArrayList<>();
+
+    private long epoch = Long.MIN_VALUE;
+
+    public BulkBuilder(NodeId self, List<NodeId> leaders, Set<ShardId> led, BuildResources resources) {
+        this.resources = resources;
+        this.leaders = List.copyOf(leaders);
+        this.peers = new TreeSet<>(leaders);
+        this.peers.remove(self);
+        this.led = new TreeSet<>(led);
+        this.scheduler = new TaskScheduler(resources);
+        led.forEach(shard -> allowances.put(shard, new AtomicLong()));
+    }
+
+    int shardCount() {
+        return leaders.size();
+    }
+
+    /**
+     * Begins an epoch. It ends the backfills that the program no longer has, and
+     * starts more. The result must then be given each led shard's snapshot, unless there was none to start.
+     */
+    public Consumer<ShardSnapshot> begin(long next, Program program, List<Backfill> starting, BuildOrder order) {
+        retain(program.backfills().stream().map(Backfill::id).collect(Collectors.toSet()));
+        List<RunningBackfill> started = starting.stream()
+                .map(backfill -> new RunningBackfill(this, backfill, next))
+                .toList();
+        List<Runnable> waiting;
+        synchronized (this) {
+            if (running.isEmpty()) {
+                // What an earlier migration left unused is not the next one's.
+                allowances.values().forEach(allowance -> allowance.set(0));
+            }
+            started.forEach(backfill -> running.put(backfill.backfill.id(), backfill));
+            epoch = next;
+            waiting = List.copyOf(early);
+            early.clear();
+        }
+        waiting.forEach(resources.executor()::execute);
+        allow(order.scanRows());
+        var stores = new HashMap<StoreId, Store>();
+        if (!started.isEmpty()) {
+            program.stores().forEach(node -> stores.put(node.store().id(), node.store()));
+        }
+        List<ScanPlan> plans = ScanPlan.of(started, stores::get);
+        return snapshot -> {
+            plans.forEach(plan -> scheduler.add(new ScanTask(this, plan, snapshot.retain())));
+            snapshot.release();
+        };
+    }
+
+    private void retain(Set<BackfillId> wanted) {
+        List<BackfillId> unwanted;
+        synchronized (this) {
+            unwanted =
+                    running.keySet().stream().filter(id -> !wanted.contains(id)).toList();
+        }
+        unwanted.forEach(this::end);
+    }
+
+    /** Frees what a backfill holds, once all shards have attached it or it is given up. */
+    public void end(BackfillId id) {
+        RunningBackfill backfill;
+        synchronized (this) {
+            backfill = running.remove(id);
+        }
+        if (backfill != null) {
+            backfill.end();
+            scheduler.wake();
+        }
+    }
+
+    /** Lets each shard scan so many more rows. What it left unused before is gone. */
+    public void allow(long rows) {
+        if (rows > 0) {
+            allowances.values().forEach(allowance -> allowance.updateAndGet(left -> Math.min(0, left) + rows));
+            scheduler.wake();
+        }
+    }
+
+    boolean mayScan(ShardId shard) {
+        return allowances.get(shard).get() > 0 && unacknowledgedBytes.get() < resources.windowBytes();
+    }
+
+    void scanned(ShardId shard, Set<Integer> fills, long rows, long price) {
+        allowances.get(shard).addAndGet(-price);
+        synchronized (this) {
+            fills.forEach(fill -> rowsScannedByFill.merge(fill, rows, Long::sum));
+        }
+    }
+
+    /** Since the last call. */
+    public synchronized Map<Integer, Long> takeRowsScanned() {
+        Map<Integer, Long> scanned = rowsScannedByFill;
+        rowsScannedByFill = new TreeMap<>();
+        return scanned;
+    }
+
+    /** Takes what a peer gave its outbox. */
+    public void receive(NodeId from, byte[] message) {
+        resources.executor().execute(() -> deliver(from, ShuffleMessage.decode(message)));
+    }
+
+    private void deliver(NodeId from, ShuffleMessage message) {
+        RunningBackfill backfill;
+        synchronized (this) {
+            if (message.epoch() > epoch) {
+                early.add(() -> deliver(from, message));
+                return;
+            }
+            backfill = running.get(message.backfill());
+        }
+        if (backfill != null) {
+            try {
+                backfill.receive(from, message);
+            } catch (RuntimeException failure) {
+                backfill.fail(failure);
+            }
+            scheduler.wake();
+        }
+    }
+
+    /** One for each of a running backfill's shapes. If the backfill has failed, this throws what it threw. */
+    public synchronized List<BuiltSegment> segments(BackfillId id, ShardId shard) {
+        RunningBackfill backfill = running.get(id);
+        if (backfill.failure().isPresent()) {
+            throw backfill.failure().get();
+        }
+        return backfill.segments(shard);
+    }
+
+    /** How many bytes of one backfill's blocks one epoch stores on one shard. */
+    public synchronized long bytesForEachShard() {
+        return Math.ceilDiv(resources.epochBytes(), Math.max(1, led.size() * running.size()));
+    }
+
+    /** {@code done} and {@code applying} are what the shards know of the attached backfills. */
+    public synchronized BuildStatus status(SortedSet<BackfillId> done, boolean applying) {
+        var computed = new TreeSet<BackfillId>();
+        boolean wantsEpoch = applying;
+        for (RunningBackfill backfill : running.values()) {
+            boolean sorted = backfill.isSorted();
+            if (backfill.failure().isPresent() || backfill.mostWaitingBytes() > bytesForEachShard()) {
+                wantsEpoch = true;
+            } else if (sorted) {
+                computed.add(backfill.backfill.id());
+            }
+        }
+        return new BuildStatus(computed, done, !running.isEmpty(), wantsEpoch);
+    }
+
+    /** Completes once no snapshot is held any more. */
+    public CompletableFuture<Void> close() {
+        retain(Set.of());
+        return scheduler.close();
+    }
+}

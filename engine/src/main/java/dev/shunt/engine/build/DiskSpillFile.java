@@ -1,0 +1,72 @@
+package dev.shunt.engine.build;
+
+import dev.shunt.storage.StorageException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** It has no name once it is open, so that not even a crash leaves it behind. */
+public final class DiskSpillFile implements SpillFile {
+    private final Path folder;
+    private final FileChannel channel;
+    private final AtomicLong size = new AtomicLong();
+
+    public DiskSpillFile(Path folder) {
+        this.folder = folder;
+        try {
+            channel = FileChannel.open(
+                    folder.resolve("build-" + UUID.randomUUID()),
+                    StandardOpenOption.CREATE_NEW,
+                    StandardOpenOption.READ,
+                    StandardOpenOption.WRITE,
+                    StandardOpenOption.DELETE_ON_CLOSE);
+        } catch (IOException e) {
+            throw failure(e);
+        }
+    }
+
+    @Override
+    public long append(byte[] bytes) {
+        long start = size.getAndAdd(bytes.length);
+        try {
+            for (var buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {
+                channel.write(buffer, start + buffer.position());
+            }
+        } catch (IOException e) {
+            throw failure(e);
+        }
+        return start;
+    }
+
+    @Override
+    public byte[] read(long start, int length) {
+        var buffer = ByteBuffer.allocate(length);
+        try {
+            while (buffer.hasRemaining()) {
+                if (channel.read(buffer, start + buffer.position()) < 0) {
+                    throw new IOException("the file is cut short");
+                }
+            }
+        } catch (IOException e) {
+            throw failure(e);
+        }
+        return buffer.array();
+    }
+
+    @Override
+    public void close() {
+        try {
+            channel.close();
+        } catch (IOException e) {
+            throw failure(e);
+        }
+    }
+
+    private StorageException failure(IOException cause) {
+        return new StorageException("Cannot spill a backfill into " + folder + ": " + cause.getMessage(), cause, false);
+    }
+}

@@ -1,0 +1,205 @@
+package dev.shunt.engine.build;
+
+import dev.shunt.engine.program.Backfill;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.ShardId;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** One node's part in one backfill, from the epoch that starts it to the one that attaches it. Safe from any thread. */
+final class RunningBackfill {
+    private static final int MESSAGE_BYTES = 1 << 20;
+
+    /** The messages to and from one other node. */
+    private static final class Link {
+        private final Map<Integer, Integer> unacknowledgedBytes = new HashMap<>();
+        private final BitSet received = new BitSet();
+        private int sent;
+        private int stored;
+        private int expected = -1;
+    }
+
+    final Backfill backfill;
+    private final BulkBuilder builder;
+    private final long epoch;
+    private final Chunks chunks;
+    private final Map<NodeId, Link> links = new TreeMap<>();
+    private final Map<ShardId, List<SegmentSort>> sorts = new TreeMap<>();
+    private int scansLeft;
+    private boolean sorting;
+    private volatile boolean ended;
+    private volatile RuntimeException failure;
+
+    RunningBackfill(BulkBuilder builder, Backfill backfill, long epoch) {
+        this.builder = builder;
+        this.backfill = backfill;
+        this.epoch = epoch;
+        chunks = new Chunks(builder.resources, builder.chunkBytes);
+        builder.peers.forEach(peer -> links.put(peer, new Link()));
+        builder.led.forEach(shard -> sorts.put(
+                shard,
+                backfill.shapes().stream()
+                        .map(shape -> new SegmentSort(builder, this, shape, chunks))
+                        .toList()));
+        long sources = backfill.inputs().stream()
+                .map(input -> input.input().flow().source())
+                .distinct()
+                .count();
+        scansLeft = (int) sources * builder.led.size();
+    }
+
+    /** {@code byShard} has null for a shard that gets nothing. */
+    void send(int segment, byte[][] byShard) {
+        var leaving = new TreeMap<NodeId, List<ShuffleMessage.Part>>();
+        for (int shard = 0; shard < byShard.length; shard++) {
+            if (byShard[shard] == null) {
+                continue;
+            }
+            var part = new ShuffleMessage.Part(segment, shard, byShard[shard]);
+            NodeId leader = builder.leaders.get(shard);
+            if (links.containsKey(leader)) {
+                leaving.computeIfAbsent(leader, _ -> new ArrayList<>()).add(part);
+                if (leaving.get(leader).stream()
+                                .mapToLong(each -> each.chunk().length)
+                                .sum()
+                        >= MESSAGE_BYTES) {
+                    sendRows(leader, leaving.remove(leader));
+                }
+            } else {
+                store(part);
+            }
+        }
+        leaving.forEach(this::sendRows);
+    }
+
+    private void sendRows(NodeId peer, List<ShuffleMessage.Part> parts) {
+        ShuffleMessage message;
+        synchronized (this) {
+            if (ended) {
+                return;
+            }
+            Link link = links.get(peer);
+            message = new ShuffleMessage(ShuffleMessage.Kind.ROWS, epoch, backfill.id(), link.sent++, parts);
+            link.unacknowledgedBytes.put(message.number(), message.chunkBytes());
+            builder.unacknowledgedBytes.addAndGet(message.chunkBytes());
+        }
+        builder.resources.outbox().accept(peer, message.encode());
+    }
+
+    private void tell(NodeId peer, ShuffleMessage.Kind kind, int number) {
+        builder.resources
+                .outbox()
+                .accept(peer, new ShuffleMessage(kind, epoch, backfill.id(), number, List.of()).encode());
+    }
+
+    private void store(ShuffleMessage.Part part) {
+        sorts.get(new ShardId(part.shard())).get(part.segment()).add(part.chunk());
+    }
+
+    void scanEnded() {
+        var counts = new TreeMap<NodeId, Integer>();
+        synchronized (this) {
+            if (--scansLeft == 0) {
+                links.forEach((peer, link) -> counts.put(peer, link.sent));
+            }
+        }
+        counts.forEach((peer, count) -> tell(peer, ShuffleMessage.Kind.END, count));
+        sortIfComplete();
+    }
+
+    void receive(NodeId from, ShuffleMessage message) {
+        Link link = links.get(from);
+        if (message.epoch() != epoch || link == null) {
+            return;
+        }
+        switch (message.kind()) {
+            case ROWS -> receiveRows(from, link, message);
+            case END -> expect(link, message.number());
+            case ACKNOWLEDGEMENT -> acknowledged(link, message.number());
+        }
+        sortIfComplete();
+    }
+
+    private void receiveRows(NodeId from, Link link, ShuffleMessage message) {
+        synchronized (this) {
+            if (link.received.get(message.number())) {
+                return;
+            }
+            link.received.set(message.number());
+        }
+        message.parts().forEach(this::store);
+        synchronized (this) {
+            link.stored++;
+        }
+        tell(from, ShuffleMessage.Kind.ACKNOWLEDGEMENT, message.number());
+    }
+
+    private synchronized void expect(Link link, int messages) {
+        link.expected = messages;
+    }
+
+    private synchronized void acknowledged(Link link, int number) {
+        Integer bytes = link.unacknowledgedBytes.remove(number);
+        builder.unacknowledgedBytes.addAndGet(bytes == null ? 0 : -bytes);
+    }
+
+    private void sortIfComplete() {
+        synchronized (this) {
+            if (sorting || scansLeft > 0 || links.values().stream().anyMatch(link -> link.stored != link.expected)) {
+                return;
+            }
+            sorting = true;
+        }
+        sorts.values().forEach(own -> own.forEach(SegmentSort::start));
+    }
+
+    List<BuiltSegment> segments(ShardId shard) {
+        return sorts.get(shard).stream().map(SegmentSort::result).toList();
+    }
+
+    /** The size of the blocks that wait for an epoch, on the shard that has most. */
+    long mostWaitingBytes() {
+        return sorts.keySet().stream()
+                .mapToLong(shard -> segments(shard).stream()
+                        .mapToLong(BuiltSegment::waitingBytes)
+                        .sum())
+                .max()
+                .orElse(0);
+    }
+
+    boolean isSorted() {
+        return sorts.values().stream()
+                .flatMap(List::stream)
+                .allMatch(sort -> sort.result().index() != null);
+    }
+
+    void fail(RuntimeException cause) {
+        if (!ended) {
+            failure = cause;
+            end();
+        }
+    }
+
+    Optional<RuntimeException> failure() {
+        return Optional.ofNullable(failure);
+    }
+
+    boolean hasEnded() {
+        return ended;
+    }
+
+    void end() {
+        synchronized (this) {
+            ended = true;
+            links.values()
+                    .forEach(link -> List.copyOf(link.unacknowledgedBytes.keySet())
+                            .forEach(number -> acknowledged(link, number)));
+        }
+        chunks.close();
+    }
+}

@@ -1,0 +1,33 @@
+package dev.shunt.engine.program;
+
+import dev.shunt.engine.segment.SegmentShape;
+import dev.shunt.engine.store.BatchInput;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * All that one store is still owed: the rows that the sources of some of its inputs already have. It is one stage of a
+ * migration, and is done as a whole or not at all.
+ *
+ * @param inlet names, in an epoch's messages, the way by which these inputs' changes enter the store. It lies beyond the
+ *     {@link StoreNode#index indexes} of all stores
+ * @param inputs one for each input and each segment that the input adds to
+ * @param shapes the segments that it builds
+ * @param asChanges whether the store must take the result as changes. Otherwise the segments are simply put under it
+ * @param awaited the backfills that must be done before its sources are whole
+ */
+public record Backfill(
+        BackfillId id,
+        StoreNode.Derived target,
+        int inlet,
+        List<BatchInput> inputs,
+        List<SegmentShape> shapes,
+        boolean asChanges,
+        Set<BackfillId> awaited) {
+    public IntStream fills() {
+        return inputs.stream()
+                .mapToInt(input -> input.input().fill().getAsInt())
+                .distinct();
+    }
+}

@@ -1,0 +1,52 @@
+package dev.shunt.engine.scan;
+
+import dev.shunt.engine.row.RowScan;
+import dev.shunt.value.LongForm;
+import dev.shunt.value.vector.Batch;
+import dev.shunt.value.vector.Vector;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+
+/** Gathers rows that are read one by one. */
+final class RowBatches extends StoreScan {
+    private final RowScan rows;
+    private boolean hasRow;
+
+    RowBatches(RowScan rows) {
+        this.rows = rows;
+        hasRow = rows.next();
+    }
+
+    /** That of the next row, or null at the end. */
+    byte[] position() {
+        return hasRow ? rows.position() : null;
+    }
+
+    @Override
+    Batch next() {
+        return nextThrough(null);
+    }
+
+    /** The next rows whose positions are at most {@code last}, which is null for the end. Null if there is none. */
+    Batch nextThrough(byte[] last) {
+        byte[] first = position();
+        var gathered = new ArrayList<Object[]>();
+        var weights = new LongArrayList();
+        while (hasRow
+                && gathered.size() < Vector.MOST_ROWS
+                && (last == null || Arrays.compareUnsigned(rows.position(), last) <= 0)) {
+            gathered.add(rows.row());
+            weights.add(rows.count());
+            hasRow = rows.next();
+        }
+        return gathered.isEmpty()
+                ? null
+                : give(batchOf(gathered, new Vector.Longs(LongForm.INTEGER, weights.elements(), null)), first);
+    }
+
+    @Override
+    public void close() {
+        rows.close();
+    }
+}

@@ -1,0 +1,46 @@
+package dev.shunt.engine.scan;
+
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.engine.store.TableLayout;
+import dev.shunt.engine.table.MergedBlock;
+import dev.shunt.engine.table.MergedBlocks;
+import dev.shunt.storage.StateReader;
+import dev.shunt.value.vector.Batch;
+import java.util.List;
+
+/** Each block of a table, and after it the rows that are not yet folded into the block. */
+final class TableBatches extends StoreScan {
+    private final TableLayout table;
+    private final MergedBlocks blocks;
+    private List<RowChange> loose = List.of();
+
+    TableBatches(TableLayout table, StateReader state, byte[] from) {
+        this.table = table;
+        this.blocks = table.mergedBlocks(state, from);
+    }
+
+    @Override
+    Batch next() {
+        if (!loose.isEmpty()) {
+            List<Object[]> rows =
+                    loose.stream().map(row -> table.row(row.key(), row.row())).toList();
+            byte[] first = loose.getFirst().key();
+            loose = List.of();
+            return give(batchOf(rows, ONES), first);
+        }
+        MergedBlock block = blocks.next();
+        if (block == null) {
+            return null;
+        }
+        loose = block.looseRows();
+        Batch.Source slots = table.packedColumns(block);
+        int[] packed = block.packedRows();
+        Batch.Source columns = (column, rows, count) -> column == WEIGHT ? ONES : slots.read(column, rows, count);
+        return give(new Batch(columns, packed, packed.length), block.key(0));
+    }
+
+    @Override
+    public void close() {
+        blocks.close();
+    }
+}

@@ -1,0 +1,98 @@
+package dev.shunt.engine.segment;
+
+import dev.shunt.value.ByteWriter;
+import dev.shunt.value.KeyCodec;
+import dev.shunt.value.vector.Columns;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The order of a segment's rows. A row's <em>position</em> is the bytes of its parts, one after another, and is the very key
+ * that the store's own entries use. No position is a prefix of another, and equal positions mean the same row.
+ */
+public record RowOrder(List<Part> parts) {
+    public sealed interface Part {
+        void write(Columns rows, int row, ByteWriter out);
+    }
+
+    /** A column in SQL's order, in which 1.0 and 1.00 are equal. */
+    public record Key(int column, boolean descending, boolean nullsFirst) implements Part {
+        @Override
+        public void write(Columns rows, int row, ByteWriter out) {
+            if (descending || nullsFirst) {
+                KeyCodec.write(out, rows.get(column, row), descending, nullsFirst);
+            } else {
+                rows.writeKey(column, row, out);
+            }
+        }
+    }
+
+    /** A column exactly as it is written, in an order that means nothing. */
+    public record Exact(int column) implements Part {
+        @Override
+        public void write(Columns rows, int row, ByteWriter out) {
+            rows.write(column, row, out);
+        }
+    }
+
+    /** The number of columns, with which an encoded row starts. */
+    public record Width(int columns) implements Part {
+        @Override
+        public void write(Columns rows, int row, ByteWriter out) {
+            out.writeVarLong(columns);
+        }
+    }
+
+    /** By the first {@code keyWidth} columns. */
+    public static RowOrder byKey(int keyWidth) {
+        return new RowOrder(IntStream.range(0, keyWidth)
+                .<Part>mapToObj(column -> new Key(column, false, false))
+                .toList());
+    }
+
+    public RowOrder then(Part part) {
+        return new RowOrder(Stream.concat(parts.stream(), Stream.of(part)).toList());
+    }
+
+    /** And then by the first {@code width} columns, as one encoded row. */
+    public RowOrder thenByRow(int width) {
+        var all = new ArrayList<>(parts);
+        all.add(new Width(width));
+        for (int column = 0; column < width; column++) {
+            all.add(new Exact(column));
+        }
+        return new RowOrder(all);
+    }
+
+    boolean startsWithFirstColumn() {
+        return !parts.isEmpty() && parts.getFirst() instanceof Key key && key.column == 0 && !key.descending;
+    }
+
+    /** Replaces the buffer's contents with a row's position. */
+    public void write(Columns rows, int row, ByteWriter out) {
+        out.reset();
+        for (int part = 0; part < parts.size(); part++) {
+            parts.get(part).write(rows, row, out);
+        }
+    }
+
+    /** Compares a row's position with a bound, and gives 0 if it starts with it. It encodes only as much as that takes. */
+    int compare(Columns rows, int row, byte[] bound, ByteWriter scratch) {
+        scratch.reset();
+        for (int part = 0, start = 0; start < bound.length; part++, start = scratch.size()) {
+            if (part == parts.size()) {
+                return -1;
+            }
+            parts.get(part).write(rows, row, scratch);
+            byte[] bytes = scratch.array();
+            for (int at = start, end = Math.min(scratch.size(), bound.length); at < end; at++) {
+                if (bytes[at] != bound[at]) {
+                    return Byte.compareUnsigned(bytes[at], bound[at]);
+                }
+            }
+        }
+        return 0;
+    }
+}

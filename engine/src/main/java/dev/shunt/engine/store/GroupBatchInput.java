@@ -1,0 +1,93 @@
+package dev.shunt.engine.store;
+
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreInput;
+import dev.shunt.engine.segment.RowOrder;
+import dev.shunt.engine.segment.SegmentShape;
+import dev.shunt.engine.segment.Totals;
+import dev.shunt.engine.segment.WeightedRows;
+import dev.shunt.expression.vector.VectorCompiler;
+import dev.shunt.expression.vector.VectorEvaluator;
+import dev.shunt.value.vector.Batch;
+import dev.shunt.value.vector.Vector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/** For groups: either all the totals that an input feeds, or one MINIMUM or MAXIMUM. */
+record GroupBatchInput(StoreInput input, SegmentShape shape, int keyWidth) implements BatchInput {
+    private static final long[] ONES = ((Vector.Longs) Vector.repeating(1L)).values();
+
+    static List<BatchInput> of(Store.Groups groups, GroupLayout layout, List<StoreInput> inputs) {
+        int keyWidth = groups.keyWidth();
+        List<Integer> totals = inputs.stream()
+                .flatMap(input -> input.accumulators().stream())
+                .filter(id -> !layout.kind(layout.positionOf(id)).isExtreme())
+                .distinct()
+                .sorted()
+                .toList();
+        var ofTotals = new SegmentShape(
+                RowOrder.byKey(keyWidth), keyWidth + totals.size(), groups.partitionWidth(), totals.size(), totals);
+        var all = new ArrayList<BatchInput>();
+        for (StoreInput input : inputs) {
+            if (!Collections.disjoint(input.accumulators(), totals)) {
+                all.add(new GroupBatchInput(input, ofTotals, keyWidth));
+            }
+            for (int id : input.accumulators()) {
+                if (!totals.contains(id)) {
+                    RowOrder order = layout.segmentOrder(layout.positionOf(id));
+                    var shape = new SegmentShape(order, keyWidth + 1, groups.partitionWidth(), 0, List.of(id));
+                    all.add(new GroupBatchInput(input, shape, keyWidth));
+                }
+            }
+        }
+        return all;
+    }
+
+    @Override
+    public BiFunction<Batch, long[], WeightedRows> compile(VectorCompiler compiler) {
+        List<VectorEvaluator> columns =
+                input.flow().columns().stream().map(compiler::compile).toList();
+        List<VectorEvaluator> amounts = shape.accumulators().stream()
+                .map(input.accumulators()::indexOf)
+                .map(index -> index < 0 ? null : columns.get(keyWidth + index))
+                .toList();
+        return (rows, weights) -> convert(rows, weights, columns, amounts);
+    }
+
+    /** A row that a FILTER turns away adds nothing, and its key is never read. */
+    private WeightedRows convert(
+            Batch rows, long[] weights, List<VectorEvaluator> columns, List<VectorEvaluator> amounts) {
+        var values = new Vector[amounts.size()];
+        var adds = new boolean[rows.size()];
+        for (int column = 0; column < values.length; column++) {
+            if (amounts.get(column) == null) {
+                values[column] = Totals.ZEROS;
+            } else if (shape.totals() > 0) {
+                values[column] = Totals.weighted(amounts.get(column).evaluate(rows), weights, rows.size());
+                Totals.flagNonZero(values[column], adds);
+            } else {
+                values[column] = amounts.get(column).evaluate(rows);
+                for (int row = 0; row < adds.length; row++) {
+                    adds[row] = !values[column].isNull(row);
+                }
+            }
+        }
+        var adding = new int[adds.length];
+        int count = 0;
+        for (int row = 0; row < adds.length; row++) {
+            adding[count] = row;
+            count += adds[row] ? 1 : 0;
+        }
+        var all = new WeightedRows(values, shape.totals() > 0 ? ONES : weights, adds.length);
+        WeightedRows kept = count == adds.length ? all : all.select(adding, count);
+        Batch keyed = rows.select(adding, count);
+        var vectors = new Vector[shape.width()];
+        Arrays.setAll(
+                vectors,
+                column -> column < keyWidth ? columns.get(column).evaluate(keyed) : kept.columns()[column - keyWidth]);
+        return new WeightedRows(vectors, kept.weights(), count);
+    }
+}
