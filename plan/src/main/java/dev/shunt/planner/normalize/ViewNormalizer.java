@@ -62,7 +62,7 @@ final class ViewNormalizer {
             case Relation.Scan _ ->
                 draft.block().rows().isFiltered()
                         || !(draft.block().rows().soleAtom().orElse(null) instanceof Atom.Table);
-            case Relation.Values _, Relation.Filter _, Relation.Project _, Relation.Expand _, Relation.Join _ -> false;
+            case Relation.Values _, Relation.Filter _, Relation.Project _, Relation.Join _ -> false;
         };
     }
 
