@@ -18,3 +18,14 @@ a rewritten query have no position. OIDs are hashes of 31 bits, so among 1,000 n
 
 **Evidence.** `SystemTablesIT` compares psql's output and the driver's answers with PostgreSQL's. By hand, driver 42.7.13 gave the
 same tables, columns and keys as 42.7.15.
+
+## Sixteen clients
+Eight of sixteen common clients worked. We logged the 200 distinct statements that they send to PostgreSQL, and replayed them.
+Most of the failures were again about what Shunt lacks, so the rule for empty catalogs grew to 39 names and to foreign keys.
+
+`set_config` and `pg_cancel_backend` do something. As scalar functions they could be folded while binding, or run before a filter,
+which would cancel the wrong connections. So the query computes only their arguments, and they are done as rows leave it.
+
+SQL gained real arrays at the same time. The catalogs still use text for theirs, and guess from a column's name whether the
+elements are numbers. Declaring those columns as arrays would remove most of the rewriting, but PostgreSQL's `int2vector` starts
+at 0 and prints without braces, which drivers rely on.

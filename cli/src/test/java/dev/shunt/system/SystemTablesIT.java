@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Postgres;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -14,11 +15,13 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SystemTablesIT {
@@ -123,6 +126,24 @@ class SystemTablesIT {
         assertThat(Postgres.query(shunt, query)).isNotEmpty().isEqualTo(Postgres.query(postgres, query));
     }
 
+    static Stream<String> queriesOfTools() throws IOException {
+        try (InputStream file = SystemTablesIT.class.getResourceAsStream("tools.sql")) {
+            return Stream.of(new String(file.readAllBytes(), StandardCharsets.UTF_8).split(";\n"));
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("queriesOfTools")
+    void toolsAreToldWhatPostgresTellsThem(String query) throws SQLException {
+        assertThat(Postgres.query(shunt, query)).containsExactlyInAnyOrderElementsOf(Postgres.query(postgres, query));
+    }
+
+    @Test
+    void pgDumpFindsATableAndCopiesIt() throws Exception {
+        assertThat(output("pg_dump", "--data-only", "--table", "sales", cluster.url()))
+                .contains("COPY public.sales (day, shop, note,");
+    }
+
     @Test
     void shuntsOwnTablesShowViewsNodesAndMigrations() throws SQLException {
         Postgres.execute(
@@ -159,10 +180,11 @@ class SystemTablesIT {
     }
 
     private static String psql(String url, String user, String command) throws IOException, InterruptedException {
-        Process process = new ProcessBuilder(
-                        "psql", "--no-psqlrc", "--no-align", "--username", user, "--command", "\\" + command, url)
-                .redirectErrorStream(true)
-                .start();
+        return output("psql", "--no-psqlrc", "--no-align", "--username", user, "--command", "\\" + command, url);
+    }
+
+    private static String output(String... command) throws IOException, InterruptedException {
+        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         assertThat(process.waitFor()).as(output).isZero();
         return output;

@@ -10,8 +10,10 @@ import dev.shunt.session.Prepared;
 import dev.shunt.session.Result;
 import dev.shunt.session.Session;
 import dev.shunt.session.Sessions;
+import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Type;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -52,9 +54,16 @@ final class ClientConnection implements Client {
 
     @Override
     public InputStream requestCopyData(int columnCount) {
-        replies.copyResponse('G', columnCount);
+        replies.copyResponse('G', columnCount, false);
         backend.flush();
         return new CopyData(frontend);
+    }
+
+    @Override
+    public RowCursor requestBinaryRows(List<Type> types) {
+        replies.copyResponse('G', types.size(), true);
+        backend.flush();
+        return new BinaryCopyRows(new CopyData(frontend), types);
     }
 
     @Override

@@ -72,8 +72,13 @@ final class ExtendedProtocol {
 
     void describe(FrontendMessage message) {
         if (namesPortal(message)) {
-            Portal portal = portal(message.readString());
-            describeRows(portal.describe(), portal.formats());
+            String name = message.readString();
+            Optional<List<Field>> ofCursor = session.describeCursor(name);
+            if (ofCursor.isPresent() && !portals.containsKey(name)) {
+                describeRows(ofCursor, Formats.TEXT);
+            } else {
+                describeRows(portal(name).describe(), portal(name).formats());
+            }
             return;
         }
         PreparedStatements.Entry entry = statements.get(message.readString());
@@ -102,7 +107,7 @@ final class ExtendedProtocol {
 
     /** Portals last only as long as their transaction, which has closed their cursors. */
     void batchEnded() {
-        if (session.status() != Session.Status.IN_TRANSACTION) {
+        if (session.status() == Session.Status.IDLE) {
             portals.clear();
         }
     }

@@ -38,7 +38,7 @@ final class OpenConnections {
     private final SecureRandom random = new SecureRandom();
     private final Set<Socket> sockets = new LinkedHashSet<>();
     private final Map<Socket, Member> members = new HashMap<>();
-    private int lastProcess;
+
     private boolean closed;
 
     OpenConnections(int maxSessions) {
@@ -84,7 +84,7 @@ final class OpenConnections {
                     SqlState.TOO_MANY_CONNECTIONS,
                     "this node already has " + maxSessions + " connections; try another node");
         }
-        var key = new CancelKey(++lastProcess, random.nextInt());
+        var key = new CancelKey(session.processId(), random.nextInt());
         members.put(socket, new Member(key, frontend, session, full));
         return key;
     }

@@ -99,13 +99,14 @@ final class Replies {
         return count;
     }
 
-    void copyResponse(char type, int columnCount) {
-        // Zeros stand for the text format, of the whole and of each column.
-        backend.begin(type)
-                .letter('\0')
-                .int16(columnCount)
-                .bytes(new byte[Short.BYTES * columnCount])
-                .end();
+    void copyResponse(char type, int columnCount, boolean binary) {
+        // The format of the whole, and then that of each column.
+        int format = binary ? 1 : 0;
+        backend.begin(type).letter((char) format).int16(columnCount);
+        for (int column = 0; column < columnCount; column++) {
+            backend.int16(format);
+        }
+        backend.end();
     }
 
     void warning(SqlState state, String message) {
@@ -158,7 +159,7 @@ final class Replies {
     private long copyOut(Result.CopyOut copy) {
         long count = 0;
         try (RowCursor rows = copy.rows()) {
-            copyResponse('H', copy.formatter().columnCount());
+            copyResponse('H', copy.formatter().columnCount(), false);
             copy.formatter().header().ifPresent(this::copyLine);
             for (Object[] row = rows.next(); row != null; row = rows.next()) {
                 MemoryAllowance.reserveToSend(row);

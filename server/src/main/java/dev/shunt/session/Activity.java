@@ -4,7 +4,6 @@ import java.time.Instant;
 
 /** What one connection is doing, for others to see. Its own thread writes it, and any may read it. */
 public final class Activity {
-    private static final int MOST_QUERY_CHARACTERS = 1024;
 
     /** {@code query} is the running statement or else the last, and {@code since} is when {@code active} last changed. */
     public record State(
@@ -28,8 +27,8 @@ public final class Activity {
 
     void running(String query) {
         Instant now = Instant.now();
-        String shown = query.substring(0, Math.min(query.length(), MOST_QUERY_CHARACTERS));
-        state = new State(true, state.status, state.application, shown, now, now);
+
+        state = new State(true, state.status, state.application, query, now, now);
     }
 
     void waiting(Session.Status status, String application) {

@@ -1,7 +1,10 @@
 package dev.shunt.session;
 
+import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Type;
 import java.io.InputStream;
+import java.util.List;
 import java.util.Optional;
 
 /** What a running statement may need from the other end of the connection. */
@@ -10,6 +13,9 @@ public interface Client {
 
     /** Asks for the data of a COPY. */
     InputStream requestCopyData(int columnCount);
+
+    /** The same in the binary format, which is that of parameters. */
+    RowCursor requestBinaryRows(List<Type> types);
 
     /** Forgets a prepared statement, or without a name all of them. */
     void deallocate(Optional<String> name);

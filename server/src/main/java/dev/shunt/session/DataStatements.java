@@ -7,6 +7,7 @@ import dev.shunt.database.Snapshot;
 import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.query.QueryRunner;
+import dev.shunt.query.operator.Cursors;
 import dev.shunt.session.copy.CopyFormatter;
 import dev.shunt.session.copy.CopyLoader;
 import dev.shunt.session.syntax.Command;
@@ -16,6 +17,7 @@ import dev.shunt.session.write.Affected;
 import dev.shunt.session.write.BlindWrites;
 import dev.shunt.session.write.ReadingWrites;
 import dev.shunt.sql.BoundStatement;
+import dev.shunt.system.SessionState;
 import dev.shunt.system.SystemSnapshot;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
@@ -23,12 +25,16 @@ import dev.shunt.value.SqlState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -49,8 +55,16 @@ final class DataStatements {
     private final Transaction transaction;
     private final Settings settings;
     private final Client client;
+    private final SessionState session;
 
-    DataStatements(Database database, QueryRunner runner, Transaction transaction, Settings settings, Client client) {
+    DataStatements(
+            Database database,
+            QueryRunner runner,
+            Transaction transaction,
+            Settings settings,
+            Client client,
+            SessionState session) {
+        this.session = session;
         this.database = database;
         this.runner = runner;
         this.transaction = transaction;
@@ -63,6 +77,35 @@ final class DataStatements {
     }
 
     Result.Rows query(Prepared statement, List<Object> parameters) {
+        return read(
+                statement,
+                parameters,
+                (query, snapshot) -> statement
+                        .systemQuery()
+                        .map(system -> system.perform(runner.run(query, parameters, snapshot), session))
+                        .orElseGet(() -> runner.run(query, parameters, snapshot)));
+    }
+
+    /** With {@code analyze} it also runs the query, and says how many rows it gave in what time. */
+    List<String> explain(Prepared statement, List<Object> parameters, boolean analyze) {
+        var lines = new ArrayList<String>();
+        long start = System.nanoTime();
+        try (RowCursor rows = read(statement, parameters, (query, snapshot) -> {
+                    lines.addAll(runner.explain(query, parameters, snapshot));
+                    return analyze ? runner.run(query, parameters, snapshot) : Cursors.values(List.of());
+                })
+                .rows()) {
+            long count = Stream.generate(rows::next).takeWhile(Objects::nonNull).count();
+            if (analyze) {
+                lines.add("Rows: " + count);
+                lines.add(String.format(Locale.ROOT, "Execution Time: %.3f ms", (System.nanoTime() - start) / 1e6));
+            }
+        }
+        return lines;
+    }
+
+    private Result.Rows read(
+            Prepared statement, List<Object> parameters, BiFunction<Relation, Snapshot, RowCursor> start) {
         Snapshot snapshot = readable(transaction.snapshotForQuery(), statement, parameters);
         boolean kept = false;
         try {
@@ -71,8 +114,10 @@ final class DataStatements {
                 throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "only a SELECT can be used here");
             }
             Snapshot tables = admit(namesIn(query.rows()), snapshot);
-            Snapshot read = statement.readsSystemTables() ? new SystemSnapshot(tables, database, runner) : tables;
-            RowCursor rows = transaction.keepOpen(runner.run(query.rows(), parameters, read), snapshot);
+            Snapshot read = statement.systemQuery().isPresent()
+                    ? new SystemSnapshot(tables, database, session, runner)
+                    : tables;
+            RowCursor rows = transaction.keepOpen(start.apply(query.rows(), read), snapshot);
             kept = true;
             return new Result.Rows(query.fields(), rows, count -> "SELECT " + count);
         } finally {
@@ -116,6 +161,9 @@ final class DataStatements {
         transaction.requireWritable();
         // The data cannot be asked for twice, so a stale catalog would cost more than the round trip does.
         var loader = new CopyLoader(copy, transaction.currentCatalog(), settings.timeZone());
+        if (copy.binary()) {
+            return new Result.Done("COPY " + loader.load(client.requestBinaryRows(loader.columnTypes()), transaction));
+        }
         try {
             return new Result.Done("COPY " + loader.load(client.requestCopyData(loader.columnCount()), transaction));
         } catch (IOException e) {

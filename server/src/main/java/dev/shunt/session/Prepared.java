@@ -9,7 +9,7 @@ import dev.shunt.session.syntax.Span;
 import dev.shunt.sql.BoundStatement;
 import dev.shunt.sql.LocatedException;
 import dev.shunt.system.SystemCatalog;
-import dev.shunt.system.dialect.CatalogDialect;
+import dev.shunt.system.SystemQuery;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
@@ -20,10 +20,12 @@ import java.util.function.BiFunction;
 
 /** One statement, which may be run many times and outlive many versions of the graph. */
 public final class Prepared {
+    private static final int MOST_SHOWN_CHARACTERS = 1024;
+
     private final Command command;
-    private final String script;
+    private final Span text;
     /** Present for a query that needs the system tables: what is bound in its place. */
-    private final Optional<String> systemQuery;
+    private final Optional<SystemQuery> systemQuery;
 
     private List<Type> parameterTypes;
     private Catalog boundAgainst;
@@ -33,11 +35,11 @@ public final class Prepared {
     /** The columns that the client has been told of, and may rely on from then on. */
     private List<Field> promisedFields;
 
-    private Prepared(Command command, String script, List<Type> parameterTypes) {
-        this.script = script;
+    private Prepared(Command command, Span text, List<Type> parameterTypes) {
+        this.text = text;
         this.command = command;
-        this.systemQuery = command instanceof Command.Query || command instanceof Command.CopyTo
-                ? CatalogDialect.rewrite(sql().text())
+        this.systemQuery = command instanceof Command.Data && !(command instanceof Command.Modify)
+                ? SystemQuery.of(sql().text())
                 : Optional.empty();
         this.parameterTypes = parameterTypes;
     }
@@ -46,10 +48,10 @@ public final class Prepared {
     public static List<Prepared> parse(String script, List<Type> parameterTypes) {
         List<Span> statements = Span.of(script).statements();
         if (statements.isEmpty()) {
-            return List.of(new Prepared(new Command.Empty(), "", parameterTypes));
+            return List.of(new Prepared(new Command.Empty(), Span.of(""), parameterTypes));
         }
         return statements.stream()
-                .map(sql -> new Prepared(CommandParser.parse(sql), script, parameterTypes))
+                .map(sql -> new Prepared(CommandParser.parse(sql), sql, parameterTypes))
                 .toList();
     }
 
@@ -67,12 +69,17 @@ public final class Prepared {
 
     /** How many characters of text it keeps in memory. */
     public int length() {
-        return script.length();
+        return text.script().length();
     }
 
-    /** All that the client sent together with it. */
-    String script() {
-        return script;
+    /** For others to see, so without what may be a password. */
+    String shown() {
+        return switch (command) {
+            case Command.ChangeUser change -> change.tag();
+            case Command.Administer call -> "CALL shunt." + call.command();
+            case Command _ ->
+                text.script().substring(text.start(), text.start() + Math.min(text.length(), MOST_SHOWN_CHARACTERS));
+        };
     }
 
     Command command() {
@@ -120,17 +127,21 @@ public final class Prepared {
         return ((Command.Data) command).sql();
     }
 
-    boolean readsSystemTables() {
-        return systemQuery.isPresent();
+    Optional<SystemQuery> systemQuery() {
+        return systemQuery;
     }
 
     private BoundStatement bindBy(BiFunction<Span, Catalog, BoundStatement> binder, Catalog catalog) {
-        Catalog names = readsSystemTables() ? SystemCatalog.beside(catalog) : catalog;
-        if (systemQuery.filter(rewritten -> !rewritten.equals(sql().text())).isEmpty()) {
+        Catalog names = systemQuery.isPresent() ? SystemCatalog.beside(catalog) : catalog;
+        if (systemQuery
+                .filter(rewritten -> !rewritten.sql().equals(sql().text()))
+                .isEmpty()) {
             return binder.apply(sql(), names);
         }
         try {
-            return binder.apply(Span.of(systemQuery.get()), names);
+            return systemQuery
+                    .get()
+                    .withResultTypes(binder.apply(Span.of(systemQuery.get().sql()), names));
         } catch (LocatedException error) {
             // Its place is in a text that the client has never seen.
             throw new SqlException(error.state(), error.getMessage());

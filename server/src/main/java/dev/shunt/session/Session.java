@@ -31,6 +31,7 @@ public final class Session implements AutoCloseable {
     }
 
     private static final List<Field> REPLY_FIELDS = textFields(Stream.of("reply"));
+    private static final List<Field> PLAN_FIELDS = textFields(Stream.of("QUERY PLAN"));
     private static final List<Field> TABLE_FIELDS = textFields(Stream.of("name", "kind", "columns"));
     private static final List<Field> USER_FIELDS = textFields(Stream.of("name", "role"));
 
@@ -41,7 +42,7 @@ public final class Session implements AutoCloseable {
     private final DataStatements data;
     private final Settings settings;
     private final Cancellation cancellation;
-    private final Activity activity = new Activity();
+    private final Connections.Connection connection;
 
     Session(
             GuardedDatabase database,
@@ -49,7 +50,9 @@ public final class Session implements AutoCloseable {
             TransactionBlock block,
             DataStatements data,
             Settings settings,
-            Cancellation cancellation) {
+            Cancellation cancellation,
+            Connections.Connection connection) {
+        this.connection = connection;
         this.database = database;
         this.users = new UserStatements(database, database.login());
         this.client = client;
@@ -68,12 +71,17 @@ public final class Session implements AutoCloseable {
     }
 
     public Activity activity() {
-        return activity;
+        return connection.activity();
+    }
+
+    /** What {@code pg_backend_pid()} gives. */
+    public int processId() {
+        return connection.processId();
     }
 
     /** The client has been told that it may send its next statement. */
     public void ready() {
-        activity.waiting(status(), settings.applicationName());
+        activity().waiting(status(), settings.applicationName());
     }
 
     public Settings settings() {
@@ -94,11 +102,18 @@ public final class Session implements AutoCloseable {
         return switch (statement.command()) {
             case Command.Query _, Command.Modify _ -> statement.promise(data.bindRecent(statement));
             case Command.Show show -> Optional.of(fieldsOf(show));
+            case Command.Explain _ -> Optional.of(PLAN_FIELDS);
+            case Command.Fetch fetch when !fetch.discards() -> describeCursor(fetch.cursor());
             case Command.ShowTables _ -> Optional.of(TABLE_FIELDS);
             case Command.ShowUsers _ -> Optional.of(USER_FIELDS);
             case Command.Administer _ -> Optional.of(REPLY_FIELDS);
             default -> Optional.empty();
         };
+    }
+
+    /** The columns of a cursor that has been declared. */
+    public Optional<List<Field>> describeCursor(String name) {
+        return block.cursors().fieldsOf(name);
     }
 
     /** A write that is a transaction by itself, as it {@code endsBatch}, is committed here, and retried if need be. */
@@ -113,6 +128,27 @@ public final class Session implements AutoCloseable {
                         : data.modify(statement, parameters);
             case Command.CopyFrom copy -> data.copyFrom(copy);
             case Command.CopyTo copy -> data.copyTo(statement, copy.format(), parameters);
+            case Command.Explain explain ->
+                Result.Rows.of(
+                        PLAN_FIELDS,
+                        data.explain(statement, parameters, explain.analyze()).stream()
+                                .map(line -> new Object[] {line})
+                                .iterator(),
+                        "EXPLAIN");
+            case Command.Declare declare ->
+                done(
+                        "DECLARE CURSOR",
+                        () -> block.cursorsToDeclareIn()
+                                .declare(declare.cursor(), () -> data.query(statement, parameters)));
+            case Command.Fetch fetch -> block.cursors().fetch(fetch);
+            case Command.Close(Optional<String> name) ->
+                done(
+                        name.isEmpty() ? "CLOSE CURSOR ALL" : "CLOSE CURSOR",
+                        () -> name.ifPresentOrElse(block.cursors()::close, block.cursors()::closeAll));
+            case Command.Savepoint(String name) -> done("SAVEPOINT", () -> block.savepoint(name));
+            case Command.Release(String name) -> done("RELEASE", () -> block.release(name));
+            case Command.RollbackTo(String name) -> done("ROLLBACK", () -> block.rollBackTo(name));
+            case Command.Harmless(String tag) -> new Result.Done(tag);
             case Command.Begin begin -> block.begin(begin.modes());
             case Command.Commit _ -> block.commit();
             case Command.Rollback _ -> block.rollback();
@@ -156,11 +192,12 @@ public final class Session implements AutoCloseable {
 
     @Override
     public void close() {
-        block.fail();
+        connection.close();
+        block.abandon();
     }
 
     private void admit(Prepared statement) {
-        activity.running(statement.script());
+        activity().running(statement.shown());
         block.admit(statement.command());
         // The database would refuse the commit, but the client should hear before it has sent all its rows.
         if (statement.command() instanceof Command.Modify || statement.command() instanceof Command.CopyFrom) {

@@ -16,6 +16,7 @@ public final class Sessions {
     private static final Duration MEMORY_PATIENCE = Duration.ofSeconds(30);
 
     private final Database database;
+    private final Connections connections = new Connections();
     private final QueryRunner runner = new QueryRunner();
     private final WriteMemory memory =
             new WriteMemory(Runtime.getRuntime().maxMemory() / HEAP_SHARE_DIVISOR, MEMORY_PATIENCE);
@@ -28,12 +29,14 @@ public final class Sessions {
         var guarded = new GuardedDatabase(database, login);
         var cancellation = new Cancellation();
         var transaction = new Transaction(guarded, memory, cancellation);
+        Connections.Connection connection = connections.open(login, settings, cancellation);
         return new Session(
                 guarded,
                 client,
                 new TransactionBlock(transaction, settings, client),
-                new DataStatements(guarded, runner, transaction, settings, client),
+                new DataStatements(guarded, runner, transaction, settings, client, connection),
                 settings,
-                cancellation);
+                cancellation,
+                connection);
     }
 }

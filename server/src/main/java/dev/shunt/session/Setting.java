@@ -30,7 +30,7 @@ enum Setting {
     PASSWORD_ENCRYPTION("password_encryption", "scram-sha-256"),
     CURRENT_DATABASE("current_database", "shunt"),
     CURRENT_SCHEMA("current_schema", "public"),
-    CLIENT_ENCODING("client_encoding", "UTF8", only("UTF8", "utf-?8|unicode|sql_ascii")),
+    CLIENT_ENCODING("client_encoding", "UTF8", only("UTF8", "'?(utf[-_]?8|unicode|sql_ascii)'?")),
     DATE_STYLE("DateStyle", "ISO, MDY", only("ISO, MDY", "iso(, *(mdy|ymd))?")),
     INTERVAL_STYLE("IntervalStyle", "postgres", only("postgres", "postgres")),
     STANDARD_CONFORMING_STRINGS("standard_conforming_strings", "on", only("on", "on|true")),
@@ -45,6 +45,9 @@ enum Setting {
     SEARCH_PATH("search_path", "public", UnaryOperator.identity()),
     EXTRA_FLOAT_DIGITS("extra_float_digits", "1", UnaryOperator.identity()),
     CLIENT_MIN_MESSAGES("client_min_messages", "notice", UnaryOperator.identity()),
+    ROW_SECURITY("row_security", "on", UnaryOperator.identity()),
+    SYNCHRONIZE_SEQSCANS("synchronize_seqscans", "off", UnaryOperator.identity()),
+    MAX_INDEX_KEYS("max_index_keys", "32"),
     LOCK_TIMEOUT("lock_timeout", "0", UnaryOperator.identity()),
     IDLE_TIMEOUT("idle_in_transaction_session_timeout", "0", Setting::inMilliseconds),
     /** The command line states this as it connects. JSON that one side reads only in part could drop a flag unseen. */

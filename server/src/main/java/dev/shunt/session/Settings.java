@@ -92,6 +92,22 @@ public final class Settings {
         uncommitted.putAll(atStart);
     }
 
+    /** Gives what puts the transaction's settings back to how they are now. */
+    Runnable mark() {
+        var uncommittedThen = new EnumMap<>(uncommitted);
+        var localThen = new EnumMap<>(local);
+        return () -> {
+            rollBack();
+            uncommitted.putAll(uncommittedThen);
+            local.putAll(localThen);
+        };
+    }
+
+    /** As it was when the client connected. */
+    String initial(Setting setting) {
+        return atStart.get(setting);
+    }
+
     void commit() {
         committed.putAll(uncommitted);
         rollBack();
@@ -102,7 +118,7 @@ public final class Settings {
         local.clear();
     }
 
-    private String get(Setting setting) {
+    String get(Setting setting) {
         return local.getOrDefault(setting, uncommitted.getOrDefault(setting, committed.get(setting)));
     }
 }

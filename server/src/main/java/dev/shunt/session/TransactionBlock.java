@@ -7,6 +7,7 @@ import dev.shunt.session.transaction.Isolation;
 import dev.shunt.session.transaction.Transaction;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -20,13 +21,19 @@ final class TransactionBlock {
         /** Statements have run without BEGIN, and commit at the end of their batch. */
         IMPLICIT,
         EXPLICIT,
-        /** An explicit transaction met an error. It holds nothing, and waits for the client to end it. */
+        /** An explicit transaction met an error. It waits for the client to roll back, and without a savepoint holds nothing. */
         FAILED
     }
+
+    private static final int MAX_SAVEPOINTS = 10_000;
+
+    private record Savepoint(String name, List<Runnable> undo) {}
 
     private final Transaction transaction;
     private final Settings settings;
     private final Client client;
+    private final List<Savepoint> savepoints = new ArrayList<>();
+    private final DeclaredCursors cursors = new DeclaredCursors();
     private State state = State.NONE;
 
     TransactionBlock(Transaction transaction, Settings settings, Client client) {
@@ -51,7 +58,8 @@ final class TransactionBlock {
         } else if (state == State.FAILED
                 && !(command instanceof Command.Commit
                         || command instanceof Command.Rollback
-                        || command instanceof Command.Empty)) {
+                        || command instanceof Command.Empty
+                        || command instanceof Command.RollbackTo)) {
             throw new SqlException(
                     SqlState.IN_FAILED_TRANSACTION,
                     "current transaction is aborted, commands ignored until end of transaction block");
@@ -83,8 +91,7 @@ final class TransactionBlock {
 
     Result rollback() {
         warnUnlessBegun();
-        state = State.NONE;
-        fail();
+        abandon();
         return new Result.Done("ROLLBACK");
     }
 
@@ -96,6 +103,66 @@ final class TransactionBlock {
 
     void fail() {
         state = state == State.EXPLICIT || state == State.FAILED ? State.FAILED : State.NONE;
+        if (savepoints.isEmpty()) {
+            discard();
+        }
+    }
+
+    /** Ends the transaction, whatever its state. */
+    void abandon() {
+        state = State.NONE;
+        discard();
+    }
+
+    /** Throws outside BEGIN and COMMIT. */
+    DeclaredCursors cursorsToDeclareIn() {
+        requireBegun("DECLARE CURSOR");
+        return cursors;
+    }
+
+    DeclaredCursors cursors() {
+        return cursors;
+    }
+
+    void savepoint(String name) {
+        requireBegun("SAVEPOINT");
+        if (savepoints.size() >= MAX_SAVEPOINTS) {
+            throw new SqlException(SqlState.LIMIT_EXCEEDED, "a transaction may keep " + MAX_SAVEPOINTS + " savepoints");
+        }
+        savepoints.add(new Savepoint(name, List.of(transaction.savepoint(), settings.mark(), cursors.mark())));
+    }
+
+    void release(String name) {
+        requireBegun("RELEASE SAVEPOINT");
+        savepoints.subList(indexOf(name), savepoints.size()).clear();
+    }
+
+    void rollBackTo(String name) {
+        requireBegun("ROLLBACK TO SAVEPOINT");
+        savepoints.subList(indexOf(name) + 1, savepoints.size()).clear();
+        savepoints.getLast().undo.forEach(Runnable::run);
+        state = State.EXPLICIT;
+    }
+
+    /** The newest of that name. */
+    private int indexOf(String savepoint) {
+        for (int index = savepoints.size() - 1; index >= 0; index--) {
+            if (savepoints.get(index).name.equals(savepoint)) {
+                return index;
+            }
+        }
+        throw new SqlException(SqlState.INVALID_SAVEPOINT, "savepoint \"" + savepoint + "\" does not exist");
+    }
+
+    private void requireBegun(String statement) {
+        if (state == State.IMPLICIT) {
+            throw new SqlException(SqlState.NO_TRANSACTION, statement + " can only be used in transaction blocks");
+        }
+    }
+
+    private void discard() {
+        savepoints.clear();
+        cursors.closeAll();
         settings.rollBack();
         transaction.discard();
     }
@@ -127,6 +194,8 @@ final class TransactionBlock {
     private void finish() {
         // The transaction is over even if its commit fails.
         state = State.NONE;
+        savepoints.clear();
+        cursors.closeAll();
         Optional<SqlException> refusal = transaction.commit();
         if (refusal.isPresent()) {
             throw refusal.get();

@@ -8,6 +8,9 @@ import dev.shunt.change.MigrationReport;
 import dev.shunt.change.TableWork;
 import dev.shunt.database.Database;
 import dev.shunt.value.Timestamp;
+import dev.shunt.value.Type;
+import dev.shunt.value.ValueText;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -15,7 +18,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The rows of the tables in {@code shunt.sql}. Those about the cluster are as of now, and not of the snapshot. */
-record ClusterTables(CatalogTables listing, Database database) {
+record ClusterTables(CatalogTables listing, Database database, SessionState session) {
     List<Object[]> rowsOf(String table) {
         Stream<Object[]> rows = switch (table) {
             case "shunt.relations" -> listing.relations();
@@ -26,6 +29,21 @@ record ClusterTables(CatalogTables listing, Database database) {
             case "shunt.freshness" -> freshness(ask(StatusApi.STATUS));
             case "shunt.sizes" ->
                 ask(StatusApi.SIZES).relations().stream().map(size -> row(size.name(), size.rows(), size.bytes()));
+            case "shunt.settings" ->
+                session.settings().stream()
+                        .map(setting -> row(setting.name(), setting.value(), setting.initialValue()));
+            case "shunt.connections" ->
+                session.backends().stream()
+                        .map(backend -> row(
+                                backend.processId(),
+                                backend.own(),
+                                backend.user(),
+                                backend.application(),
+                                backend.connectedAt(),
+                                backend.queryStart(),
+                                backend.stateChange(),
+                                backend.state(),
+                                backend.query()));
             case "shunt.nodes" -> nodes(ask(StatusApi.STATUS));
             case "shunt.migrations" -> migrations().map(ClusterTables::migration);
             case "shunt.changes" ->
@@ -50,6 +68,7 @@ record ClusterTables(CatalogTables listing, Database database) {
     private static Object value(Object value) {
         return switch (value) {
             case Optional<?> optional -> optional.map(ClusterTables::value).orElse(null);
+            case Instant time -> ValueText.parse(time.toString(), Type.of(Type.Kind.TIMESTAMPTZ));
             case Integer number -> number.longValue();
             case Enum<?> constant -> constant.name().toLowerCase(Locale.ROOT).replace('_', ' ');
             default -> value;
@@ -122,8 +141,8 @@ record ClusterTables(CatalogTables listing, Database database) {
                 report.work().stream().mapToLong(TableWork::rowsRead).sum(),
                 report.work().stream().mapToLong(TableWork::rowsWritten).sum(),
                 report.detail(),
-                report.message().orElse(null),
-                report.commit().orElse(null),
+                report.message(),
+                report.commit(),
                 (long) report.counts().created(),
                 (long) report.counts().changed(),
                 (long) report.counts().dropped());

@@ -31,11 +31,11 @@ public final class SystemSnapshot implements Snapshot {
     private final ClusterTables facts;
     private final Map<String, List<Object[]>> known = new HashMap<>();
 
-    public SystemSnapshot(Snapshot data, Database database, QueryRunner runner) {
+    public SystemSnapshot(Snapshot data, Database database, SessionState session, QueryRunner runner) {
         this.data = data;
         this.runner = runner;
         catalog = SystemCatalog.beside(data.catalog());
-        facts = new ClusterTables(new CatalogTables(data.catalog()), database);
+        facts = new ClusterTables(new CatalogTables(data.catalog()), database, session);
     }
 
     @Override

@@ -24,7 +24,8 @@ CREATE MATERIALIZED VIEW "information_schema.columns" AS
     CASE WHEN t.name = 'numeric' THEN 10 WHEN category = 'N' THEN 2 END AS numeric_precision_radix,
     CASE WHEN t.name IN ('int2', 'int4', 'int8') THEN 0 ELSE type_scale END AS numeric_scale,
     CASE WHEN t.name = 'date' THEN 0 WHEN category IN ('D', 'T') THEN coalesce(type_precision, 6) END AS datetime_precision,
-    'shunt' AS udt_catalog, 'pg_catalog' AS udt_schema, t.name AS udt_name, 'NO' AS is_identity, 'NEVER' AS is_generated
+    'shunt' AS udt_catalog, 'pg_catalog' AS udt_schema, t.name AS udt_name, 'NO' AS is_identity, 'NEVER' AS is_generated,
+    NULL AS identity_generation, NULL AS generation_expression, NULL AS collation_name, NULL AS character_set_name
   FROM shunt.relations r JOIN shunt.columns c ON relation = r.oid JOIN shunt.types t ON sql_name = base_type;
 
 CREATE MATERIALIZED VIEW "information_schema.table_constraints" AS

@@ -3,18 +3,19 @@
 CREATE MATERIALIZED VIEW "pg_catalog.pg_database" AS
   SELECT 1::bigint AS oid, 'shunt' AS datname, 10 AS datdba, 6 AS encoding, 'c' AS datlocprovider,
     false AS datistemplate, true AS datallowconn, -1 AS datconnlimit, 1663 AS dattablespace, 'C' AS datcollate,
-    'C' AS datctype, NULL AS daticulocale, NULL AS datacl;
+    'C' AS datctype, NULL AS daticulocale, NULL AS datcollversion, NULL AS datacl;
 
 CREATE MATERIALIZED VIEW "pg_catalog.pg_tablespace" AS SELECT 1663::bigint AS oid, 'pg_default' AS spcname;
 
 CREATE MATERIALIZED VIEW "pg_catalog.pg_namespace" AS
-  SELECT oid::bigint, nspname, 10 AS nspowner, NULL AS nspacl
+  SELECT oid::bigint, nspname, 10 AS nspowner, NULL AS nspacl, 2615 AS tableoid
   FROM (VALUES (11, 'pg_catalog'), (2200, 'public'), (2201, 'information_schema'), (2202, 'shunt'), (2203, 'held'))
     AS schemas (oid, nspname)
   WHERE nspname = 'public' OR nspname IN (SELECT schema FROM shunt.relations);
 
 -- A table is stored in the order of its primary key, which is as near to an index as there is.
-CREATE MATERIALIZED VIEW "pg_catalog.pg_am" AS SELECT 403::bigint AS oid, 'btree' AS amname, 'i' AS amtype;
+CREATE MATERIALIZED VIEW "pg_catalog.pg_am" AS SELECT 403::bigint AS oid, 'btree' AS amname, 'i' AS amtype,
+  'bthandler' AS amhandler, 2601 AS tableoid;
 
 CREATE MATERIALIZED VIEW "pg_catalog.pg_class" AS
   SELECT r.oid, relname, n.oid AS relnamespace, 0 AS reltype, 0 AS reloftype, 10 AS relowner,
@@ -22,7 +23,7 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_class" AS
     0 AS reltoastrelid, relkind = 'r' AS relhasindex, false AS relisshared, 'p' AS relpersistence, relkind,
     0 AS relchecks, false AS relhasrules, false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity,
     false AS relforcerowsecurity, true AS relispopulated, 'd' AS relreplident, false AS relispartition, NULL AS relacl,
-    NULL AS reloptions, NULL AS relpartbound
+    NULL AS reloptions, NULL AS relpartbound, 0 AS relfrozenxid, 0 AS relminmxid, 0 AS relfilenode, 1259 AS tableoid
   FROM (SELECT oid, schema, name, CASE kind WHEN 'table' THEN 'r' WHEN 'view' THEN 'm' ELSE 'v' END FROM shunt.relations
         UNION ALL
         SELECT key_oid, schema, name || '_pkey', 'i' FROM shunt.relations WHERE kind = 'table')
@@ -35,7 +36,8 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_type" AS
   SELECT oid::bigint, name AS typname, 11 AS typnamespace, 10 AS typowner, length AS typlen, 'b' AS typtype,
     category AS typcategory, ',' AS typdelim, 0 AS typrelid, element AS typelem, array_type AS typarray,
     CASE category WHEN 'A' THEN 'array_in' ELSE name || 'in' END AS typinput,
-    false AS typnotnull, 0 AS typbasetype, -1 AS typtypmod, 0 AS typcollation, NULL AS typdefault, NULL AS typacl
+    false AS typnotnull, 0 AS typbasetype, -1 AS typtypmod, 0 AS typcollation, NULL AS typdefault, NULL AS typacl,
+    true AS typisdefined, 'p' AS typstorage, 'i' AS typalign, length > 0 AS typbyval, 0 AS typndims, 1247 AS tableoid
   FROM shunt.types;
 
 CREATE MATERIALIZED VIEW "pg_catalog.pg_attribute" AS
@@ -43,7 +45,8 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_attribute" AS
     ordinal AS attnum, 0 AS attndims,
     coalesce(header + coalesce(type_precision * 65536 + type_scale, type_precision), -1) AS atttypmod, 'p' AS attstorage,
     '' AS attcompression, not_null AS attnotnull, default_value IS NOT NULL AS atthasdef, '' AS attidentity,
-    '' AS attgenerated, false AS attisdropped, true AS attislocal, 0 AS attinhcount, 0 AS attcollation, NULL AS attacl
+    '' AS attgenerated, false AS attisdropped, true AS attislocal, 0 AS attinhcount, 0 AS attcollation, NULL AS attacl,
+    'i' AS attalign, NULL AS attoptions, NULL AS attfdwoptions, false AS atthasmissing, NULL AS attmissingval
   FROM (SELECT * FROM shunt.columns
         UNION ALL
         SELECT key_oid, n, c.name, base_type, type_precision, type_scale, false, NULL
@@ -52,31 +55,74 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_attribute" AS
   JOIN shunt.types t ON sql_name = base_type;
 
 CREATE MATERIALIZED VIEW "pg_catalog.pg_attrdef" AS
-  SELECT relation AS adrelid, ordinal AS adnum, default_value AS adbin FROM shunt.columns WHERE default_value IS NOT NULL;
+  SELECT relation + ordinal AS oid, relation AS adrelid, ordinal AS adnum, default_value AS adbin, 2604 AS tableoid
+  FROM shunt.columns WHERE default_value IS NOT NULL;
 
 CREATE MATERIALIZED VIEW "pg_catalog.pg_index" AS
   SELECT key_oid AS indexrelid, oid AS indrelid, keys AS indnatts, keys AS indnkeyatts, true AS indisunique,
     true AS indisprimary, false AS indisclustered, true AS indisvalid, false AS indisreplident,
     true AS indimmediate, false AS indnullsnotdistinct,
     replace(key_positions, ',', ' ') AS indkey, rtrim(repeat('0 ', keys)) AS indoption,
-    NULL AS indexprs, NULL AS indpred
+    NULL AS indexprs, NULL AS indpred, true AS indisready, true AS indislive, false AS indisexclusion
   FROM (SELECT *, length(key_positions) - length(replace(key_positions, ',', '')) + 1 AS keys FROM shunt.relations) r
   WHERE kind = 'table';
 
 CREATE MATERIALIZED VIEW "pg_catalog.pg_constraint" AS
   SELECT key_oid AS oid, name || '_pkey' AS conname, n.oid AS connamespace, 'p' AS contype, false AS condeferrable,
     false AS condeferred, true AS convalidated, r.oid AS conrelid, key_oid AS conindid, 0 AS conparentid, 0 AS confrelid,
-    ' ' AS confupdtype, ' ' AS confdeltype, '{' || key_positions || '}' AS conkey, NULL AS confkey
+    ' ' AS confupdtype, ' ' AS confdeltype, '{' || key_positions || '}' AS conkey, NULL AS confkey,
+    ' ' AS confmatchtype, true AS conislocal, 0 AS contypid, 2606 AS tableoid
   FROM shunt.relations r JOIN pg_catalog.pg_namespace n ON nspname = schema
   WHERE kind = 'table';
 
 CREATE MATERIALIZED VIEW "pg_catalog.pg_description" AS
   SELECT 0::bigint AS objoid, 0::bigint AS classoid, 0 AS objsubid, '' AS description WHERE false;
 
-CREATE MATERIALIZED VIEW "pg_catalog.pg_collation" AS SELECT 950::bigint AS oid, 'C' AS collname;
+CREATE MATERIALIZED VIEW "pg_catalog.pg_collation" AS SELECT 950::bigint AS oid, 'C' AS collname,
+  11 AS collnamespace, 10 AS collowner, -1 AS collencoding, 'C' AS collcollate, 'C' AS collctype, 3456 AS tableoid;
 
-CREATE MATERIALIZED VIEW "pg_catalog.pg_settings" (name, setting) AS VALUES
-  ('max_index_keys', '32'), ('max_identifier_length', '63'), ('default_transaction_isolation', 'read committed');
+CREATE MATERIALIZED VIEW "pg_catalog.pg_settings" AS
+  SELECT name, value AS setting, NULL AS unit, 'string' AS vartype, 'user' AS context, initial_value AS reset_val
+  FROM shunt.settings;
+
+CREATE MATERIALIZED VIEW "pg_catalog.pg_stat_activity" AS
+  SELECT 1::bigint AS datid, 'shunt' AS datname, pid, user_name AS usename, application AS application_name,
+    NULL AS client_addr, connected_at AS backend_start, query_start, state_change, NULL AS wait_event_type,
+    NULL AS wait_event, state, query, 'client backend' AS backend_type
+  FROM shunt.connections;
+
+-- Only the owner of everything. SHOW USERS lists the users, to those who may see them.
+CREATE MATERIALIZED VIEW "pg_catalog.pg_roles" AS
+  SELECT 10::bigint AS oid, 'shunt' AS rolname, true AS rolsuper, true AS rolinherit, true AS rolcreaterole,
+    false AS rolcreatedb, true AS rolcanlogin, false AS rolreplication, -1 AS rolconnlimit,
+    NULL::timestamptz AS rolvaliduntil, false AS rolbypassrls, NULL AS rolconfig;
+
+CREATE MATERIALIZED VIEW "pg_catalog.pg_stat_user_tables" AS
+  SELECT oid AS relid, schema AS schemaname, name AS relname, estimated_rows AS n_live_tup
+  FROM shunt.relations LEFT JOIN shunt.sizes USING (name) WHERE schema = 'public';
+
+CREATE MATERIALIZED VIEW "pg_catalog.pg_statio_all_tables" AS
+  SELECT oid AS relid, schema AS schemaname, name AS relname FROM shunt.relations WHERE schema = 'public';
+
+CREATE MATERIALIZED VIEW "pg_catalog.pg_views" AS
+  SELECT schema AS schemaname, name AS viewname, 'shunt' AS viewowner, NULL AS definition FROM shunt.relations WHERE kind = 'system';
+
+-- Catalogs of what Shunt does not have. These need columns, as clients read them through outer joins. EmptyCatalogs has the rest.
+CREATE MATERIALIZED VIEW "pg_catalog.pg_depend" AS
+  SELECT 0::bigint AS classid, 0::bigint AS objid, 0 AS objsubid, 0::bigint AS refclassid, 0::bigint AS refobjid,
+    0 AS refobjsubid, '' AS deptype WHERE false;
+
+CREATE MATERIALIZED VIEW "pg_catalog.pg_enum" AS
+  SELECT 0::bigint AS oid, 0::bigint AS enumtypid, 0::real AS enumsortorder, '' AS enumlabel WHERE false;
+
+CREATE MATERIALIZED VIEW "pg_catalog.pg_inherits" AS SELECT 0::bigint AS inhrelid, 0::bigint AS inhparent, 0 AS inhseqno WHERE false;
+
+CREATE MATERIALIZED VIEW "pg_catalog.pg_range" AS
+  SELECT 0::bigint AS rngtypid, 0::bigint AS rngsubtype, 0::bigint AS rngmultitypid WHERE false;
+
+CREATE MATERIALIZED VIEW "pg_catalog.pg_shdescription" AS SELECT 0::bigint AS objoid, 0::bigint AS classoid, '' AS description WHERE false;
+
+CREATE MATERIALIZED VIEW "pg_catalog.pg_subscription" AS SELECT 0::bigint AS oid, 0::bigint AS subdbid WHERE false;
 
 CREATE MATERIALIZED VIEW "pg_catalog.pg_tables" AS
   SELECT schema AS schemaname, name AS tablename, 'shunt' AS tableowner FROM shunt.relations WHERE kind = 'table';
@@ -90,3 +136,13 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_matviews" AS
 CREATE MATERIALIZED VIEW "shunt.numbers" AS
   WITH eight (n) AS (VALUES (1), (2), (3), (4), (5), (6), (7), (8))
   SELECT n + skipped AS n FROM eight, (VALUES (0), (8), (16), (24)) AS steps (skipped);
+
+-- The common words that must be quoted to be names.
+CREATE MATERIALIZED VIEW "shunt.keywords" (word) AS VALUES
+  ('all'), ('and'), ('any'), ('array'), ('as'), ('asc'), ('both'), ('case'), ('cast'), ('check'), ('collate'),
+  ('column'), ('constraint'), ('create'), ('cross'), ('default'), ('desc'), ('distinct'), ('do'), ('else'), ('end'), ('except'),
+  ('false'), ('fetch'), ('for'), ('foreign'), ('from'), ('full'), ('grant'), ('group'), ('having'), ('in'), ('inner'),
+  ('intersect'), ('into'), ('is'), ('join'), ('lateral'), ('leading'), ('left'), ('like'), ('limit'), ('natural'), ('not'),
+  ('null'), ('offset'), ('on'), ('only'), ('or'), ('order'), ('outer'), ('primary'), ('references'), ('returning'), ('right'),
+  ('select'), ('some'), ('table'), ('then'), ('time'), ('timestamp'), ('to'), ('trailing'), ('true'), ('union'), ('unique'),
+  ('user'), ('using'), ('values'), ('when'), ('where'), ('window'), ('with');

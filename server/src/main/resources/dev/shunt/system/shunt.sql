@@ -31,3 +31,9 @@ CREATE MATERIALIZED VIEW "shunt.views" AS
   SELECT name, state, commit_point, lag_seconds, estimated_rows, estimated_bytes
   FROM shunt.relations JOIN shunt.freshness USING (name) LEFT JOIN shunt.sizes USING (name)
   WHERE schema = 'public' AND kind = 'view';
+
+CREATE TABLE "shunt.settings" (name TEXT PRIMARY KEY, value TEXT, initial_value TEXT);
+
+CREATE TABLE "shunt.connections" (
+  pid INT PRIMARY KEY, own BOOLEAN, user_name TEXT, application TEXT, connected_at TIMESTAMPTZ, query_start TIMESTAMPTZ,
+  state_change TIMESTAMPTZ, state TEXT, query TEXT);

@@ -8,6 +8,7 @@ import dev.shunt.pgwire.ServerRig;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Planner;
 import dev.shunt.planner.Refusal;
+import dev.shunt.query.operator.Cursors;
 import dev.shunt.security.Login;
 import dev.shunt.session.Client;
 import dev.shunt.session.FakeDatabase;
@@ -19,6 +20,7 @@ import dev.shunt.session.Settings;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Type;
 import dev.shunt.value.ValueText;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -78,6 +80,11 @@ public final class SqlFuzzer implements Client {
     @Override
     public InputStream requestCopyData(int columnCount) {
         return new ByteArrayInputStream("3\tthree\t3\n".getBytes(UTF_8));
+    }
+
+    @Override
+    public RowCursor requestBinaryRows(List<Type> types) {
+        return Cursors.values(List.of());
     }
 
     @Override

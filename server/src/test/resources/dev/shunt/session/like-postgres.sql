@@ -118,3 +118,68 @@ RESET default_transaction_read_only
 SHOW default_transaction_read_only
 SET nonsense = 1
 SET server_version = 1
+
+-- Savepoints undo writes and settings, nest, hide older ones of their name, and outlast errors.
+SAVEPOINT a
+BEGIN
+INSERT INTO item VALUES (1, 'kept', 1)
+SAVEPOINT a
+INSERT INTO item VALUES (2, 'undone', 1)
+UPDATE item SET qty = 5 WHERE id = 1
+SET statement_timeout = 9
+SELECT * FROM item
+SAVEPOINT b
+ROLLBACK TO a
+SELECT * FROM item
+SHOW statement_timeout
+RELEASE b
+SELECT 1
+ROLLBACK TO SAVEPOINT a
+INSERT INTO item VALUES (3, 'kept', 1)
+SAVEPOINT a
+INSERT INTO item VALUES (4, 'half', 1), (5, 'a statement', NULL)
+RELEASE a
+ROLLBACK TO a
+RELEASE SAVEPOINT a
+DELETE FROM item WHERE id = 1
+COMMIT
+
+-- A failed transaction with a savepoint still commits nothing.
+BEGIN
+INSERT INTO item VALUES (1, 'lost', 1)
+SAVEPOINT a
+SELECT 1 / 0
+COMMIT
+BEGIN
+ROLLBACK TO a
+
+-- Cursors.
+INSERT INTO item VALUES (1, 'a', 1), (2, 'b', 1), (3, 'c', 1), (4, 'd', 1), (5, 'e', 1)
+DECLARE c CURSOR FOR SELECT 1
+BEGIN
+INSERT INTO item VALUES (6, 'own', 1)
+DECLARE c NO SCROLL CURSOR WITHOUT HOLD FOR SELECT id FROM item ORDER BY id
+INSERT INTO item VALUES (7, 'later', 1)
+FETCH c
+SAVEPOINT a
+DECLARE d CURSOR FOR TABLE pair
+DELETE FROM item WHERE id = 6
+FETCH FORWARD 2 FROM c
+ROLLBACK TO a
+FETCH d
+ROLLBACK TO a
+MOVE NEXT IN c
+FETCH ALL c
+FETCH 3 c
+CLOSE c
+CLOSE c
+COMMIT
+CLOSE ALL
+
+-- What drivers send as they connect and as they return to a pool.
+SET client_encoding = '''utf-8'''
+SET TIME ZONE INTERVAL '+05:30' HOUR TO MINUTE
+SELECT '2026-01-01 00:00Z'::timestamptz::text AS local
+SELECT pg_catalog.set_config('application_name', 'a=b', false)
+SELECT current_setting('application_name') || '!' AS name
+SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL

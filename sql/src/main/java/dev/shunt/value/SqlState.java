@@ -44,6 +44,7 @@ public enum SqlState {
     INVALID_AUTHORIZATION("28000"),
     INVALID_PASSWORD("28P01"),
     UNDEFINED_PORTAL("34000"),
+    INVALID_SAVEPOINT("3B001"),
     UNDEFINED_DATABASE("3D000"),
     /** Certainly not committed, or a read whose point is lost. Trying again is safe. */
     SERIALIZATION_FAILURE("40001"),

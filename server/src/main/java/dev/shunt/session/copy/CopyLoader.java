@@ -6,14 +6,17 @@ import dev.shunt.session.syntax.Command;
 import dev.shunt.session.syntax.CopyFormat;
 import dev.shunt.session.transaction.Transaction;
 import dev.shunt.session.write.RowEncoder;
+import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Type;
 import dev.shunt.value.ValueText;
 import dev.shunt.value.Zone;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashSet;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Runs COPY FROM STDIN: each line is checked and becomes a blind write. */
 public final class CopyLoader {
@@ -56,6 +59,26 @@ public final class CopyLoader {
         return targets.length;
     }
 
+    public List<Type> columnTypes() {
+        return Stream.of(targets).map(target -> target.column().type()).toList();
+    }
+
+    /** For the binary format, whose values have been decoded but not yet held to their columns' sizes. */
+    public long load(RowCursor data, Transaction transaction) {
+        transaction.include(table);
+        var encoder = new RowEncoder(table);
+        long rows = 0;
+        for (Object[] values = data.next(); values != null; values = data.next(), rows++) {
+            for (int i = 0; i < targets.length; i++) {
+                row[targets[i].index()] = values[i] == null
+                        ? null
+                        : fitted(values[i], targets[i].column().type());
+            }
+            transaction.write(encoder.upsert(row));
+        }
+        return rows;
+    }
+
     /** Gives the number of rows. */
     public long load(InputStream data, Transaction transaction) throws IOException {
         transaction.include(table);
@@ -79,6 +102,12 @@ public final class CopyLoader {
                     "COPY " + table.definition().name() + ", line " + lineNumber + column + ": " + e.getMessage());
         }
         return rows;
+    }
+
+    private Object fitted(Object value, Type type) {
+        return type.precision() == Type.UNCONSTRAINED
+                ? value
+                : ValueText.parse(ValueText.format(value, zone), type, zone);
     }
 
     private void readRow(LineReader lines) {

@@ -21,8 +21,27 @@ public sealed interface Command {
 
     record CopyTo(Span sql, CopyFormat format) implements Data {}
 
+    record Explain(Span sql, boolean analyze) implements Data {}
+
+    record Declare(String cursor, Span sql) implements Data {}
+
+    /** FETCH, or with {@code discards} MOVE. */
+    record Fetch(String cursor, long count, boolean discards) implements Command {}
+
+    /** Without a name, all cursors. */
+    record Close(Optional<String> cursor) implements Command {}
+
+    record Savepoint(String name) implements Command {}
+
+    record Release(String savepoint) implements Command {}
+
+    record RollbackTo(String savepoint) implements Command {}
+
+    /** One that asks for what is so anyway: UNLISTEN, or a lock that only keeps definitions from changing under a reader. */
+    record Harmless(String tag) implements Command {}
+
     /** No columns means all. */
-    record CopyFrom(String table, List<String> columns, CopyFormat format) implements Command {}
+    record CopyFrom(String table, List<String> columns, CopyFormat format, boolean binary) implements Command {}
 
     record Begin(List<Assignment> modes) implements Command {}
 

@@ -3,6 +3,8 @@ package dev.shunt.session.syntax;
 import dev.shunt.sql.scan.TokenKind;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Type;
+import dev.shunt.value.ValueText;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
@@ -12,23 +14,15 @@ public final class CommandParser {
     private static final Set<String> DEFINING = Set.of("create", "alter", "drop", "refresh", "comment");
     private static final Set<String> UNSUPPORTED = Set.of(
             "analyze",
-            "close",
-            "declare",
             "do",
             "execute",
-            "explain",
-            "fetch",
             "grant",
             "listen",
-            "lock",
             "merge",
             "notify",
             "prepare",
-            "release",
             "revoke",
-            "savepoint",
             "truncate",
-            "unlisten",
             "vacuum");
 
     private final Span sql;
@@ -54,6 +48,12 @@ public final class CommandParser {
             return new Command.Query(sql);
         } else if (lexer.at("with")) {
             return afterCommonTables();
+        }
+        if (lexer.accept("explain")) {
+            return explain();
+        }
+        if (lexer.accept("declare")) {
+            return new Command.Declare(new CursorParser(lexer).declaration(), query());
         }
         lexer.require(lexer.token() == TokenKind.WORD);
         Command command = utility();
@@ -87,7 +87,16 @@ public final class CommandParser {
                 yield new Command.Begin(settings.transactionModes(""));
             }
             case "commit", "end" -> ending(new Command.Commit());
-            case "rollback", "abort" -> ending(new Command.Rollback());
+            case "rollback", "abort" -> rollback();
+            case "savepoint" -> new Command.Savepoint(lexer.name());
+            case "release" -> new Command.Release(savepointName());
+            case "fetch", "move" -> new CursorParser(lexer).fetch(verb.equals("move"));
+            case "close" -> new Command.Close(lexer.accept("all") ? Optional.empty() : Optional.of(lexer.name()));
+            case "unlisten" -> {
+                lexer.take();
+                yield new Command.Harmless("UNLISTEN");
+            }
+            case "lock" -> lock();
             case "set" -> settings.set();
             case "reset" -> settings.reset();
             case "show" -> show();
@@ -123,10 +132,62 @@ public final class CommandParser {
         return new UserParser(lexer);
     }
 
+    /** The options that only add figures are accepted, and change nothing. */
+    private Command explain() {
+        boolean analyze = false;
+        if (lexer.accept('(')) {
+            do {
+                String option = lexer.name();
+                String value = lexer.at(',') || lexer.at(')') ? "on" : lexer.take();
+                if (option.equals("format") && !value.equalsIgnoreCase("text")) {
+                    throw lexer.error(SqlState.FEATURE_NOT_SUPPORTED, "EXPLAIN has only the text format");
+                }
+                analyze |= option.equals("analyze") && (Boolean) ValueText.parse(value, Type.BOOLEAN);
+            } while (lexer.accept(','));
+            lexer.expect(')');
+        } else {
+            analyze = lexer.accept("analyze");
+            lexer.accept("verbose");
+        }
+        return new Command.Explain(query(), analyze);
+    }
+
+    /** The rest of the statement. */
+    private Span query() {
+        var rest = new Span(sql.script(), lexer.start(), sql.end());
+        if (atModification()) {
+            throw lexer.error(SqlState.FEATURE_NOT_SUPPORTED, "only a SELECT can be used here");
+        }
+        lexer.require(!lexer.atEnd());
+        return rest;
+    }
+
+    private Command rollback() {
+        skipTransactionWord();
+        return lexer.accept("to") ? new Command.RollbackTo(savepointName()) : ending(new Command.Rollback());
+    }
+
+    private String savepointName() {
+        lexer.accept("savepoint");
+        return lexer.name();
+    }
+
+    private Command lock() {
+        lexer.accept("table");
+        lexer.list(lexer::tableName);
+        if (!(lexer.accept("in") && lexer.accept("access") && lexer.accept("share"))) {
+            throw lexer.error(
+                    SqlState.FEATURE_NOT_SUPPORTED, "nothing is ever locked, so LOCK has only the mode ACCESS SHARE");
+        }
+        lexer.expect("mode");
+        lexer.accept("nowait");
+        return new Command.Harmless("LOCK TABLE");
+    }
+
     private Command ending(Command command) {
         skipTransactionWord();
-        if (lexer.at("to") || lexer.at("and")) {
-            throw lexer.error(SqlState.FEATURE_NOT_SUPPORTED, "savepoints and chained transactions are not supported");
+        if (lexer.at("and")) {
+            throw lexer.error(SqlState.FEATURE_NOT_SUPPORTED, "chained transactions are not supported");
         }
         return command;
     }

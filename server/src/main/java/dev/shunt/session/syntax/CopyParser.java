@@ -33,7 +33,8 @@ final class CopyParser {
         String table = lexer.tableName();
         List<String> columns = lexer.at('(') ? lexer.parenthesized(lexer::name) : List.of();
         if (lexer.accept("from")) {
-            return new Command.CopyFrom(table, columns, formatOf("stdin"));
+            CopyFormat format = formatOf("stdin");
+            return new Command.CopyFrom(table, columns, format, "binary".equalsIgnoreCase(options.get("format")));
         }
         lexer.expect("to");
         String selected = columns.isEmpty()
@@ -71,7 +72,7 @@ final class CopyParser {
                 olderOption(lexer.name());
             }
         }
-        return format();
+        return format(stream.equals("stdin"));
     }
 
     private void option(String name) {
@@ -102,8 +103,9 @@ final class CopyParser {
         }
     }
 
-    private CopyFormat format() {
-        boolean csv = choice("format", "text", "csv").equals("csv");
+    private CopyFormat format(boolean loading) {
+        boolean csv =
+                (loading ? choice("format", "text", "csv", "binary") : choice("format", "text", "csv")).equals("csv");
         choice("encoding", "utf8", "utf-8");
         for (String option : CSV_ONLY) {
             if (!csv && (options.containsKey(option) || columnOptions.containsKey(option))) {

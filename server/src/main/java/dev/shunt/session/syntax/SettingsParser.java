@@ -3,12 +3,16 @@ package dev.shunt.session.syntax;
 import dev.shunt.session.syntax.Command.Assignment;
 import dev.shunt.session.syntax.Command.Shown;
 import dev.shunt.sql.scan.TokenKind;
+import dev.shunt.value.Interval;
+import dev.shunt.value.Type;
+import dev.shunt.value.ValueText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /** The many spellings of reading and changing a setting. Each method starts after the statement's first word. */
 final class SettingsParser {
@@ -125,7 +129,20 @@ final class SettingsParser {
         return (lexer.accept('.') ? name + "." + lexer.name() : name).toLowerCase(Locale.ROOT);
     }
 
+    /** An offset given as an interval becomes its number of hours. */
+    private String intervalZone() {
+        lexer.require(lexer.atString());
+        var offset = (Interval) ValueText.parse(lexer.take(), Type.INTERVAL);
+        if (lexer.accept("hour") && lexer.accept("to")) {
+            lexer.expect("minute");
+        }
+        return Double.toString((double) offset.micros() / TimeUnit.HOURS.toMicros(1));
+    }
+
     private String value() {
+        if (lexer.accept("interval")) {
+            return intervalZone();
+        }
         String sign = lexer.accept('-') ? "-" : "";
         lexer.require(lexer.atName() || lexer.atString() || lexer.atNumber());
         return sign + lexer.take();

@@ -167,6 +167,20 @@ public final class Transaction {
         return cancellation.interruptibly(rows::next);
     }
 
+    /** Gives what undoes the writes from now on, and closes the cursors that are opened from now on. */
+    public Runnable savepoint() {
+        WriteBuffer.Mark mark = buffer.mark();
+        Set<OpenCursor> earlier = Set.copyOf(cursors);
+        boolean wasReadOnly = readOnly;
+        return () -> {
+            buffer.rollBackTo(mark);
+            List.copyOf(cursors).stream()
+                    .filter(cursor -> !earlier.contains(cursor))
+                    .forEach(OpenCursor::close);
+            readOnly = wasReadOnly;
+        };
+    }
+
     public void requireWritable() {
         if (readOnly) {
             throw new SqlException(SqlState.READ_ONLY_TRANSACTION, "cannot write in a read-only transaction");
@@ -341,6 +355,7 @@ public final class Transaction {
         private final RowCursor rows;
         private final Snapshot snapshot;
         private boolean closed;
+        private boolean ended;
 
         OpenCursor(RowCursor rows, Snapshot snapshot) {
             this.rows = rows;
@@ -350,9 +365,19 @@ public final class Transaction {
         @Override
         public Object[] next() {
             if (closed) {
-                throw new SqlException(SqlState.UNDEFINED_PORTAL, "the portal was closed when its transaction ended");
+                throw new SqlException(
+                        SqlState.UNDEFINED_PORTAL,
+                        "the portal has been closed, by an error or the end of its transaction");
             }
-            return nextRow(rows);
+            try {
+                Object[] row = ended ? null : nextRow(rows);
+                ended = row == null;
+                return row;
+            } catch (RuntimeException failure) {
+                // A savepoint may let the transaction go on, but this cursor has lost its place.
+                close();
+                throw failure;
+            }
         }
 
         @Override

@@ -7,6 +7,8 @@ import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,6 +35,13 @@ public final class WriteBuffer implements AutoCloseable {
     private final List<Write.KeyRead> reads = new ArrayList<>();
     private final Set<StoreId> changedTables = new HashSet<>();
     private final Map<StoreId, OwnRows> indexes = new HashMap<>();
+    /** Cursors that were opened before a rollback to a savepoint may still read these. */
+    private final List<OwnRows> outdatedIndexes = new ArrayList<>();
+
+    /** The last mark before it became a load. The entries up to there stay in memory too. */
+    private Mark markInMemory = new Mark(0, 0);
+
+    private long readCount;
     private long count;
     private long bytes;
     /** While it is present, it has all the changes and reads. */
@@ -46,6 +55,35 @@ public final class WriteBuffer implements AutoCloseable {
         this.database = database;
         this.memory = memory;
         this.loadBytes = loadBytes;
+    }
+
+    /** A place to roll back to: so many changes and reads. */
+    record Mark(long changes, long reads) {}
+
+    Mark mark() {
+        var mark = new Mark(count, readCount);
+        markInMemory = load.isPresent() ? markInMemory : mark;
+        return mark;
+    }
+
+    /** Throws if the changes up to the mark have left memory with later ones, as a load cannot be cut short. */
+    void rollBackTo(Mark mark) {
+        if (mark.changes == count) {
+            return;
+        }
+        if (load.isPresent() && (mark.changes > changes.size() || mark.reads > reads.size())) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "writes cannot be rolled back to a savepoint that was set after the transaction's first megabyte; roll it all back");
+        }
+        load.ifPresent(Load::close);
+        load = Optional.empty();
+        keepUpTo(mark);
+        count = changes.size();
+        readCount = reads.size();
+        markInMemory = new Mark(count, readCount);
+        outdatedIndexes.addAll(indexes.values());
+        indexes.clear();
     }
 
     /** The number of changes. */
@@ -69,6 +107,7 @@ public final class WriteBuffer implements AutoCloseable {
     }
 
     void add(Write.KeyRead read) {
+        readCount++;
         if (load.isPresent()) {
             load.get().dependOn(read);
         } else {
@@ -109,6 +148,7 @@ public final class WriteBuffer implements AutoCloseable {
     @Override
     public void close() {
         indexes.values().forEach(OwnRows::close);
+        outdatedIndexes.forEach(OwnRows::close);
         load.ifPresent(Load::close);
     }
 
@@ -120,9 +160,20 @@ public final class WriteBuffer implements AutoCloseable {
             load = Optional.of(begun);
             changes.forEach(begun::add);
             reads.forEach(begun::dependOn);
-            memory.accept(-bytes - (long) ENTRY_OVERHEAD_BYTES * (changes.size() + reads.size()));
-            changes.clear();
-            reads.clear();
+            keepUpTo(markInMemory);
         }
+    }
+
+    private void keepUpTo(Mark mark) {
+        List<RowChange> laterChanges = changes.subList((int) mark.changes, changes.size());
+        List<Write.KeyRead> laterReads = reads.subList((int) mark.reads, reads.size());
+        long freed = laterChanges.stream()
+                        .mapToLong(change -> change.key().length + change.row().length)
+                        .sum()
+                + laterReads.stream().mapToLong(read -> read.key().length).sum();
+        memory.accept(-freed - (long) ENTRY_OVERHEAD_BYTES * (laterChanges.size() + laterReads.size()));
+        bytes -= freed;
+        laterChanges.clear();
+        laterReads.clear();
     }
 }

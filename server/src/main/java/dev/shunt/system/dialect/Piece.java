@@ -22,6 +22,10 @@ sealed interface Piece {
 
     /** What stands in round or in square brackets. */
     record Group(boolean round, List<Piece> pieces) implements Piece {
+        boolean isQuery() {
+            return round && !pieces.isEmpty() && pieces.getFirst().is("select");
+        }
+
         @Override
         public String sql() {
             return round ? "(" + join(pieces) + ")" : "[" + join(pieces) + "]";

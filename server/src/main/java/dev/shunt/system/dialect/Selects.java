@@ -3,32 +3,13 @@ package dev.shunt.system.dialect;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Rewrites that take a whole SELECT. They do not look inside brackets, but for calls in the select list. */
 final class Selects {
-    /** The catalogs of what Shunt does not have. */
-    private static final Set<String> EMPTY = Set.of(
-            "pg_auth_members",
-            "pg_depend",
-            "pg_enum",
-            "pg_extension",
-            "pg_foreign_table",
-            "pg_inherits",
-            "pg_partitioned_table",
-            "pg_policy",
-            "pg_proc",
-            "pg_publication",
-            "pg_rewrite",
-            "pg_sequence",
-            "pg_statistic_ext",
-            "pg_trigger");
-
-    private static final Set<String> AGGREGATES =
-            Set.of("count", "sum", "min", "max", "avg", "bool_and", "bool_or", "every");
-    private static final Set<String> SET_OPERATORS = Set.of("union", "intersect", "except");
-    private static final Set<String> AFTER_FROM = Set.of("where", "group", "having", "order", "limit");
+    static final Set<String> SET_OPERATORS = Set.of("union", "intersect", "except");
+    static final Set<String> AFTER_FROM = Set.of("where", "group", "having", "order", "limit");
+    private static final Set<String> REPEATING = Set.of("unnest", "generate_subscripts");
     private static final String EXPAND = "_pg_expandarray";
 
     private Selects() {}
@@ -53,15 +34,8 @@ final class Selects {
             return named(select);
         }
         int afterFrom = Piece.find(select, from, piece -> piece.isAny(AFTER_FROM));
-        List<Piece> list = select.subList(1, from);
-        if (hasNoRows(select.subList(from, afterFrom))
-                && flattened(list).noneMatch(piece -> piece.isAny(AGGREGATES) || piece.is("*"))) {
-            return Piece.parse(Piece.items(list).stream()
-                    .map(item -> "NULL AS "
-                            + (item.isEmpty() || item.getLast().name().isEmpty()
-                                    ? "\"?column?\""
-                                    : item.getLast().sql()))
-                    .collect(Collectors.joining(", ", "SELECT ", " WHERE false")));
+        if (EmptyCatalogs.giveNoRows(select)) {
+            return EmptyCatalogs.standIn(select);
         }
         var arrays = new ArrayList<String>();
         var result = new ArrayList<>(expanded(named(select.subList(0, from)), arrays));
@@ -94,23 +68,23 @@ final class Selects {
         return result;
     }
 
-    /** Then nothing else in the SELECT matters, which spares us those catalogs' columns, and the functions over them. */
-    private static boolean hasNoRows(List<Piece> from) {
-        int outer = Piece.find(from, 0, piece -> piece.is("left"));
-        return from.stream().noneMatch(piece -> piece.is("right") || piece.is("full"))
-                && from.subList(0, outer).stream().anyMatch(piece -> piece.isAny(EMPTY));
-    }
-
     /** Expanding an array in the select list repeats the row for each element. It becomes a join with their places. */
     private static List<Piece> expanded(List<Piece> pieces, List<String> arrays) {
         var result = new ArrayList<Piece>();
         for (Piece piece : pieces) {
-            if (!(piece instanceof Piece.Group group)) {
+            if (!(piece instanceof Piece.Group group) || group.isQuery()) {
                 result.add(piece);
             } else if (result.size() >= 3 && result.getLast().is(EXPAND)) {
                 arrays.add(Piece.join(group.pieces()));
                 result.subList(result.size() - 3, result.size()).clear();
                 result.addAll(Piece.parse("(shunt_nth(" + arrays.getLast() + ", \"#place\") || ',' || \"#place\")"));
+            } else if (!result.isEmpty()
+                    && result.getLast().isAny(REPEATING)
+                    && !group.pieces().isEmpty()) {
+                String array = Piece.join(Piece.items(group.pieces()).getFirst());
+                arrays.add(array);
+                String call = result.removeLast().is("unnest") ? "shunt_element" : "shunt_position";
+                result.addAll(Piece.parse(call + "(" + array + ", \"#place\")"));
             } else {
                 result.add(new Piece.Group(group.round(), expanded(group.pieces(), arrays)));
             }

@@ -1,0 +1,73 @@
+package dev.shunt.session;
+
+import dev.shunt.algebra.Field;
+import dev.shunt.query.operator.Cursors;
+import dev.shunt.session.syntax.Command;
+import dev.shunt.value.RowCursor;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** The cursors of one transaction, by name. */
+final class DeclaredCursors {
+    private static final int MAX_CURSORS = 100;
+
+    private final Map<String, Result.Rows> open = new HashMap<>();
+
+    void declare(String name, Supplier<Result.Rows> query) {
+        if (open.containsKey(name)) {
+            throw new SqlException(SqlState.DUPLICATE_PORTAL, "cursor \"" + name + "\" already exists");
+        }
+        if (open.size() >= MAX_CURSORS) {
+            throw new SqlException(SqlState.LIMIT_EXCEEDED, "a transaction may keep " + MAX_CURSORS + " cursors open");
+        }
+        open.put(name, query.get());
+    }
+
+    Optional<List<Field>> fieldsOf(String name) {
+        return Optional.ofNullable(open.get(name)).map(Result.Rows::fields);
+    }
+
+    Result fetch(Command.Fetch fetch) {
+        Result.Rows cursor = get(fetch.cursor());
+        // Closing these rows leaves the cursor open.
+        RowCursor rows = Cursors.slice(Cursors.of(cursor.rows()::next, List.of()), 0, fetch.count());
+        return fetch.discards()
+                ? new Result.Done("MOVE "
+                        + Stream.generate(rows::next)
+                                .takeWhile(Objects::nonNull)
+                                .count())
+                : new Result.Rows(cursor.fields(), rows, count -> "FETCH " + count);
+    }
+
+    void close(String name) {
+        get(name).rows().close();
+        open.remove(name);
+    }
+
+    void closeAll() {
+        List.copyOf(open.keySet()).forEach(this::close);
+    }
+
+    /** Gives what closes those that are declared from now on. */
+    Runnable mark() {
+        List<Result.Rows> earlier = List.copyOf(open.values());
+        return () -> List.copyOf(open.keySet()).stream()
+                .filter(name -> !earlier.contains(open.get(name)))
+                .forEach(this::close);
+    }
+
+    private Result.Rows get(String name) {
+        Result.Rows cursor = open.get(name);
+        if (cursor == null) {
+            throw new SqlException(SqlState.UNDEFINED_PORTAL, "cursor \"" + name + "\" does not exist");
+        }
+        return cursor;
+    }
+}
