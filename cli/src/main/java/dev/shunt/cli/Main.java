@@ -25,6 +25,7 @@ import dev.shunt.cli.operate.ResetSourceCommand;
 import dev.shunt.cli.operate.RestoreCommand;
 import dev.shunt.cli.operate.UpCommand;
 import dev.shunt.cli.operate.UpgradeCommand;
+import dev.shunt.cli.operate.VouchCommand;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
 import dev.shunt.client.Unreachable;
@@ -76,6 +77,7 @@ public final class Main {
                     AddNodeCommand.class,
                     DrainCommand.class,
                     UpgradeCommand.class,
+                    VouchCommand.class,
                     BackupCommand.class,
                     RestoreCommand.class,
                     ResetSourceCommand.class),

@@ -8,6 +8,7 @@ import dev.shunt.admin.MigrationApi;
 import dev.shunt.admin.MigrationApi.ApplyReply;
 import dev.shunt.admin.MigrationApi.PlanReply;
 import dev.shunt.admin.Procedure;
+import dev.shunt.admin.RecoveryApi;
 import dev.shunt.admin.SourceApi;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.StatusApi;
@@ -41,6 +42,7 @@ import org.postgresql.Driver;
 /** Calls any {@link Procedure}, moving on from nodes that are dead, frozen or cut off. */
 public final class AdminClient implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
+    private static final Duration LONGEST_FAILOVER = Duration.ofSeconds(5);
     private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration QUICK = Duration.ofSeconds(4);
     private static final Duration PLANNING = Duration.ofMinutes(2);
@@ -161,6 +163,33 @@ public final class AdminClient implements AutoCloseable {
         return new AdminClient(url.startingWith(address));
     }
 
+    /** Holds one or the other. */
+    public record StatusOrOutage(Optional<StatusApi.Status> status, Optional<RecoveryApi.Outage> outage) {}
+
+    /** Waits out a failover, but not nodes that can elect no coordinator. */
+    public StatusOrOutage statusOrOutage() {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        while (true) {
+            try {
+                StatusApi.Status status = call(StatusApi.STATUS, Procedure.NOTHING, QUICK, LONGEST_FAILOVER);
+                return new StatusOrOutage(Optional.of(status), Optional.empty());
+            } catch (Unreachable failure) {
+                Duration left = Duration.ofNanos(deadline - System.nanoTime());
+                Optional<RecoveryApi.Outage> outage = call(RecoveryApi.DIAGNOSE, Procedure.NOTHING, QUICK, left)
+                        .outage();
+                if (outage.isPresent()) {
+                    return new StatusOrOutage(Optional.empty(), outage);
+                } else if (left.isNegative()) {
+                    throw failure;
+                }
+            }
+        }
+    }
+
+    public RecoveryApi.VouchReply vouch(List<Integer> survivors) {
+        return call(RecoveryApi.VOUCH, new RecoveryApi.Vouch(survivors), PLANNING);
+    }
+
     public StatusApi.Status status() {
         return call(StatusApi.STATUS, Procedure.NOTHING, QUICK);
     }
@@ -250,8 +279,13 @@ public final class AdminClient implements AutoCloseable {
     }
 
     private <Q, R> R call(Procedure<Q, R> procedure, Q request, Duration timeout) {
+        return call(procedure, request, timeout, PATIENCE);
+    }
+
+    /** {@code timeout} is for one try, and {@code patience} for all. */
+    private <Q, R> R call(Procedure<Q, R> procedure, Q request, Duration timeout, Duration patience) {
         String json = Json.write(request);
-        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        long deadline = System.nanoTime() + patience.toNanos();
         String trouble = "";
         for (int tries = 1; ; tries++) {
             try {

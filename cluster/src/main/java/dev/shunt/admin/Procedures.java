@@ -13,6 +13,7 @@ public final class Procedures {
                     MigrationApi.class,
                     StatusApi.class,
                     MembershipApi.class,
+                    RecoveryApi.class,
                     UserApi.class,
                     SourceApi.class,
                     InspectionApi.class,

@@ -21,7 +21,8 @@ public interface StatusApi {
     /** Samples every store, so do not poll it often. */
     Procedure<Procedure.Empty, Sizes> SIZES = new Procedure<>("sizes", Role.READ, Procedure.Empty.class, Sizes.class);
 
-    /** {@code lagSeconds} is how long the oldest write that cannot be read yet has waited, under this coordinator. */
+    /** {@code lagSeconds} is how long the oldest write that cannot be read yet has waited, under this coordinator.
+     * {@code awaiting} says which nodes must return, if some shard has no copy on those that are up. */
     record Status(
             int coordinator,
             long term,
@@ -38,7 +39,8 @@ public interface StatusApi {
             List<MigrationReport> migrations,
             Optional<CatchingUp> catchingUp,
             List<SourceStatus> sources,
-            List<StaleViews> setAside) {
+            List<StaleViews> setAside,
+            Optional<String> awaiting) {
         /** Of the running and queued {@code migrations}, the first that is at work, or else the first. */
         @JsonProperty(access = JsonProperty.Access.READ_ONLY)
         public Optional<MigrationReport> migration() {

@@ -3,6 +3,7 @@ package dev.shunt.gateway;
 import dev.shunt.admin.Backup;
 import dev.shunt.admin.InspectionApi;
 import dev.shunt.admin.Json;
+import dev.shunt.admin.RecoveryApi;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
 import dev.shunt.database.Database.Outcome;
@@ -13,6 +14,7 @@ import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Store;
 import dev.shunt.load.LoadFiles;
+import dev.shunt.log.LogRecovery;
 import dev.shunt.loop.ThreadLoop;
 import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToCoordinator;
@@ -22,6 +24,7 @@ import dev.shunt.protocol.ToWorker;
 import dev.shunt.query.spill.SpillSpace;
 import dev.shunt.replica.files.Scratch;
 import dev.shunt.security.UserSource;
+import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Transport;
 import dev.shunt.worker.Worker;
@@ -29,6 +32,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /** Serves this node's client connections, each of which calls it on a thread of its own. */
 public final class Gateway implements Database, Worker.Readers {
@@ -46,6 +50,7 @@ public final class Gateway implements Database, Worker.Readers {
     private final BackupPoints backups;
     private final UserCache users;
     private final Scratch scratch;
+    private final Outages outages;
     private final long maxWriteBytes;
 
     public Gateway(
@@ -54,7 +59,8 @@ public final class Gateway implements Database, Worker.Readers {
             LoadFiles loadFiles,
             long maxWriteBytes,
             SpillSpace spill,
-            Scratch scratch) {
+            Scratch scratch,
+            Supplier<ClusterShape> shape) {
         this.scratch = scratch;
         this.transport = transport;
         this.maxWriteBytes = maxWriteBytes;
@@ -65,6 +71,11 @@ public final class Gateway implements Database, Worker.Readers {
         inspector = new Inspector(() -> pin(new FindFrontier(CommitPoint.START, true)), coordinator, spill);
         backups = new BackupPoints(() -> pin(new FindFrontier(CommitPoint.START, true)), coordinator);
         users = new UserCache(coordinator);
+        outages = new Outages(new LogRecovery(transport), shape);
+    }
+
+    public boolean isInTouch() {
+        return coordinator.isInTouch();
     }
 
     public UserSource users() {
@@ -145,6 +156,12 @@ public final class Gateway implements Database, Worker.Readers {
     public String administer(String command, String request) {
         if (command.equals(Backup.BEGIN_BACKUP.name())) {
             return Json.write(backups.begin(Json.read(request, Backup.Begin.class)));
+        }
+        if (command.equals(RecoveryApi.DIAGNOSE.name())) {
+            return Json.write(outages.diagnose());
+        }
+        if (command.equals(RecoveryApi.VOUCH.name())) {
+            return Json.write(outages.vouch(Json.read(request, RecoveryApi.Vouch.class)));
         }
         if (InspectionApi.NAMES.contains(command)) {
             return inspector.run(command, request);

@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  *   <li>Once its own log reaches the floor it is trusted, and may stand.
  * </ol>
  *
- * One thread calls everything but {@link #voter}, {@link #voters} and {@link #report}. That also keeps a vote from falling
+ * One thread calls everything but {@link #voter}, {@link #voters}, {@link #setMembers} and {@link #report}. That also keeps a vote from falling
  * between Ratis's check of an append and its writing of it.
  */
 final class Member {
@@ -56,6 +56,7 @@ final class Member {
     private volatile Optional<LogDisk.Contents> resting = Optional.empty();
 
     private volatile VoterSet voterSet = VoterSet.UNKNOWN;
+    private volatile Set<NodeId> members;
     private volatile boolean intact;
     private volatile boolean trusted;
     private Optional<Floor> floor = Optional.empty();
@@ -74,6 +75,7 @@ final class Member {
         this.disk = disk;
         this.survey = survey;
         this.firstVoters = firstVoters;
+        members = firstVoters;
         self = transport.self();
         host = new Host(transport, disk, applier, budget, () -> trusted, fatal);
     }
@@ -85,6 +87,10 @@ final class Member {
     SortedSet<NodeId> voters() {
         VoterSet known = voter.filter(RaftVoter::leads).map(RaftVoter::voterSet).orElse(voterSet);
         return known.isKnown() ? known.current() : firstVoters;
+    }
+
+    void setMembers(Set<NodeId> nodes) {
+        members = nodes;
     }
 
     /** Empty while the voter is being opened or closed. */
@@ -114,8 +120,8 @@ final class Member {
         if (++ticks % TICKS_BETWEEN_COMPLAINTS == 0 && voting && floor.isEmpty()) {
             LOG.warn(
                     "This node cannot tell whether its log is complete until more of the nodes {} answer with an intact"
-                            + " one. Its own is {}; it has heard from {}",
-                    voters().size() == 1 ? survey.expected() : voters(),
+                            + " one. Its own is {}; it has heard from {}. See shunt status",
+                    voters().size() <= 2 ? survey.expected() : voters(),
                     intact ? "intact" : "empty or damaged",
                     survey.reports().keySet());
         }
@@ -129,8 +135,7 @@ final class Member {
         }
         voterSet = Floor.newestVoterSet(own.get(), survey.reports());
         if (!trusted && (voterSet.all().equals(Set.of(self)) ? isSurelySoleVoter() : survey.hasTried(voterSet.all()))) {
-            Floor.of(self, own.get(), survey.reports())
-                    .ifPresent(next -> floor = Optional.of(floor.orElse(next).lowerOf(next)));
+            Floor.of(self, own.get(), survey.reports(), members).ifPresent(this::lowerFloorTo);
         }
         boolean wanted = voterSet.includes(self) || calledByLeader();
         if (floor.isPresent() && (wanted || voter.isPresent())) {
@@ -139,7 +144,7 @@ final class Member {
             }
             if (voter.isEmpty()) {
                 // Ratis would only wait for a leader, and meanwhile refuse to vote.
-                if (calledByLeader() || own.get().voterSet().isFirmlyHeldBy(self)) {
+                if (calledByLeader() || (own.get().voterSet().isFirmlyHeldBy(self) && !remembersOnlyAPair(own.get()))) {
                     open();
                 }
             } else if (!voter.get().votes() && !calledByLeader()) {
@@ -153,6 +158,18 @@ final class Member {
                 intact = true;
             }
         }
+    }
+
+    Void vouch(Floor given) throws IOException {
+        if (!trusted) {
+            LOG.warn(
+                    "An operator has vouched that no entry after {} and no vote after term {} counts",
+                    given.position(),
+                    given.term());
+            lowerFloorTo(given);
+            review();
+        }
+        return null;
     }
 
     /** Refuses a candidate whose log might lack something that this voter has forgotten. */
@@ -217,6 +234,15 @@ final class Member {
             voter.get().close();
             voter = Optional.empty();
         }
+    }
+
+    /** Ratis votes only for a node that its own log names, and the third may be the only one that can win. */
+    private boolean remembersOnlyAPair(LogReport own) {
+        return !trusted && own.voterSet().isPair() && !voterSet.equals(own.voterSet());
+    }
+
+    private void lowerFloorTo(Floor next) {
+        floor = Optional.of(floor.orElse(next).lowerOf(next));
     }
 
     /** Its disk may be from before the voters were moved, so it listens for other nodes, and asks all that it knows of. */
@@ -289,7 +315,7 @@ final class Member {
         VoterSet known = contents.voters()
                 .map(RatisNames::voterSet)
                 .orElse(justFormatted ? VoterSet.of(firstVoters) : VoterSet.UNKNOWN);
-        return new LogReport(contents.term(), contents.last(), known, contents.intact(), false);
+        return new LogReport(contents.term(), contents.last(), known, contents.intact(), trusted, false);
     }
 
     private boolean calledByLeader() {

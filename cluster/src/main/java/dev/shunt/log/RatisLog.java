@@ -13,6 +13,7 @@ import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -37,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * opens one when a leader calls on it. If the log cannot be written or applied, the process halts.
  *
  * <p>A voter that restarts takes no part until it has heard from enough others, which with three voters is both of them:
- * it cannot know that its disk is not an old copy. So a dead voter should be moved before another is restarted.
+ * it cannot know that its disk is not an old copy. So the coordinator soon takes a dead voter's vote away; see {@link dev.shunt.log.trust.Floor}.
  */
 public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
@@ -91,6 +92,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         thread.execute(() -> orFail(() -> member.start(firstStart)));
         var _ = thread.scheduleWithFixedDelay(() -> orFail(member::tick), 0, Member.TICK_MILLIS, MILLISECONDS);
         serve(LogMessages.VOTE, thread, request -> member.vote(Candidacy.parse(request)));
+        serve(LogMessages.VOUCH, thread, member::vouch);
         serve(LogMessages.STAND, thread, member::stand);
         serve(LogMessages.APPEND, thread, member::follow);
         serve(LogMessages.SNAPSHOT, thread, member::receive);
@@ -105,6 +107,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     /** Another node to ask where the voters are. The transport must know it too. */
     public void addPeer(NodeId peer) {
         peers.add(peer);
+    }
+
+    /** The nodes that can be voters. Until this is called, they are taken to be the first voters. */
+    public void setMembers(Collection<NodeId> members) {
+        member.setMembers(Set.copyOf(members));
     }
 
     /** A node that has been drained will never answer. */

@@ -9,8 +9,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.ConnectException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -45,6 +47,7 @@ final class Link implements Connection.Listener {
     private final AtomicLong broken = new AtomicLong();
 
     private volatile boolean silent;
+    private volatile boolean refused;
     private volatile Optional<Future<?>> ticking = Optional.empty();
     private State state = State.IDLE;
     private Channel channel;
@@ -77,6 +80,10 @@ final class Link implements Connection.Listener {
 
     boolean isSilent() {
         return silent;
+    }
+
+    boolean isRefused() {
+        return refused;
     }
 
     long brokenConnections() {
@@ -182,8 +189,10 @@ final class Link implements Connection.Listener {
         var _ = connecting.addListener(result -> {
             if (result.isSuccess()) {
                 attempt.write(Message.control(Message.Kind.HELLO, hello.toBytes()));
-            } else {
-                closed(attempt);
+            } else if (attempt == connection) {
+                refused = result.cause() instanceof ConnectException
+                        && !(result.cause() instanceof ConnectTimeoutException);
+                hangUp();
             }
         });
     }
@@ -220,6 +229,8 @@ final class Link implements Connection.Listener {
     @Override
     public void closed(Connection from) {
         if (from == connection) {
+            // A proxy accepts the connection, and closes it when it finds nobody behind it.
+            refused = state == State.DIALING;
             hangUp();
         }
     }
@@ -227,6 +238,7 @@ final class Link implements Connection.Listener {
     private void open() {
         state = State.OPEN;
         silent = false;
+        refused = false;
         refusalReported = false;
         ticksUnheard = 0;
         takeWaiting().forEach(each -> enqueue(each.message(), each.written()));

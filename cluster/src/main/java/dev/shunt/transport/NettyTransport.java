@@ -182,6 +182,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
     }
 
     @Override
+    public boolean isRefusedBy(NodeId peer) {
+        Link link = links.get(peer);
+        return link != null && link.isRefused();
+    }
+
+    @Override
     public long brokenConnections(NodeId peer) {
         Link link = links.get(peer);
         return link == null ? 0 : link.brokenConnections();

@@ -23,6 +23,11 @@ public interface Transport {
     /** The peers that have not answered this node's pings for some seconds. */
     Set<NodeId> silentPeers();
 
+    /** Whether the peer's machine turned the last connection down, which means that the node is not running there. */
+    default boolean isRefusedBy(NodeId peer) {
+        return false;
+    }
+
     /** How many connections have broken so far. Whatever was passed to {@link #send} just before may be lost. */
     long brokenConnections(NodeId peer);
 

@@ -4,7 +4,9 @@ import static dev.shunt.testing.Eventually.eventually;
 import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.log.trust.Stalemate;
 import dev.shunt.testing.Switchboard;
+import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
 import dev.shunt.transport.NettyTransport;
@@ -13,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -58,6 +61,14 @@ final class LogRig implements AutoCloseable {
 
     RatisLog log(int node) {
         return running.get(node).log();
+    }
+
+    LogRecovery recovery(int node) {
+        return new LogRecovery(running.get(node).transport());
+    }
+
+    Optional<Stalemate> stalemateSeenBy(int node) {
+        return recovery(node).findStalemate(new ClusterShape(peers, 1)).join();
     }
 
     Ledger ledger(int node) {

@@ -93,6 +93,7 @@ public final class Node {
                 settings.credentials());
         var replicas =
                 new DiskReplicas(folder.shards(), transport, memory.shardHeapBytes(), memory.shardNativeBytes(), cores);
+        var newestShape = new AtomicReference<>(shape);
         var loadFiles = new LoadFiles(transport, new FolderLoadDisk(folder.loads()), background);
         var gateway = new Gateway(
                 incarnation,
@@ -100,10 +101,13 @@ public final class Node {
                 loadFiles,
                 memory.maxWriteBytes(),
                 new SpillSpace(folder.path()),
-                new Scratch(folder.scratch()));
-        var nodes = new AtomicReference<>(shape.nodes());
-        var canaries =
-                new Canaries(new ThreadLoop("canaries"), new LocalHardware(folder.canary()), transport, nodes::get);
+new Scratch(folder.scratch()),
+                newestShape::get);
+        var canaries = new Canaries(
+                new ThreadLoop("canaries"),
+                new LocalHardware(folder.canary()),
+                transport,
+                () -> newestShape.get().nodes());
         canaries.start();
         new Worker(
                         incarnation,
@@ -134,7 +138,7 @@ public final class Node {
 
         CompletableFuture<Void> removed = new Directory(settings, new ThreadLoop("directory"), transport, known -> {
                     connect(known, transport, log);
-                    nodes.set(known.nodes());
+                    newestShape.set(known);
                 })
                 .start();
         if (removed.isDone()) {
@@ -142,8 +146,8 @@ public final class Node {
         }
         transport.start();
         log.start();
-        var logins =
-                new Logins(usersOf(gateway, settings), settings.credentials().map(Credentials::firstPassword));
+        var logins = new Logins(
+                usersOf(gateway, settings, folder), settings.credentials().map(Credentials::firstPassword));
         var sqlAddress =
                 new InetSocketAddress(settings.listenAddress(), settings.peer().sqlPort());
         new SqlServer(gateway, logins, settings.credentials(), sqlAddress).start();
@@ -167,18 +171,21 @@ public final class Node {
         }
     }
 
-    private static UserSource usersOf(Gateway gateway, NodeSettings settings) {
+    private static UserSource usersOf(Gateway gateway, NodeSettings settings, NodeFolder folder) throws IOException {
+        var users = new SavedUsers(gateway, folder, new ThreadLoop("users"));
+        users.start();
         if (!settings.allowFirstPassword()) {
-            return gateway.users();
+            return users;
         }
         LOG.warn(
                 "user {} logs in here with the first password; restart without --allow-first-password when done",
                 Users.FOUNDER);
-        return age -> gateway.users().noOlderThan(age).withFirstPassword();
+        return age -> users.noOlderThan(age).withFirstPassword();
     }
 
     /** An address on the command line wins over the log's, so that a node can be moved by restarting the others. */
     private static void connect(ClusterShape shape, NettyTransport transport, RatisLog log) {
+        log.setMembers(shape.nodes(MembershipState.MEMBER));
         for (ClusterShape.Place place : shape.places()) {
             if (place.membershipState() == MembershipState.REMOVED) {
                 transport.removePeer(place.peer().id());

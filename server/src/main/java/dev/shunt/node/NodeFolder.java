@@ -1,6 +1,8 @@
 package dev.shunt.node;
 
 import dev.shunt.admin.Json;
+import dev.shunt.codec.Codec;
+import dev.shunt.security.Users;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.Format;
 import java.io.IOException;
@@ -11,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Base64;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -42,18 +45,20 @@ public record NodeFolder(Path path) {
 
     /** The newest shape that the node was told of. A damaged one counts as none, as other nodes will tell it again. */
     public Optional<ClusterShape> shape() throws IOException {
-        if (!Files.exists(shapeFile())) {
-            return Optional.empty();
-        }
-        String[] lines = new String(Files.readAllBytes(shapeFile()), StandardCharsets.UTF_8).split("\n", -1);
-        return lines.length > 1 && lines[1].equals(checksum(lines[0]))
-                ? Optional.of(Json.read(lines[0], ClusterShape.class))
-                : Optional.empty();
+        return readChecked(shapeFile()).map(json -> Json.read(json, ClusterShape.class));
     }
 
     void save(ClusterShape shape) throws IOException {
-        String json = Json.write(shape);
-        replace(shapeFile(), json + "\n" + checksum(json));
+        writeChecked(shapeFile(), Json.write(shape));
+    }
+
+    Optional<Users> users() throws IOException {
+        return readChecked(usersFile())
+                .map(text -> Codec.decode(Base64.getDecoder().decode(text), Users.class));
+    }
+
+    void save(Users users) throws IOException {
+        writeChecked(usersFile(), Base64.getEncoder().encodeToString(Codec.encode(users)));
     }
 
     Path log() {
@@ -104,6 +109,18 @@ public record NodeFolder(Path path) {
         return lock;
     }
 
+    private static Optional<String> readChecked(Path file) throws IOException {
+        if (!Files.exists(file)) {
+            return Optional.empty();
+        }
+        String[] lines = new String(Files.readAllBytes(file), StandardCharsets.UTF_8).split("\n", -1);
+        return Optional.of(lines[0]).filter(line -> lines.length > 1 && lines[1].equals(checksum(line)));
+    }
+
+    private static void writeChecked(Path file, String line) throws IOException {
+        replace(file, line + "\n" + checksum(line));
+    }
+
     private static void replace(Path file, String line) throws IOException {
         Path next = file.resolveSibling(file.getFileName() + ".next");
         Files.writeString(
@@ -126,6 +143,10 @@ public record NodeFolder(Path path) {
 
     private Path shapeFile() {
         return path.resolve("shape");
+    }
+
+    private Path usersFile() {
+        return path.resolve("users");
     }
 
     private Path lockFile() {

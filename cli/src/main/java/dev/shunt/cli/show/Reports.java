@@ -113,6 +113,7 @@ public final class Reports {
                         status.views(),
                         status.committedPoint(),
                         status.publishedPoint()));
+        status.awaiting().ifPresent(text::add);
         status.nodes()
                 .forEach(node -> node.slow()
                         .ifPresent(resource -> text.add("The %s of node %d is slow, so other nodes do its work."

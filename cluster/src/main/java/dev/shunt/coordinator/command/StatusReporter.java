@@ -92,7 +92,8 @@ final class StatusReporter {
                                 term.ledger().interim().stream()
                                         .map(interim -> describe(
                                                 interim, state.journal().live())))
-                        .toList());
+                        .toList(),
+                awaiting());
     }
 
     private StatusApi.StaleViews describe(Interim interim, GraphVersion live) {
@@ -114,6 +115,23 @@ final class StatusReporter {
                 group.reason(),
                 group.freeze().map(freeze -> freeze.point().position()),
                 Math.max(0, term.loop().wallMillis() - group.sinceMillis()) / 1000.0);
+    }
+
+    private Optional<String> awaiting() {
+        List<ShardId> lacking = term.shape().shards().stream()
+                .filter(shard ->
+                        roster.holders(shard, roster.reports().keySet()).isEmpty())
+                .toList();
+        if (lacking.isEmpty() || generations.isServing() || !roster.isSettled() || !roster.isCurrent()) {
+            return Optional.empty();
+        }
+        List<Integer> absent = term.shape().nodes().stream()
+                .filter(node -> !roster.reports().containsKey(node))
+                .map(NodeId::number)
+                .toList();
+        String trouble = "No node that is up has a current copy of %d of the shards. ".formatted(lacking.size());
+        return Optional.of(trouble
+                + (absent.isEmpty() ? "Restore from a backup." : "Waiting for one of the nodes " + absent + "."));
     }
 
     private NodeStatus describe(Peer peer, ClusterState state) {

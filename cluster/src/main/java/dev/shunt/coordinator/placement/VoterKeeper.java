@@ -10,14 +10,26 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps the log's voters on enough members, spread over hosts, and off nodes that are leaving or gone. */
+/**
+ * Keeps the log's voters on enough members, spread over hosts, and off nodes that are leaving or gone.
+ *
+ * <p>One of three that is dead loses its vote even if no other node can take it, and gets it back when it returns. A write
+ * needed both others anyway, and now each of them can restart on the word of the other alone.
+ */
 public final class VoterKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(VoterKeeper.class);
-    private static final Duration INTERVAL = Duration.ofSeconds(1);
+    private static final Duration INTERVAL = Duration.ofMillis(250);
+
+    /** A node whose process has ended could not stand in for another voter anyway, as it must first hear from both. */
+    private static final Duration DEAD_IF_NOT_RUNNING = Duration.ofSeconds(2);
+
+    /** One that is only cut off could, so it keeps its vote for longer. */
+    private static final Duration DEAD_IF_SILENT = Duration.ofSeconds(20);
 
     private final LeaderTerm term;
     private final Roster roster;
@@ -36,12 +48,28 @@ public final class VoterKeeper {
         }
         nextReview = term.loop().now().plus(INTERVAL);
         SortedSet<NodeId> voters = term.log().voters();
-        SortedSet<NodeId> next = choose(term.shape(), voters, term.transport().self(), roster.usable(), roster::isGone);
+        Predicate<NodeId> gone = voters.size() == 3 ? this::isDead : roster::isGone;
+        SortedSet<NodeId> chosen = choose(term.shape(), voters, term.transport().self(), roster.usable(), gone);
+        SortedSet<NodeId> next =
+                chosen.equals(voters) ? withoutTheDead(voters, term.log().votersCaughtUp(), this::isDead) : chosen;
         if (!next.equals(voters)) {
             LOG.info("moving the log's voters from {} to {}", voters, next);
             changingVoters = true;
             term.afterwards(term.log().changeVoters(next), () -> changingVoters = false);
         }
+    }
+
+    private boolean isDead(NodeId node) {
+        return roster.absenceOf(node)
+                        .compareTo(term.transport().isRefusedBy(node) ? DEAD_IF_NOT_RUNNING : DEAD_IF_SILENT)
+                > 0;
+    }
+
+    /** Of five, three others are left to hear from when one is dead, so only three voters are ever reduced. */
+    static SortedSet<NodeId> withoutTheDead(SortedSet<NodeId> voters, Set<NodeId> caughtUp, Predicate<NodeId> dead) {
+        var living = new TreeSet<>(voters);
+        living.removeIf(dead);
+        return voters.size() == 3 && living.size() == 2 && caughtUp.containsAll(living) ? living : voters;
     }
 
     /** Applied to its own result, it changes nothing. A node that is gone keeps its vote if no other can take it. */

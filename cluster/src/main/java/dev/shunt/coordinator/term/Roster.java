@@ -153,8 +153,12 @@ public final class Roster {
     }
 
     public boolean isGone(NodeId node) {
-        return !up.containsKey(node)
-                && term.loop().since(lastHeard.getOrDefault(node, startedAt)).compareTo(PATIENCE) > 0;
+        return absenceOf(node).compareTo(PATIENCE) > 0;
+    }
+
+    /** Zero for a node that is up. */
+    public Duration absenceOf(NodeId node) {
+        return up.containsKey(node) ? Duration.ZERO : term.loop().since(lastHeard.getOrDefault(node, startedAt));
     }
 
     /** A slow node is usable, but gets work only where no other can do it. */

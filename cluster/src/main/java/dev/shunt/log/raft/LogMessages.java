@@ -1,5 +1,6 @@
 package dev.shunt.log.raft;
 
+import dev.shunt.log.trust.Floor;
 import dev.shunt.log.trust.LogPosition;
 import dev.shunt.log.trust.LogReport;
 import dev.shunt.transport.Endpoint;
@@ -10,6 +11,9 @@ public final class LogMessages {
     public static final Endpoint<Void, Long> TERM = new Endpoint<>("log.term", Void.class, Long.class);
     public static final Endpoint<byte[], byte[]> VOTE = new Endpoint<>("log.vote", byte[].class, byte[].class);
     public static final Endpoint<byte[], Appended> APPEND = new Endpoint<>("log.append", byte[].class, Appended.class);
+
+    /** An operator has said that a node which cannot find its floor may take this one. */
+    public static final Endpoint<Floor, Void> VOUCH = new Endpoint<>("log.vouch", Floor.class, Void.class);
 
     /** A leader asks its successor to stand for election now. */
     public static final Endpoint<byte[], byte[]> STAND = new Endpoint<>("log.stand", byte[].class, byte[].class);

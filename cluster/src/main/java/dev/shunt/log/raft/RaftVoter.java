@@ -125,7 +125,13 @@ public final class RaftVoter implements AutoCloseable {
                 .map(RatisNames::position)
                 .or(() -> machine.snapshot().map(SnapshotFile::last))
                 .orElse(LogPosition.EMPTY);
-        var report = new LogReport(division.getInfo().getCurrentTerm(), last, voterSet(), intact, leads());
+        var report = new LogReport(
+                division.getInfo().getCurrentTerm(),
+                last,
+                voterSet(),
+                intact,
+                host.trusted().getAsBoolean(),
+                leads());
         // A log that has just been closed looks empty.
         return isAlive() ? Optional.of(report) : Optional.empty();
     }

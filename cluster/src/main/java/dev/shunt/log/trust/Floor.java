@@ -1,6 +1,7 @@
 package dev.shunt.log.trust;
 
 import dev.shunt.topology.NodeId;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -19,36 +20,58 @@ import java.util.stream.Stream;
  *
  * <p>This holds if, at one time, at most one disk is old without knowing it. Disks that are known to be empty or damaged
  * never vouch for one another.
+ *
+ * <p>When one of three voters is dead, the coordinator reduces the voters to the other two. Every decision then needs
+ * both, so each is witness enough for the other. Three things make that safe:
+ *
+ * <ul>
+ *   <li>A log names the pair only once the move to it is committed. Until then it names both sets, and both must be met.
+ *   <li>The voters cannot grow again without both of the pair. So if an old disk remembers the pair, the other one of the
+ *       pair reports the newer set.
+ *   <li>That witness must be trusted. Two disks that both went back to the time of the pair would otherwise confirm each
+ *       other, while the third node holds later writes. Without a trusted witness, a third node must be heard as before.
+ * </ul>
  */
 public record Floor(long term, LogPosition position) {
     public static final Floor NONE = new Floor(0, LogPosition.EMPTY);
 
-    /** Empty until enough have been heard. All reports must have been asked for after this node started. */
-    public static Optional<Floor> of(NodeId self, LogReport own, Map<NodeId, LogReport> others) {
-        VoterSet voterSet = newestVoterSet(own, others);
-        if (!voterSet.isKnown()) {
-            return Optional.empty();
+    /**
+     * Empty until enough have been heard. All reports must have been asked for after this node started.
+     *
+     * @param members the nodes that can be voters, as far as this node knows
+     */
+    public static Optional<Floor> of(NodeId self, LogReport own, Map<NodeId, LogReport> others, Set<NodeId> members) {
+        VoterSet voters = newestVoterSet(own, others);
+        if (!voters.isPair() || members.size() <= 2) {
+            return witnessed(voters, self, own, others);
         }
-        var witnesses = new HashMap<>(others);
-        witnesses.keySet().removeIf(node -> !voterSet.includes(node));
-        if (!own.intact()) {
-            witnesses.values().removeIf(report -> !report.intact());
-        }
-        boolean alone = voterSet.all().equals(Set.of(self));
-        if ((alone && !own.intact()) || !voterSet.isAlwaysMetBy(witnesses.keySet(), self)) {
-            return Optional.empty();
-        }
-        long term = witnesses.values().stream().mapToLong(LogReport::term).max().orElse(0);
-        LogPosition position = witnesses.values().stream()
-                .map(LogReport::last)
-                .max(Comparator.naturalOrder())
-                .orElse(LogPosition.EMPTY);
-        return Optional.of(new Floor(term, position));
+        var trusted = new HashMap<>(others);
+        trusted.values().removeIf(report -> !report.trusted());
+        return witnessed(voters, self, own, trusted)
+                .or(() -> members.stream()
+                        .filter(third -> !voters.includes(third))
+                        .flatMap(third -> witnessed(voters.with(third), self, own, others).stream())
+                        .findFirst());
+    }
+
+    /** The floor if an operator is right that no node but these knows of a later vote or entry. */
+    public static Floor assuming(Collection<LogReport> witnesses) {
+        return new Floor(
+                witnesses.stream().mapToLong(LogReport::term).max().orElse(0),
+                witnesses.stream()
+                        .map(LogReport::last)
+                        .max(Comparator.naturalOrder())
+                        .orElse(LogPosition.EMPTY));
     }
 
     /** The voters according to the most up-to-date log. */
     public static VoterSet newestVoterSet(LogReport own, Map<NodeId, LogReport> others) {
-        return Stream.concat(Stream.of(own), others.values().stream())
+        return newestVoterSet(
+                Stream.concat(Stream.of(own), others.values().stream()).toList());
+    }
+
+    static VoterSet newestVoterSet(Collection<LogReport> reports) {
+        return reports.stream()
                 .filter(report -> report.voterSet().isKnown())
                 .max(Comparator.comparing(LogReport::last))
                 .map(LogReport::voterSet)
@@ -58,5 +81,18 @@ public record Floor(long term, LogPosition position) {
     /** A floor stays true, so the lower of two is too. The first may name an entry that has since been lost. */
     public Floor lowerOf(Floor other) {
         return new Floor(Math.min(term, other.term), position.reaches(other.position) ? other.position : position);
+    }
+
+    static Optional<Floor> witnessed(VoterSet voters, NodeId self, LogReport own, Map<NodeId, LogReport> others) {
+        var witnesses = new HashMap<>(others);
+        witnesses.keySet().removeIf(node -> !voters.includes(node));
+        if (!own.intact()) {
+            witnesses.values().removeIf(report -> !report.intact());
+        }
+        boolean alone = voters.all().equals(Set.of(self));
+        if (!voters.isKnown() || (alone && !own.intact()) || !voters.isAlwaysMetBy(witnesses.keySet(), self)) {
+            return Optional.empty();
+        }
+        return Optional.of(assuming(witnesses.values()));
     }
 }

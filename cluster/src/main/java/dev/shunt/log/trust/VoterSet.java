@@ -23,6 +23,16 @@ public record VoterSet(SortedSet<NodeId> current, SortedSet<NodeId> previous) {
         return !current.isEmpty();
     }
 
+    public boolean isPair() {
+        return current.size() == 2 && previous.isEmpty();
+    }
+
+    VoterSet with(NodeId node) {
+        var more = new TreeSet<>(current);
+        more.add(node);
+        return new VoterSet(more, previous);
+    }
+
     public boolean includes(NodeId node) {
         return current.contains(node) || previous.contains(node);
     }

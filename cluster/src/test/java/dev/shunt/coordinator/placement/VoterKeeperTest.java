@@ -49,4 +49,17 @@ class VoterKeeperTest {
                     .isEqualTo(nodes(expected));
         }
     }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+            # case                               | voters | caught up | dead | expected
+            one of three loses its vote          | 012    | 01        | 2    | 01
+            not while another is catching up     | 012    | 0         | 2    | 012
+            never down to one                    | 01     | 0         | 1    | 01
+            five can do without                  | 01234  | 0123      | 4    | 01234
+            """)
+    void takesTheVoteOfADeadNode(String name, String voters, String caughtUp, String dead, String expected) {
+        assertThat(VoterKeeper.withoutTheDead(nodes(voters), nodes(caughtUp), nodes(dead)::contains))
+                .isEqualTo(nodes(expected));
+    }
 }

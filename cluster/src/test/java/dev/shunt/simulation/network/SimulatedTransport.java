@@ -88,6 +88,11 @@ public final class SimulatedTransport implements Transport {
     }
 
     @Override
+    public boolean isRefusedBy(NodeId peer) {
+        return !network.at(peer).process().isAlive();
+    }
+
+    @Override
     public long brokenConnections(NodeId peer) {
         return linkTo(peer).breaks();
     }

@@ -1,0 +1,66 @@
+package dev.shunt.cli.operate;
+
+import dev.shunt.admin.Problem;
+import dev.shunt.admin.RecoveryApi.Outage;
+import dev.shunt.cli.common.ClusterOptions;
+import dev.shunt.cli.common.Exit;
+import dev.shunt.client.AdminClient;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "vouch",
+        description =
+                "Let the nodes that are left serve without those that they wait for. Without --yes, only say what could be lost.")
+public final class VouchCommand implements Callable<Integer> {
+    @Option(names = "--yes", description = "Their disks are current, or what they lack may be lost.")
+    private boolean yes;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Override
+    public Integer call() {
+        try (AdminClient client = cluster.connect()) {
+            Optional<Outage> found = client.statusOrOutage().outage();
+            if (found.isEmpty()) {
+                cluster.result(
+                        Map.of("vouched_for", List.of()),
+                        () -> "The cluster has a coordinator, so there is nothing to do.");
+                return Exit.DONE;
+            }
+            Outage outage = found.get();
+            if (outage.riskOfVouching().isEmpty()) {
+                return refuse("Vouching would not help. " + outage.awaiting());
+            }
+            if (!yes) {
+                return refuse(
+                        outage.riskOfVouching().get() + "\nNothing was changed. To go on, run this again with --yes.");
+            }
+            cluster.say(outage.riskOfVouching().get());
+            return client.vouch(outage.survivors())
+                    .problem()
+                    .map(cluster::fail)
+                    .orElseGet(() -> report(client, outage));
+        }
+    }
+
+    private int report(AdminClient client, Outage outage) {
+        int coordinator = client.status().coordinator();
+        cluster.result(
+                Map.of("vouched_for", outage.survivors(), "coordinator", coordinator),
+                () ->
+                        "Node %d coordinates. If anything may have been lost, empty the folder of each missing node before it is started again."
+                                .formatted(coordinator));
+        return Exit.DONE;
+    }
+
+    private int refuse(String reason) {
+        return cluster.fail(new Problem(Problem.Kind.REFUSED, reason));
+    }
+}
