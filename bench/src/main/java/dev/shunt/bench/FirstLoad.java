@@ -5,6 +5,7 @@ import dev.shunt.algebra.SourceFile;
 import dev.shunt.bench.measure.TimeSpan;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
+import dev.shunt.client.Dialler;
 import dev.shunt.workload.Connections;
 import dev.shunt.workload.KeySlice;
 import dev.shunt.workload.Loader;
@@ -68,7 +69,8 @@ public record FirstLoad(Workload workload, long seed, ClusterUrl url, Path launc
     }
 
     Connection connect(int number) throws SQLException {
-        return url.connect(number % url.addresses().size(), LOGIN_TIMEOUT);
+        return Dialler.connect(url, number % url.addresses().size(), LOGIN_TIMEOUT.dividedBy(2), LOGIN_TIMEOUT)
+                .connection();
     }
 
     private void makeTables() throws IOException, InterruptedException {

@@ -1,15 +1,18 @@
 package dev.shunt.workload;
 
+import dev.shunt.client.Dialler;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 
-/** Repeats tasks in the background until it is closed, each on its own thread and connection. */
+/** Repeats tasks in the background until it is closed, each on its own thread and connection, which moves off a slow node. */
 public final class Routines implements AutoCloseable {
     /** A task that throws is not run again. */
     public interface Task {
@@ -18,11 +21,14 @@ public final class Routines implements AutoCloseable {
 
     private static final int ANSWER_TIMEOUT_MILLIS = 120_000;
 
+    /** There may be no other node to move to. */
+    private static final Duration BETWEEN_MOVES = Duration.ofSeconds(10);
+
     private final Connections connections;
     private final List<Thread> threads = new ArrayList<>();
     private final CountDownLatch closed = new CountDownLatch(1);
     private final AtomicReference<Exception> failure = new AtomicReference<>();
-    private int opened;
+    private final AtomicInteger opened = new AtomicInteger();
 
     public Routines(Connections connections) {
         this.connections = connections;
@@ -30,12 +36,12 @@ public final class Routines implements AutoCloseable {
 
     /** Keeps to a fixed schedule, so turns that are missed are made up for. */
     public void every(Duration interval, Duration firstDelay, Task task) throws SQLException {
-        Connection connection = connect();
+        var line = new Line(connect());
         threads.add(Thread.ofPlatform().daemon().start(() -> {
-            try (connection) {
+            try (line) {
                 long due = System.nanoTime() + firstDelay.toNanos();
                 for (; !closed.await(due - System.nanoTime(), TimeUnit.NANOSECONDS); due += interval.toNanos()) {
-                    task.run(connection);
+                    task.run(line.connection());
                 }
             } catch (SQLException | InterruptedException | RuntimeException e) {
                 failure.compareAndSet(null, e);
@@ -65,8 +71,35 @@ public final class Routines implements AutoCloseable {
     }
 
     Connection connect() throws SQLException {
-        Connection connection = connections.open(opened++);
+        Connection connection = connections.open(opened.getAndIncrement());
         connection.setNetworkTimeout(Runnable::run, ANSWER_TIMEOUT_MILLIS);
         return connection;
+    }
+
+    private final class Line implements AutoCloseable {
+        private Connection connection;
+        private long mayMoveAtNanos = System.nanoTime();
+
+        Line(Connection first) {
+            connection = first;
+        }
+
+        Connection connection() throws SQLException {
+            if (Dialler.isSlow(connection) && System.nanoTime() - mayMoveAtNanos >= 0) {
+                mayMoveAtNanos = System.nanoTime() + BETWEEN_MOVES.toNanos();
+                connection.close();
+                connection = connect();
+                // Only the old connection was sure to see its own writes.
+                try (Statement statement = connection.createStatement()) {
+                    statement.execute("FLUSH");
+                }
+            }
+            return connection;
+        }
+
+        @Override
+        public void close() throws SQLException {
+            connection.close();
+        }
     }
 }

@@ -16,6 +16,7 @@ import dev.shunt.admin.UserApi;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Lineage;
 import dev.shunt.change.MigrationReport;
+import dev.shunt.client.Dialler.Dialled;
 import dev.shunt.inspect.Inspection;
 import dev.shunt.value.SqlState;
 import java.io.FileNotFoundException;
@@ -39,11 +40,12 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.postgresql.Driver;
 
-/** Calls any {@link Procedure}, moving on from nodes that are dead, frozen or cut off. */
+/** Calls any {@link Procedure}, moving on from nodes that are dead, frozen, slow or cut off. */
 public final class AdminClient implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final Duration LONGEST_FAILOVER = Duration.ofSeconds(5);
     private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration SLOW_LOGIN = Duration.ofMillis(700);
     private static final Duration QUICK = Duration.ofSeconds(4);
     private static final Duration PLANNING = Duration.ofMinutes(2);
     private static final Duration PAUSE_BETWEEN_ROUNDS = Duration.ofMillis(250);
@@ -54,7 +56,7 @@ public final class AdminClient implements AutoCloseable {
     private final Consumer<String> delays;
     private int node;
     private Connection connection;
-    private Optional<FutureTask<Connection>> dialling = Optional.empty();
+    private Optional<FutureTask<Dialled>> dialling = Optional.empty();
 
     public AdminClient(ClusterUrl url) {
         this(url, _ -> {});
@@ -84,7 +86,7 @@ public final class AdminClient implements AutoCloseable {
 
     /** Starts to connect on another thread, for a caller that has files to read first. */
     public AdminClient dialAhead() {
-        var task = new FutureTask<>(() -> url.connect(0, LOGIN_TIMEOUT));
+        var task = new FutureTask<>(() -> Dialler.connect(url, 0, SLOW_LOGIN, LOGIN_TIMEOUT));
         Thread.ofPlatform().daemon().start(task);
         dialling = Optional.of(task);
         return this;
@@ -316,8 +318,14 @@ public final class AdminClient implements AutoCloseable {
     }
 
     private String query(String command, String json, Duration timeout) throws SQLException {
+        if (connection != null && url.addresses().size() > 1 && Dialler.isSlow(connection)) {
+            close();
+            node = (node + 1) % url.addresses().size();
+        }
         if (connection == null) {
-            connection = connect();
+            Dialled dialled = connect();
+            node = dialled.place();
+            connection = dialled.connection();
         }
         connection.setNetworkTimeout(Runnable::run, (int) timeout.toMillis());
         Connection asked = connection;
@@ -334,11 +342,11 @@ public final class AdminClient implements AutoCloseable {
         }
     }
 
-    private Connection connect() throws SQLException {
+    private Dialled connect() throws SQLException {
         if (dialling.isEmpty()) {
-            return url.connect(node, LOGIN_TIMEOUT);
+            return Dialler.connect(url, node, SLOW_LOGIN, LOGIN_TIMEOUT);
         }
-        FutureTask<Connection> dialled = dialling.get();
+        FutureTask<Dialled> dialled = dialling.get();
         dialling = Optional.empty();
         try {
             return dialled.get();

@@ -8,9 +8,12 @@ import dev.shunt.transport.TransportException;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Reaches whichever node probed this one last, which is the newest coordinator that it knows of. */
 final class CoordinatorLink {
@@ -19,15 +22,27 @@ final class CoordinatorLink {
 
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
+    private record Call(NodeId to, CompletableFuture<?> reply) {}
+
     private final Transport transport;
+    private final AtomicLong calls = new AtomicLong();
+    private final Map<Long, Call> waiting = new ConcurrentSkipListMap<>();
     private volatile Optional<NodeId> coordinator = Optional.empty();
 
     CoordinatorLink(Transport transport) {
         this.transport = transport;
     }
 
+    /** A coordinator that was replaced for being slow would also be slow to refuse the calls that wait for it. */
     void learn(NodeId node) {
-        coordinator = Optional.of(node);
+        if (!coordinator.equals(Optional.of(node))) {
+            coordinator = Optional.of(node);
+            waiting.forEach((_, call) -> {
+                if (!call.to.equals(node)) {
+                    call.reply.completeExceptionally(new TransportException(call.to + " no longer coordinates"));
+                }
+            });
+        }
     }
 
     boolean isInTouch() {
@@ -37,7 +52,7 @@ final class CoordinatorLink {
     /** One try. Empty means that nothing was sent, because no coordinator is in touch. */
     <Q, R> Optional<CompletableFuture<R>> attempt(Endpoint<Q, R> endpoint, Q request) {
         Optional<NodeId> target = coordinator;
-        return target.map(node -> transport.call(node, endpoint, request).whenComplete((_, failure) -> {
+        return target.map(node -> send(node, endpoint, request).whenComplete((_, failure) -> {
             // Its next probe restores it, if it still leads. Until then writes are surely not sent, and can say so.
             if (failure != null && !(Futures.cause(failure) instanceof SqlException) && coordinator.equals(target)) {
                 coordinator = Optional.empty();
@@ -80,6 +95,14 @@ final class CoordinatorLink {
             }
         } while (System.nanoTime() - deadline < 0);
         throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "the cluster is unavailable: " + trouble);
+    }
+
+    private <Q, R> CompletableFuture<R> send(NodeId to, Endpoint<Q, R> endpoint, Q request) {
+        var reply = new CompletableFuture<R>();
+        long number = calls.incrementAndGet();
+        waiting.put(number, new Call(to, reply));
+        Futures.forward(transport.call(to, endpoint, request), reply);
+        return reply.whenComplete((_, _) -> waiting.remove(number));
     }
 
     /** False if the client cancelled meanwhile. */

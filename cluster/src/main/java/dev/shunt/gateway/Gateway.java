@@ -13,6 +13,7 @@ import dev.shunt.database.Snapshot;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Store;
+import dev.shunt.health.Resource;
 import dev.shunt.load.LoadFiles;
 import dev.shunt.log.LogRecovery;
 import dev.shunt.loop.ThreadLoop;
@@ -52,6 +53,7 @@ public final class Gateway implements Database, Worker.Readers {
     private final Scratch scratch;
     private final Outages outages;
     private final long maxWriteBytes;
+    private volatile Optional<String> slowIn = Optional.empty();
 
     public Gateway(
             long incarnation,
@@ -86,6 +88,7 @@ public final class Gateway implements Database, Worker.Readers {
     public void learn(NodeId node, ToWorker.Probe probe) {
         pins.observe(probe);
         coordinator.learn(node);
+        slowIn = probe.slowIn().map(Resource::toString);
         layouts.prefetch(probe.publishedVersion());
     }
 
@@ -150,6 +153,11 @@ public final class Gateway implements Database, Worker.Readers {
     @Override
     public long maxWriteBytes() {
         return maxWriteBytes;
+    }
+
+    @Override
+    public Optional<String> slowIn() {
+        return slowIn;
     }
 
     @Override

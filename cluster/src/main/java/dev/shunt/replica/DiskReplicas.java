@@ -128,6 +128,11 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
     }
 
     @Override
+    public void spareTheNetwork(boolean spare) {
+        repairs.spareTheNetwork(spare);
+    }
+
+    @Override
     public Set<ShardId> present() {
         Set<ShardId> present = new TreeSet<>();
         replicas.forEach((shard, replica) -> {

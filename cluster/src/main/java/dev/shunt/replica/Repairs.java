@@ -40,6 +40,7 @@ final class Repairs {
     private final Resources resources;
     private final FileServer server;
     private final Function<ShardId, Replica> replicas;
+    private volatile boolean gentle;
 
     Repairs(Transport transport, Resources resources, FileServer server, Function<ShardId, Replica> replicas) {
         this.transport = transport;
@@ -51,6 +52,10 @@ final class Repairs {
         transport.serve(
                 WITHDRAW,
                 (from, offer) -> CompletableFuture.runAsync(() -> server.withdraw(offer.id()), resources.executor()));
+    }
+
+    void spareTheNetwork(boolean spare) {
+        gentle = spare;
     }
 
     /** It first waits for {@code downloads}, which may bring all that is lacking. */
@@ -90,7 +95,7 @@ final class Repairs {
             LOG.info("copying {} from {}", shard, source);
         }
         try {
-            new Downloader(transport).download(source, offered.offer(), folder);
+            new Downloader(transport, () -> gentle).download(source, offered.offer(), folder);
         } finally {
             transport.send(source, WITHDRAW, offered.offer());
         }

@@ -54,6 +54,9 @@ public interface ShardReplicas {
      */
     CompletableFuture<Void> repair(ShardId shard, NodeId from);
 
+    /** While this is on, repairs leave most of this node's link to its clients and the log. */
+    void spareTheNetwork(boolean spare);
+
     /** The shards with anything on this disk. */
     Set<ShardId> present();
 

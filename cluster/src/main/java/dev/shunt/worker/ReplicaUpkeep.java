@@ -1,5 +1,6 @@
 package dev.shunt.worker;
 
+import dev.shunt.health.Resource;
 import dev.shunt.loop.EventLoop;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.replica.ShardReplicas;
@@ -7,6 +8,7 @@ import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -47,6 +49,7 @@ final class ReplicaUpkeep {
 
     void follow(ToWorker.Probe probe) {
         replicas.keepInstalledFiles(probe.lagging());
+        replicas.spareTheNetwork(probe.slowIn().equals(Optional.of(Resource.NETWORK)));
         learn(probe.checkpoint());
         assigned = probe.assigned();
         probe.repairs().forEach((shard, source) -> {

@@ -8,6 +8,9 @@ import java.util.function.LongConsumer;
 
 /** Every method may block, is safe from any thread, and reports trouble as a {@code SqlException}. */
 public interface Database {
+    /** The parameter under which a client is told of {@link #slowIn}, whenever that changes. */
+    String SLOW_PARAMETER = "shunt.slow";
+
     /** A recent catalog, without a round trip. If a name is missing, or a commit finds it stale, take a snapshot's. */
     Catalog recentCatalog();
 
@@ -53,6 +56,11 @@ public interface Database {
 
     /** The most bytes of keys and rows that one write may hold. */
     long maxWriteBytes();
+
+    /** What makes this node slow, if the cluster has moved its work away. A client had then better use another. */
+    default Optional<String> slowIn() {
+        return Optional.empty();
+    }
 
     /** Runs one of the command line's requests. Both texts are JSON. */
     String administer(String command, String request);

@@ -101,7 +101,7 @@ public final class Node {
                 loadFiles,
                 memory.maxWriteBytes(),
                 new SpillSpace(folder.path()),
-new Scratch(folder.scratch()),
+                new Scratch(folder.scratch()),
                 newestShape::get);
         var canaries = new Canaries(
                 new ThreadLoop("canaries"),

@@ -3,6 +3,7 @@ package dev.shunt.pgwire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shunt.algebra.Field;
+import dev.shunt.database.Database;
 import dev.shunt.pgwire.format.Formats;
 import dev.shunt.pgwire.format.WireType;
 import dev.shunt.pgwire.format.WireValues;
@@ -25,6 +26,7 @@ final class Replies {
     private static final String REVALIDATION_ROUTINE = "RevalidateCachedQuery";
 
     private final Backend backend;
+    private String slowReported = "";
 
     Replies(Backend backend) {
         this.backend = backend;
@@ -130,9 +132,16 @@ final class Replies {
     }
 
     private void changedSettings(Session session) {
-        session.settings()
-                .reportChanges((name, value) ->
-                        backend.begin('S').string(name).string(value).end());
+        session.settings().reportChanges(this::parameter);
+        String slow = session.nodeSlowIn().orElse("");
+        if (!slow.equals(slowReported)) {
+            slowReported = slow;
+            parameter(Database.SLOW_PARAMETER, slow);
+        }
+    }
+
+    private void parameter(String name, String value) {
+        backend.begin('S').string(name).string(value).end();
     }
 
     private Backend report(char type, String severity, SqlState state, String message) {

@@ -81,6 +81,11 @@ public record GuardedDatabase(Database database, Login login) implements Databas
         return database.maxWriteBytes();
     }
 
+    @Override
+    public Optional<String> slowIn() {
+        return database.slowIn();
+    }
+
     /** A proved name replaces the author that any request claims. Where nobody proves anything, the claim says more. */
     @Override
     public String administer(String command, String request) {

@@ -84,6 +84,11 @@ public final class Session implements AutoCloseable {
         activity().waiting(status(), settings.applicationName());
     }
 
+    /** What makes this node slow, if anything does. */
+    public Optional<String> nodeSlowIn() {
+        return database.slowIn();
+    }
+
     public Settings settings() {
         return settings;
     }

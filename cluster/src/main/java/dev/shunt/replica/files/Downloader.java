@@ -13,10 +13,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 
 /** Copies another node's offer to this disk, with a few chunks in flight. It blocks. */
 public final class Downloader {
     private static final int CHUNK_BYTES = 512 * 1024;
+    private static final int GENTLE_CHUNK_BYTES = 32 * 1024;
     private static final int WINDOW_CHUNKS = 8;
     /** A large file is flushed as it comes, so that no flush of the log has to wait behind all of it. */
     private static final int CHUNKS_EACH_FLUSH = 32;
@@ -24,9 +26,16 @@ public final class Downloader {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     private final Transport transport;
+    private final BooleanSupplier gently;
 
     public Downloader(Transport transport) {
+        this(transport, () -> false);
+    }
+
+    /** While {@code gently}, it asks for one small chunk at a time, so that no queue builds up on a thin link. */
+    public Downloader(Transport transport, BooleanSupplier gently) {
         this.transport = transport;
+        this.gently = gently;
     }
 
     /** Creates the folder and the files in it. Their contents are flushed, but not their names. */
@@ -48,8 +57,9 @@ public final class Downloader {
         try (FileOutputStream file = new FileOutputStream(target.toFile())) {
             long requested = 0;
             for (int chunks = 1; requested < bytes || !window.isEmpty(); chunks++) {
-                while (requested < bytes && window.size() < WINDOW_CHUNKS) {
-                    int length = (int) Math.min(CHUNK_BYTES, bytes - requested);
+                boolean gentle = gently.getAsBoolean();
+                while (requested < bytes && window.size() < (gentle ? 1 : WINDOW_CHUNKS)) {
+                    int length = (int) Math.min(gentle ? GENTLE_CHUNK_BYTES : CHUNK_BYTES, bytes - requested);
                     var read = new FileServer.Read(offer.id(), index, requested, length);
                     window.addLast(transport.call(from, FileServer.READ, read));
                     requested += length;

@@ -126,6 +126,9 @@ public final class SimulatedReplicas implements ShardReplicas {
     }
 
     @Override
+    public void spareTheNetwork(boolean spare) {}
+
+    @Override
     public Set<ShardId> present() {
         return new TreeSet<>(disk.copies().keySet());
     }
