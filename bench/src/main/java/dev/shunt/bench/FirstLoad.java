@@ -27,6 +27,7 @@ public record FirstLoad(Workload workload, long seed, ClusterUrl url, Path launc
     /** The seconds run until the rows can be read. */
     public record Loaded(long rows, double seconds) {}
 
+    private static final Duration SLOW_LOGIN = Duration.ofSeconds(2);
     private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration WAIT_FOR_TABLES = Duration.ofMinutes(5);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
@@ -69,7 +70,7 @@ public record FirstLoad(Workload workload, long seed, ClusterUrl url, Path launc
     }
 
     Connection connect(int number) throws SQLException {
-        return Dialler.connect(url, number % url.addresses().size(), LOGIN_TIMEOUT.dividedBy(2), LOGIN_TIMEOUT)
+        return Dialler.connect(url, number % url.addresses().size(), SLOW_LOGIN, LOGIN_TIMEOUT)
                 .connection();
     }
 

@@ -18,6 +18,7 @@ import dev.shunt.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -58,14 +59,15 @@ final class Repairs {
         gentle = spare;
     }
 
-    /** It first waits for {@code downloads}, which may bring all that is lacking. */
-    CompletableFuture<Void> repair(ShardId shard, NodeId source, CompletableFuture<?> downloads) {
+    /** It does not ask for the files that are {@code arriving} already. */
+    CompletableFuture<Void> repair(ShardId shard, NodeId source, List<StagedFile> arriving) {
         Replica.Repair repair = replicas.apply(shard).beginRepair();
         return resources.submit(() -> {
             try (repair;
                     Scratch.Place copy = resources.scratch().newPlace()) {
-                downloads.get();
-                Replica.Export export = download(shard, source, copy.path());
+                var request = new Request(
+                        shard, replicas.apply(shard).holdings().get().with(arriving));
+                Replica.Export export = download(request, source, copy.path());
                 dropDamagedFiles(shard, source, copy.path());
                 return repair.finish(copy, export.whole() ? verify(shard, source, copy.path()) : export)
                         .get();
@@ -87,12 +89,11 @@ final class Repairs {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // An offer that is not withdrawn expires.
-    private Replica.Export download(ShardId shard, NodeId source, Path folder)
+    private Replica.Export download(Request request, NodeId source, Path folder)
             throws IOException, InterruptedException, ExecutionException, TimeoutException {
-        var request = new Request(shard, replicas.apply(shard).holdings().get());
         Offered offered = transport.call(source, EXPORT, request).get(EXPORT_PATIENCE_SECONDS, TimeUnit.SECONDS);
         if (offered.export().whole()) {
-            LOG.info("copying {} from {}", shard, source);
+            LOG.info("copying {} from {}", request.shard(), source);
         }
         try {
             new Downloader(transport, () -> gentle).download(source, offered.offer(), folder);

@@ -20,7 +20,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -50,7 +52,7 @@ final class Saves {
     private final FileServer server;
     private final Function<ShardId, Replica> replicas;
     private final Semaphore writers;
-    private final Map<ShardId, CompletableFuture<?>> downloads = new ConcurrentHashMap<>();
+    private final Set<Stage> downloading = ConcurrentHashMap.newKeySet();
 
     Saves(
             Transport transport,
@@ -64,15 +66,17 @@ final class Saves {
         this.replicas = replicas;
         this.writers = new Semaphore(threads);
         transport.serve(STAGE, (from, stage) -> {
-            CompletableFuture<Staged> staged = resources.submit(() -> follow(from, stage));
-            var _ = downloads.merge(stage.shard(), staged.handle((_, _) -> null), CompletableFuture::allOf);
-            return staged;
+            downloading.add(stage);
+            return resources.submit(() -> follow(from, stage)).whenComplete((_, _) -> downloading.remove(stage));
         });
     }
 
-    /** Completes once the files that leaders have sent so far are staged, or have failed to be. */
-    CompletableFuture<?> downloadsUnderWay(ShardId shard) {
-        return downloads.getOrDefault(shard, CompletableFuture.completedFuture(null));
+    /** The files that leaders have offered to this node, and that it has yet to stage. */
+    List<StagedFile> downloadsUnderWay(ShardId shard) {
+        return downloading.stream()
+                .filter(stage -> stage.shard().equals(shard))
+                .map(Stage::file)
+                .toList();
     }
 
     CompletableFuture<ShardReplicas.Save> save(

@@ -222,6 +222,27 @@ class ReplicationTest {
     }
 
     @Test
+    void aRepairDoesNotFetchWhatALateFollowerIsStillDownloading() {
+        rig.write(0, 1_000);
+        var lateRead = new CompletableFuture<Void>();
+        var reads = new AtomicInteger();
+        rig.network.tamperWithReplies(
+                "replica.read", reply -> reads.incrementAndGet() == 1 ? lateRead.thenCompose(_ -> reply) : reply);
+        rig.state.seal().close();
+        var both = new TreeSet<>(List.of(B, C));
+        var holders = rig.node(A)
+                .save(SHARD, rig.recorded, rig.next(), new Followers(both, both))
+                .join()
+                .holders();
+        NodeId late = holders.contains(B) ? C : B;
+        rig.recordAndInstall();
+
+        assertThat(filesSentToRepair(late, A)).isEmpty();
+        lateRead.complete(null);
+        eventually(() -> assertThat(rig.node(late).holds(SHARD, rig.recorded)).isTrue());
+    }
+
+    @Test
     void aRepairBringsWhatItsSourceHasOnlyStaged() {
         rig.write(0, 10);
         rig.save(B);

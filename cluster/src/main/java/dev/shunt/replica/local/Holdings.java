@@ -2,6 +2,7 @@ package dev.shunt.replica.local;
 
 import dev.shunt.storage.CheckpointId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -9,6 +10,12 @@ import java.util.Optional;
 /** The checkpoint that a replica is at, and the files that it has staged. */
 public record Holdings(CheckpointId installed, Map<CheckpointId, StagedFile> staged) {
     static final Holdings NOTHING = new Holdings(CheckpointId.ORIGIN, Map.of());
+
+    public Holdings with(List<StagedFile> more) {
+        var all = new HashMap<>(staged);
+        more.forEach(file -> all.put(file.id(), file));
+        return new Holdings(installed, all);
+    }
 
     /** The files to ingest, in order, to reach a checkpoint; empty if they are not all here. */
     Optional<List<StagedFile>> pathTo(CheckpointId target) {
