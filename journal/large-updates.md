@@ -21,5 +21,13 @@ comparison round: it fetches the hashes of what others write, and compares on it
 unchecked, but never none, so for the last the coordinator pauses the writers. The pause is only in its memory. Safety rests on
 the ledger, which refuses the commit if anything within the bounds came after the stretch that was checked.
 
-**What is left.** Two transactions of over 400,000 rows each conflict if their bounds overlap. And a purge still fails if a row that it
-deletes is really written meanwhile, where PostgreSQL would make that writer wait.
+**Real conflicts.** All that was not enough for the case that it was built for. Our own workloads update old rows too, and in the ten
+seconds that a purge reads, one of its rows is certain to be written. It would fail eight times and give up, where PostgreSQL would succeed.
+- *Work the changed rows out again,* as PostgreSQL does. That needs their new values, which are in no snapshot for the last moments and in
+  the ledger only until a checkpoint. It works only for a statement that looks at one row at a time.
+- *Take the place in the log first, and read afterwards.* Chosen, for the second try of a statement that is its own transaction. Later changes
+  of its keys then [wait behind it](writes-beside-a-large-load.md), as they would behind a load that is committed, and their writers do not.
+  It suits any statement, and the count is exact. The price is that its tables are stale while it reads, which is why the first try is
+  optimistic, and why a transaction that waits for a client may not do it. If its node dies, the place is given up after 3 s.
+
+**What is left.** Two transactions of over 400,000 rows each conflict if their bounds overlap.

@@ -89,6 +89,32 @@ class LargeTransactionIT {
     }
 
     @Test
+    void aLargeStatementCommitsThoughItsRowsKeepChangingAndNoUpdateIsLost() throws Exception {
+        long increments = 0;
+        try (var threads = Executors.newFixedThreadPool(2);
+                Connection blind = cluster.connect(0)) {
+            Future<?> update = threads.submit(() -> {
+                Postgres.execute(large, "UPDATE items SET n = n + 1000000");
+                return null;
+            });
+            Future<Long> lastWritten = threads.submit(() -> {
+                long n = 0;
+                while (!update.isDone()) {
+                    Postgres.execute(blind, "INSERT INTO items VALUES (4, %d)".formatted(++n));
+                    Thread.sleep(10);
+                }
+                return n;
+            });
+            for (; !update.isDone(); increments++) {
+                Postgres.execute(other, "UPDATE items SET n = n + 1 WHERE id = 2");
+            }
+            update.get();
+            long four = lastWritten.get();
+            assertTotal(ROWS, (ROWS - 1) * 1_000_001L + increments + four);
+        }
+    }
+
+    @Test
     void everyKeyCanMoveAndLaterStatementsReadTheResult() throws Exception {
         Postgres.execute(large, "BEGIN; UPDATE items SET id = id + 2, n = id; DELETE FROM items WHERE id > 6");
         assertThat(Postgres.query(large, "SELECT count(*), sum(id), sum(n) FROM items"))

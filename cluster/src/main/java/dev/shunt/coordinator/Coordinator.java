@@ -115,6 +115,10 @@ final class Coordinator {
         return writes.recentWrites(request);
     }
 
+    CompletableFuture<Boolean> reserve(ToCoordinator.Reserve request) {
+        return loads.reserve(request);
+    }
+
     CompletableFuture<ToCoordinator.Routes> route(ToCoordinator.FindRoutes request) {
         return loads.route(request);
     }

@@ -57,6 +57,9 @@ public final class CoordinatorService implements Ledger.Leadership {
                 ToCoordinator.RECENT_WRITES,
                 (_, request) -> loop.submit(() -> current().recentWrites(request)));
         transport.serve(
+                ToCoordinator.RESERVE,
+                (_, request) -> loop.submit(() -> current().reserve(request)));
+        transport.serve(
                 ToCoordinator.ROUTES,
                 (_, request) -> loop.submit(() -> current().route(request)));
         transport.serve(

@@ -88,7 +88,7 @@ final class ConflictWatch implements AutoCloseable {
                 return Optional.of(new KeysRead(tables, new long[0], new long[0]));
             }
         } while (System.nanoTime() - deadline < 0 && CoordinatorLink.pause());
-        throw notCommitted("the cluster is busy with another large transaction; see shunt status");
+        throw Loads.notCommitted("the cluster is busy with another large transaction; see shunt status");
     }
 
     @Override
@@ -122,11 +122,7 @@ final class ConflictWatch implements AutoCloseable {
             fetchedAt = System.nanoTime();
             return recent;
         } catch (SqlException e) {
-            throw e.state() == SqlState.CLUSTER_UNAVAILABLE ? notCommitted(e.getMessage()) : e;
+            throw e.state() == SqlState.CLUSTER_UNAVAILABLE ? Loads.notCommitted(e.getMessage()) : e;
         }
-    }
-
-    private static SqlException notCommitted(String why) {
-        return new SqlException(SqlState.SERIALIZATION_FAILURE, "the write was not committed: " + why);
     }
 }

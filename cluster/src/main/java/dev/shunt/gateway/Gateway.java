@@ -69,7 +69,14 @@ public final class Gateway implements Database, Worker.Readers {
         coordinator = new CoordinatorLink(transport);
         layouts = new LayoutCache(coordinator);
         writes = new WriteSender(incarnation, coordinator);
-        loads = new Loads(new ThreadLoop("loads"), loadFiles, coordinator, writes, scratch, maxWriteBytes);
+        loads = new Loads(
+                new ThreadLoop("loads"),
+                loadFiles,
+                coordinator,
+                writes,
+                scratch,
+                () -> latestSnapshot(CommitPoint.START, true),
+                maxWriteBytes);
         inspector = new Inspector(() -> pin(new FindFrontier(CommitPoint.START, true)), coordinator, spill);
         backups = new BackupPoints(() -> pin(new FindFrontier(CommitPoint.START, true)), coordinator);
         users = new UserCache(coordinator);
@@ -114,12 +121,12 @@ public final class Gateway implements Database, Worker.Readers {
 
     @Override
     public Optional<FoundKeys> findKeys(Store.Table table, List<List<Object>> keys, CommitPoint atLeast) {
-        return new KeyLookup(transport, () -> pin(new FindFrontier(atLeast, false, true)), atLeast).find(table, keys);
+        return new KeyLookup(transport, () -> pin(FindFrontier.ifReadable(atLeast)), atLeast).find(table, keys);
     }
 
     @Override
     public Snapshot latestSnapshot(CommitPoint atLeast, boolean flush) {
-        return pin(new FindFrontier(atLeast, flush, true));
+        return pin(FindFrontier.latest(atLeast, flush));
     }
 
     @Override

@@ -14,64 +14,58 @@ import dev.shunt.transport.Transport;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.SqlException;
-import java.time.Duration;
+import dev.shunt.value.SqlState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Finds which of many keys have rows, with one request to each node that leads some of them. */
 record KeyLookup(Transport transport, Supplier<ClusterSnapshot> snapshots, CommitPoint atLeast) {
-    /** Enough for a failover. */
-    private static final Duration PATIENCE = Duration.ofSeconds(5);
+    private static final Set<SqlState> SHARDS_NOT_SERVING =
+            Set.of(SqlState.NOT_IN_PREREQUISITE_STATE, SqlState.INTERNAL_ERROR);
 
+    /** Empty if the shards cannot tell, though the log may take writes. Without a coordinator it fails, as a read does. */
     Optional<Database.FoundKeys> find(Store.Table table, List<List<Object>> keys) {
-        var task = new FutureTask<>(() -> findThroughFailover(table, keys));
-        Thread.ofVirtual().start(task);
-        try {
-            return task.get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
-        } catch (TimeoutException _) {
-            return Optional.empty();
-        } catch (InterruptedException _) {
-            throw CoordinatorLink.cancelled();
-        } catch (ExecutionException failure) {
-            if (failure.getCause() instanceof SqlException) {
-                return Optional.empty();
+        long deadline = System.nanoTime() + CoordinatorLink.PATIENCE.toNanos();
+        do {
+            try (ClusterSnapshot snapshot = snapshots.get()) {
+                return findAt(snapshot.frontier(), table, keys);
+            } catch (SqlException e) {
+                if (SHARDS_NOT_SERVING.contains(e.state())) {
+                    return Optional.empty();
+                }
+                throw e;
+            } catch (InterruptedException _) {
+                throw CoordinatorLink.cancelled();
+            } catch (ExecutionException _) {
+                // The point was lost, and after the failover there will be another.
+                if (!CoordinatorLink.pause()) {
+                    throw CoordinatorLink.cancelled();
+                }
             }
-            throw new IllegalStateException(failure.getCause());
-        } finally {
-            task.cancel(true);
-        }
+        } while (System.nanoTime() - deadline < 0);
+        return Optional.empty();
     }
 
-    private Optional<Database.FoundKeys> findThroughFailover(Store.Table table, List<List<Object>> keys)
-            throws InterruptedException {
-        while (true) {
-            try (ClusterSnapshot snapshot = snapshots.get()) {
-                ToCoordinator.Frontier frontier = snapshot.frontier();
-                boolean loading = frontier.load()
-                        .filter(load -> load.tables().contains(table.id()))
-                        .isPresent();
-                Optional<Publication> readable = loading ? frontier.beforeLoad() : Optional.of(frontier.publication());
-                if (readable.isEmpty() || !readable.get().point().covers(atLeast)) {
-                    return Optional.empty();
-                }
-                return Optional.of(new Database.FoundKeys(
+    private Optional<Database.FoundKeys> findAt(
+            ToCoordinator.Frontier frontier, Store.Table table, List<List<Object>> keys)
+            throws InterruptedException, ExecutionException {
+        boolean loading = frontier.load()
+                .filter(load -> load.tables().contains(table.id()))
+                .isPresent();
+        Optional<Publication> readable = (loading ? frontier.beforeLoad() : Optional.of(frontier.publication()))
+                .filter(epoch -> epoch.point().covers(atLeast));
+        return readable.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Database.FoundKeys(
                         readable.get().point(), ask(readable.get().epoch(), frontier.leaders(), table, keys)));
-            } catch (ExecutionException _) {
-                if (!CoordinatorLink.pause()) {
-                    return Optional.empty();
-                }
-            }
-        }
     }
 
     private boolean[] ask(EpochId epoch, List<NodeId> leaders, Store.Table table, List<List<Object>> keys)

@@ -2,7 +2,9 @@ package dev.shunt.gateway;
 
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.Load;
+import dev.shunt.database.Snapshot;
 import dev.shunt.database.SourceOffset;
+import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
@@ -11,6 +13,7 @@ import dev.shunt.load.LoadUploader;
 import dev.shunt.load.Upload;
 import dev.shunt.loop.EventLoop;
 import dev.shunt.loop.Futures;
+import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.ToCoordinator;
@@ -25,6 +28,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /** The loads that this node's connections have open. */
 final class Loads {
@@ -42,6 +46,9 @@ final class Loads {
     private final CoordinatorLink coordinator;
     private final WriteSender writes;
     private final Scratch scratch;
+    /** May give a point in the middle of a large load. */
+    private final Supplier<Snapshot> flushed;
+
     private final long mostSliceBytes;
     private final Set<Long> open = ConcurrentHashMap.newKeySet();
 
@@ -51,7 +58,9 @@ final class Loads {
             CoordinatorLink coordinator,
             WriteSender writes,
             Scratch scratch,
+            Supplier<Snapshot> flushed,
             long maxWriteBytes) {
+        this.flushed = flushed;
         this.coordinator = coordinator;
         this.scratch = scratch;
         this.loadFiles = loadFiles;
@@ -61,13 +70,38 @@ final class Loads {
     }
 
     Load begin(LongConsumer memory) {
+        return open(memory, false);
+    }
+
+    private OpenLoad open(LongConsumer memory, boolean reserved) {
         Upload upload = await(Upload.open(uploader, mostSliceBytes));
         open.add(upload.number());
-        return new OpenLoad(upload, memory);
+        return new OpenLoad(upload, memory, reserved);
     }
 
     List<Long> open() {
         return List.copyOf(open);
+    }
+
+    /** Gives the point just before the load's place. */
+    private Snapshot reserve(ToCoordinator.Reserve request) {
+        long deadline = System.nanoTime() + WriteSender.PATIENCE_WHILE_BEHIND.toNanos();
+        while (!coordinator.ask(ToCoordinator.RESERVE, request)) {
+            if (System.nanoTime() - deadline > 0 || !CoordinatorLink.pause()) {
+                throw notCommitted("the cluster is busy with another large transaction; see shunt status");
+            }
+        }
+        // Were this point another load's, then this one would have been abandoned, and could not commit.
+        try (Snapshot latest = flushed.get()) {
+            return latest.unfinishedLoad()
+                    .flatMap(UnfinishedLoad::before)
+                    .orElseThrow(() -> notCommitted("it has lost its point; run it again"))
+                    .get();
+        }
+    }
+
+    static SqlException notCommitted(String why) {
+        return new SqlException(SqlState.SERIALIZATION_FAILURE, "the write was not committed: " + why);
     }
 
     private static <T> T await(CompletableFuture<T> future) {
@@ -87,6 +121,7 @@ final class Loads {
     private final class OpenLoad implements Load {
         private final Upload upload;
         private final LongConsumer memory;
+        private final boolean reserved;
         private CompletableFuture<?> sending = CompletableFuture.completedFuture(null);
         private KeysRead.Builder listedReads = new KeysRead.Builder();
         /** While it is present, it has all the reads. */
@@ -94,7 +129,8 @@ final class Loads {
 
         private long chargedBytes;
 
-        OpenLoad(Upload upload, LongConsumer memory) {
+        OpenLoad(Upload upload, LongConsumer memory, boolean reserved) {
+            this.reserved = reserved;
             this.upload = upload;
             this.memory = memory;
         }
@@ -116,6 +152,9 @@ final class Loads {
 
         @Override
         public void dependOn(Write.KeyRead read) {
+            if (reserved) {
+                return;
+            }
             if (watch.isPresent()) {
                 watch.get().add(read);
                 return;
@@ -138,8 +177,23 @@ final class Loads {
             LoadManifest manifest = finish();
             var write = new Write(tables, List.of(), List.of(), sourceOffset);
             return (watch.isPresent() ? watch.get().validate(upload.number()) : Optional.of(listedReads.build()))
-                    .map(reads -> writes.send(write, reads, Optional.of(manifest)))
+                    .map(reads -> writes.send(write, reads, Optional.of(manifest), reserved))
                     .orElseGet(Outcome.Conflict::new);
+        }
+
+        @Override
+        public Rerun rerun(LongConsumer rerunMemory) {
+            // A rerun conflicts only by passing its bounds, as when it takes in new keys, and may well do so again.
+            List<KeyBounds> bounds = upload.bounds().stream()
+                    .map(keys -> reserved ? KeyBounds.ofWholeTable(keys.table()) : keys)
+                    .toList();
+            OpenLoad next = open(rerunMemory, true);
+            try {
+                return new Rerun(next, reserve(new ToCoordinator.Reserve(next.upload.number(), bounds)));
+            } catch (RuntimeException e) {
+                next.close();
+                throw e;
+            }
         }
 
         @Override

@@ -47,17 +47,21 @@ final class WriteSender {
     Outcome send(Write write) {
         var reads = new KeysRead.Builder();
         write.reads().forEach(reads::add);
-        return send(write, reads.build(), Optional.empty());
+        return send(write, reads.build(), Optional.empty(), false);
     }
 
-    /** {@code reads} stands for the write's own list of them. */
-    Outcome send(Write write, KeysRead reads, Optional<LoadManifest> load) {
+    /**
+     * @param reads stands for the write's own list of them
+     * @param reserved whether the load has reserved its place, and so is applied as a large one whatever its size
+     */
+    Outcome send(Write write, KeysRead reads, Optional<LoadManifest> load, boolean reserved) {
         long[] tables = write.tables().stream()
                 .mapToLong(table -> fingerprints.computeIfAbsent(table, WritePart::fingerprint))
                 .toArray();
         Outcome outcome = deliver(write, new WritePart.Conditions(tables, reads, write.sourceOffset(), load));
         long rows = load.map(LoadManifest::rows).orElse(0L) + write.changes().size();
-        if (outcome instanceof Outcome.Committed(CommitPoint point) && rows >= Write.ROWS_ACKNOWLEDGED_ONCE_VISIBLE) {
+        if (outcome instanceof Outcome.Committed(CommitPoint point)
+                && (reserved || rows >= Write.ROWS_ACKNOWLEDGED_ONCE_VISIBLE)) {
             awaitVisible(point);
         }
         return outcome;

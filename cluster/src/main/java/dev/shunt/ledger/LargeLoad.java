@@ -2,6 +2,7 @@ package dev.shunt.ledger;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.KeysWritten;
@@ -22,6 +23,9 @@ import java.util.stream.Stream;
  * <p>They still come after it in the order of commits, so their change of a key must win over the load's. A change within
  * the bounds of the load's keys therefore waits here, behind its slices, and the load has ended only when those have gone
  * too. Nobody can tell that the rest of such a transaction went ahead, as the load's tables cannot be read meanwhile.
+ *
+ * <p>A load may also reserve its place before it has its rows. It then reads the tables as they were at that place, and
+ * nothing can conflict with it, as all later changes wait for it just the same.
  */
 final class LargeLoad {
     /** So that the queue runs out, writes join it at no more than this part of the rate at which it empties. */
@@ -32,11 +36,19 @@ final class LargeLoad {
             List<KeyBounds> bounds,
             List<Portion> queue,
             long deferredRows,
-            long releasedRows) {}
+            long releasedRows,
+            Optional<Long> awaited,
+            List<KeyBounds> reserved) {}
 
     private final Deque<Portion> queue = new ArrayDeque<>();
+    /** The bounds within which every change has waited from the start. */
+    private final List<KeyBounds> reserved;
+
     private LoadInProgress progress;
     private List<KeyBounds> bounds;
+    /** The load that has reserved this place, until it commits or is abandoned. */
+    private Optional<Long> awaited;
+
     private long deferredRows;
     private long releasedRows;
     private long queuedRows;
@@ -48,7 +60,21 @@ final class LargeLoad {
                 load.keys().bounds(),
                 load.portions(),
                 0,
-                0));
+                0,
+                Optional.empty(),
+                List.of()));
+    }
+
+    LargeLoad(CommitPoint from, Step.ReserveLoad step) {
+        List<StoreId> tables = step.bounds().stream().map(KeyBounds::table).toList();
+        this(new Saved(
+                new LoadInProgress(from, tables, List.of()),
+                step.bounds(),
+                List.of(),
+                0,
+                0,
+                Optional.of(step.load()),
+                step.bounds()));
     }
 
     LargeLoad(Saved saved) {
@@ -56,16 +82,41 @@ final class LargeLoad {
         bounds = saved.bounds;
         deferredRows = saved.deferredRows;
         releasedRows = saved.releasedRows;
+        awaited = saved.awaited;
+        reserved = saved.reserved;
         saved.queue.forEach(this::enqueue);
     }
 
     Saved save() {
-        return new Saved(progress, bounds, List.copyOf(queue), deferredRows, releasedRows);
+        return new Saved(progress, bounds, List.copyOf(queue), deferredRows, releasedRows, awaited, reserved);
+    }
+
+    Optional<Long> awaited() {
+        return awaited;
+    }
+
+    boolean hasReserved(KeysWritten keys) {
+        return keys.bounds().stream()
+                .allMatch(used -> reserved.stream()
+                        .anyMatch(kept -> kept.contains(used.table(), used.least())
+                                && kept.contains(used.table(), used.greatest())));
+    }
+
+    /** Ends the reservation, with the slices of its load or with none. They go before all that has waited. */
+    void stopWaiting(List<Portion> slices) {
+        List<Portion> waiting = List.copyOf(queue);
+        queue.clear();
+        slices.forEach(this::enqueue);
+        queue.addAll(waiting);
+        // Even with nothing in it, there must be a last piece, after which the tables can be read again.
+        queue.add(Portion.EMPTY);
+        awaited = Optional.empty();
+        deferredRows = 0;
     }
 
     /** Empty once all of it has been released. */
     Optional<LoadInProgress> progress() {
-        return queue.isEmpty() ? Optional.empty() : Optional.of(progress);
+        return queue.isEmpty() && awaited.isEmpty() ? Optional.empty() : Optional.of(progress);
     }
 
     long queuedRows() {
@@ -82,7 +133,8 @@ final class LargeLoad {
 
     /** Whether writers to its tables should wait. {@code slackRows} may be deferred before any have been released. */
     boolean isFull(long slackRows, long mostBytes) {
-        return deferredRows > slackRows + MOST_DEFERRED_SHARE * releasedRows || queuedBytes > mostBytes;
+        return (awaited.isEmpty() && deferredRows > slackRows + MOST_DEFERRED_SHARE * releasedRows)
+                || queuedBytes > mostBytes;
     }
 
     /** Files cannot be divided, so another load must go ahead whole, or wait here whole and so be of these tables only. */

@@ -89,6 +89,19 @@ public final class Ledger implements LogApplier {
         return interim.map(Interim::publication).orElse(state.published());
     }
 
+    public synchronized boolean hasLargeLoad() {
+        return transactions.largeLoad().isPresent();
+    }
+
+    public synchronized boolean canAdvanceLoad() {
+        return transactions.canAdvanceLoad();
+    }
+
+    /** The open load for whose rows later writes are waiting, if there is one. */
+    public synchronized Optional<Long> reservingLoad() {
+        return transactions.reservingLoad();
+    }
+
     /** The rows of the large load, and of the writes behind it, that have yet to enter the backlog. */
     public synchronized long queuedRows() {
         return transactions.largeLoad().map(LargeLoad::queuedRows).orElse(0L);
@@ -104,7 +117,7 @@ public final class Ledger implements LogApplier {
         return transactions.mustWait(part, largeRows)
                 || transactions
                         .largeLoad()
-                        .filter(load -> load.isFull(largeRows, mostBytes))
+                        .filter(load -> load.isFull(largeRows, mostBytes) && !transactions.hasReserved(part))
                         .flatMap(LargeLoad::progress)
                         .filter(load -> part.commitIf().stream()
                                 .flatMapToLong(conditions -> Arrays.stream(conditions.tables()))
@@ -229,13 +242,14 @@ public final class Ledger implements LogApplier {
                 transactions.advanceLoad(rows);
                 yield Verdict.APPLIED;
             }
+            case Step.ReserveLoad step -> transactions.reserve(step) ? Verdict.APPLIED : Verdict.VOID;
             case Step.PublishInterim step -> publish(step);
             case Step.AbandonWrite(WritePart.Id transaction) -> {
                 transactions.abandon(transaction);
                 yield Verdict.APPLIED;
             }
             case Step.OpenLoad(long load) -> transactions.loads().open(load) ? Verdict.APPLIED : Verdict.VOID;
-            case Step.AbandonLoad(long load) -> transactions.loads().close(load) ? Verdict.APPLIED : Verdict.VOID;
+            case Step.AbandonLoad(long load) -> transactions.abandonLoad(load) ? Verdict.APPLIED : Verdict.VOID;
             case Step.Reshape(ClusterShape shape) -> moveTo(state.reshape(shape).filter(_ -> filesAreDurableIn(shape)));
             case Step.ChangeUsers(Users users) -> moveTo(state.change(users));
             case Step.Place(Placement placement) -> moveTo(Optional.of(state.placed(placement)));
@@ -277,6 +291,7 @@ public final class Ledger implements LogApplier {
     private Verdict begin(Step.BeginMigration step) {
         if (step.migration().plan().rebuild().isPresent()
                 && state.journal().begin(step, committed()).isPresent()) {
+            transactions.reservingLoad().ifPresent(transactions::abandonLoad);
             transactions.advanceLoad(Long.MAX_VALUE);
         }
         return moveTo(state.journal().begin(step, committed()).map(state::journalled));

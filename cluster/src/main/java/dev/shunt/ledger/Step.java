@@ -4,6 +4,7 @@ import dev.shunt.change.Phase;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.protocol.Interim;
+import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.security.Users;
@@ -23,6 +24,9 @@ public sealed interface Step {
             this(parts, Long.MAX_VALUE);
         }
     }
+
+    /** Gives an open load its place in the order of commits, ahead of all later changes of the keys within these bounds. */
+    record ReserveLoad(long load, List<KeyBounds> bounds) implements Step {}
 
     /** Lets so many more rows of the large load into the backlog, if there still is one. */
     record AdvanceLoad(long rows) implements Step {}

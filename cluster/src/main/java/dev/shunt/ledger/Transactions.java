@@ -100,7 +100,7 @@ final class Transactions {
 
     /** Moves at least so many rows of the large load into the backlog, or all that are left. */
     void advanceLoad(long rows) {
-        for (long moved = 0; moved < rows && largeLoad.isPresent(); ) {
+        for (long moved = 0; moved < rows && canAdvanceLoad(); ) {
             Portion next = largeLoad.get().release();
             moved += next.rows();
             largeLoad = largeLoad.filter(load -> load.progress().isPresent());
@@ -108,9 +108,41 @@ final class Transactions {
         }
     }
 
+    boolean canAdvanceLoad() {
+        return largeLoad.filter(load -> load.awaited().isEmpty()).isPresent();
+    }
+
+    Optional<Long> reservingLoad() {
+        return largeLoad.flatMap(LargeLoad::awaited);
+    }
+
+    /** False if another large load is under way, or this one is no longer open. */
+    boolean reserve(Step.ReserveLoad step) {
+        if (largeLoad.isEmpty() && loads.isOpen(step.load())) {
+            largeLoad = Optional.of(new LargeLoad(backlog.end(), step));
+            backlog.add(Portion.EMPTY, true, loadInProgress());
+            // Whoever has read one of these keys would commit after the load, without having seen it.
+            recentKeys.add(backlog.end(), new KeysWritten(step.bounds(), Optional.empty()));
+        }
+        return reservingLoad().equals(Optional.of(step.load()));
+    }
+
+    /** False if it was not open. */
+    boolean abandonLoad(long load) {
+        if (reservingLoad().equals(Optional.of(load))) {
+            largeLoad.orElseThrow().stopWaiting(List.of());
+        }
+        return loads.close(load);
+    }
+
+    boolean hasReserved(WritePart part) {
+        return part.load().isPresent() && part.load().map(LoadManifest::load).equals(reservingLoad());
+    }
+
     /** Whether the part commits a load that cannot follow the large one until that has ended. */
     boolean mustWait(WritePart part, long largeRows) {
         return largeLoad.isPresent()
+                && !hasReserved(part)
                 && part.load()
                         .filter(load -> loads.isOpen(load.load()))
                         .filter(load ->
@@ -168,6 +200,14 @@ final class Transactions {
                         && part.load().get().files().allMatch(durable));
         Outcome outcome =
                 lost ? new Outcome.LoadLost() : decide(blocks, part.commitIf().get(), liveTables, largeRows);
+        if (hasReserved(part)) {
+            largeLoad
+                    .orElseThrow()
+                    .stopWaiting(
+                            outcome instanceof Outcome.Committed
+                                    ? part.load().orElseThrow().portions()
+                                    : List.of());
+        }
         outcomes.remember(id, outcome);
         return new WriteResult.Decided(outcome);
     }
@@ -176,6 +216,11 @@ final class Transactions {
             List<ChangeBlock> blocks, WritePart.Conditions conditions, Set<Long> liveTables, long largeRows) {
         if (!Arrays.stream(conditions.tables()).allMatch(liveTables::contains)) {
             return new Outcome.StaleCatalog();
+        }
+        Optional<LoadManifest> reserving =
+                conditions.load().filter(load -> reservingLoad().equals(Optional.of(load.load())));
+        if (reserving.isPresent()) {
+            return commitReserved(reserving.get());
         }
         if (recentKeys.conflictsWith(conditions.reads())
                 || !conditions.sourceOffset().map(sourceOffsets::isNext).orElse(true)) {
@@ -188,6 +233,15 @@ final class Transactions {
             conditions.load().ifPresentOrElse(load -> append(load, largeRows), () -> append(blocks));
         }
         conditions.sourceOffset().ifPresent(sourceOffset -> sourceOffsets.move(backlog.end(), sourceOffset));
+        return new Outcome.Committed(backlog.end());
+    }
+
+    /** Changes of a key that it has not reserved may have gone ahead of it. */
+    private Outcome commitReserved(LoadManifest load) {
+        if (!largeLoad.orElseThrow().hasReserved(load.keys())) {
+            return new Outcome.Conflict();
+        }
+        backlog.add(Portion.EMPTY, true, loadInProgress());
         return new Outcome.Committed(backlog.end());
     }
 

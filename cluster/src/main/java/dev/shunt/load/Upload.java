@@ -3,6 +3,7 @@ package dev.shunt.load;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.load.LoadFiles.Delivery;
 import dev.shunt.loop.Futures;
+import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.KeysWritten;
 import dev.shunt.protocol.LoadFile;
 import dev.shunt.protocol.LoadManifest;
@@ -56,6 +57,10 @@ public final class Upload {
 
     public long sliceBytes() {
         return isHuge() ? mostSliceBytes : sliceBytes;
+    }
+
+    public List<KeyBounds> bounds() {
+        return keys.build(false).bounds();
     }
 
     public void add(RowChange change) {

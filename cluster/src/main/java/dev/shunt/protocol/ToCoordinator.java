@@ -28,6 +28,9 @@ public interface ToCoordinator {
     Endpoint<FindRoutes, Routes> ROUTES = new Endpoint<>("routes", FindRoutes.class, Routes.class);
     Endpoint<FindWrites, RecentWrites> RECENT_WRITES =
             new Endpoint<>("recent-writes", FindWrites.class, RecentWrites.class);
+    /** Gives whether the load now has its place. */
+    Endpoint<Reserve, Boolean> RESERVE = new Endpoint<>("reserve", Reserve.class, Boolean.class);
+
     Endpoint<Void, Users> USERS = new Endpoint<>("users", Void.class, Users.class);
 
     Endpoint<Command, Answer> ADMINISTER = new Endpoint<>("administer", Command.class, Answer.class);
@@ -35,10 +38,19 @@ public interface ToCoordinator {
     /**
      * @param flush whether the point must also cover everything in the log
      * @param interim whether it may be in the middle of a large load; otherwise the answer waits for that to end
+     * @param optional whether the asker can do without. If the shards cannot serve soon, it is told NOT_IN_PREREQUISITE_STATE
      */
-    record FindFrontier(CommitPoint atLeast, boolean flush, boolean interim) {
+    record FindFrontier(CommitPoint atLeast, boolean flush, boolean interim, boolean optional) {
         public FindFrontier(CommitPoint atLeast, boolean flush) {
-            this(atLeast, flush, false);
+            this(atLeast, flush, false, false);
+        }
+
+        public static FindFrontier latest(CommitPoint atLeast, boolean flush) {
+            return new FindFrontier(atLeast, flush, true, false);
+        }
+
+        public static FindFrontier ifReadable(CommitPoint atLeast) {
+            return new FindFrontier(atLeast, false, true, true);
         }
     }
 
@@ -103,6 +115,9 @@ public interface ToCoordinator {
 
     /** If {@code paused}, nothing will be written after {@code upTo} until the load commits, provided that it does so at once. */
     record RecentWrites(List<KeysWritten> keys, CommitPoint upTo, boolean paused) {}
+
+    /** Puts an open load ahead of all later changes of the keys within these bounds. */
+    record Reserve(long load, List<KeyBounds> bounds) {}
 
     record Command(String name, String json) {}
 

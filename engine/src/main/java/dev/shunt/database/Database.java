@@ -28,7 +28,7 @@ public interface Database {
 
     /**
      * Tells which of these keys have rows, at the newest published point that covers {@code atLeast}. It is for a
-     * statement that must go on in any case, so it is empty if no such point can be read within a few seconds.
+     * statement that must go on in any case, so it is empty if writes are taken but the shards cannot tell within seconds.
      *
      * @param keys the values of each key's columns
      */

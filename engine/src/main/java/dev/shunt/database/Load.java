@@ -5,6 +5,7 @@ import dev.shunt.dataflow.RowChange;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** A transaction whose changes leave memory as they come. It is for one thread, and every method may block. */
 public interface Load extends AutoCloseable {
@@ -19,6 +20,18 @@ public interface Load extends AutoCloseable {
 
     /** As {@link Database#commit}. Only closing may follow. */
     Database.Outcome commit(List<Catalog.Writable> tables, Optional<SourceOffset> sourceOffset);
+
+    /**
+     * Begins the transaction again after a conflict, in a way that cannot conflict: it takes its place in the order of
+     * commits now, and whatever others write to about the same keys waits behind it. Its tables are not fresh until it
+     * has ended, so it must not wait for a client. This may be called after closing.
+     *
+     * @param memory as for {@link Database#beginLoad}
+     */
+    Rerun rerun(LongConsumer memory);
+
+    /** The load is right only if all that it reads is read from the snapshot. The caller closes both. */
+    record Rerun(Load load, Snapshot snapshot) {}
 
     /** Abandons it, unless it has been committed. */
     @Override

@@ -23,6 +23,9 @@ record MemoryBudget(long heapBytes) {
     /** About two seconds' work. */
     private static final long FAN_OUT_ENTRIES_PER_CORE = 500_000;
 
+    /** Well above ordinary batches, behind which no view may be left. A load this large is acknowledged only once it shows. */
+    private static final long LARGE_LOAD_ROWS = Write.ROWS_ACKNOWLEDGED_ONCE_VISIBLE * 3L / 2;
+
     static MemoryBudget ofThisProcess() {
         return new MemoryBudget(Runtime.getRuntime().maxMemory());
     }
@@ -60,7 +63,7 @@ record MemoryBudget(long heapBytes) {
                 Math.min(
                         heapBytes / HEAP_PER_CHANGED_ENTRY,
                         FAN_OUT_ENTRIES_PER_CORE * Runtime.getRuntime().availableProcessors()),
-                Write.ROWS_ACKNOWLEDGED_ONCE_VISIBLE);
+                LARGE_LOAD_ROWS);
     }
 
     private long backlogBytes() {

@@ -154,6 +154,7 @@ final class DataStatements {
                 throw refusal.get();
             }
             LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(FIRST_BACKOFF.toNanos() << attempt));
+            transaction.rerun();
         }
     }
 

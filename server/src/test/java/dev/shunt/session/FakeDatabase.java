@@ -282,6 +282,11 @@ public final class FakeDatabase implements Database {
         }
 
         @Override
+        public Rerun rerun(LongConsumer memory) {
+            return new Rerun(new ListLoad(), flushedSnapshot());
+        }
+
+        @Override
         public void close() {
             openLoads.decrementAndGet();
         }

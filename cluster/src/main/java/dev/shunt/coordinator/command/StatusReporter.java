@@ -100,10 +100,12 @@ final class StatusReporter {
         return new StatusApi.StaleViews(
                 interim.load().unreadableIn(interim.publication(), live.catalog(), live.dataflow()),
                 false,
-                String.format(
-                        Locale.ROOT,
-                        "a large transaction is being applied, with %,d rows to go",
-                        term.ledger().queuedRows()),
+                term.ledger().reservingLoad().isPresent()
+                        ? "a large transaction is reading its rows"
+                        : String.format(
+                                Locale.ROOT,
+                                "a large transaction is being applied, with %,d rows to go",
+                                term.ledger().queuedRows()),
                 Optional.of(interim.load().from().position()),
                 loadLag.seconds());
     }

@@ -162,7 +162,7 @@ final class EpochDriver {
                 || !stage.equals(Optional.of(Stage.of(journal, term.ledger().setAside())))
                 || !served.equals(heldBy(journal));
         boolean due = urgent
-                || term.ledger().interim().isPresent()
+                || term.ledger().canAdvanceLoad()
                 || !caughtUp
                 || (wantsToFill() && scansEnded)
                 || term.loop().since(writesTakenAt).compareTo(INTERVAL) >= 0
@@ -200,7 +200,7 @@ final class EpochDriver {
         Duration startedAt = term.loop().now();
         epoch = epoch.next();
         failures.epochStarted(point, work.writes().end());
-        loadFeed.taken(work.writes().end());
+        loadFeed.taken(work.writes());
         Optional<Dataflow> dataflow = unsent;
         unsent = Optional.empty();
         served = heldBy(work.journal());
@@ -274,7 +274,7 @@ final class EpochDriver {
                 .filling()
                 .ifPresent(running -> trackFills(
                         running, reports, publishable && writes.load().isEmpty(), failures));
-        if (publishable) {
+        if (publishable && (writes.load().isEmpty() || !caughtUp || loadFeed.needsInterim())) {
             caughtUp = true;
             var publication = new Publication(
                     epoch,

@@ -3,15 +3,25 @@ package dev.shunt.coordinator.epoch;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.ledger.Step;
+import dev.shunt.ledger.Stretch;
+import dev.shunt.protocol.LoadInProgress;
+import java.time.Duration;
+import java.util.Optional;
 
 /** Lets a large load into the backlog half an epoch at a time, which leaves the other half to the other writers. */
 final class LargeLoadFeed {
+    /** A load that ends this soon is not worth telling any reader that some views are behind it. */
+    private static final Duration UNSEEN_FOR = Duration.ofSeconds(1);
+
+    private record Start(CommitPoint from, Duration at) {}
+
     private final LeaderTerm term;
     private final GenerationWorkers workers;
     private final Pace pace;
     private CommitPoint takenUpTo = CommitPoint.START;
     private CommitPoint fedUpTo;
     private boolean feeding;
+    private Optional<Start> start = Optional.empty();
 
     LargeLoadFeed(LeaderTerm term, GenerationWorkers workers, Pace pace) {
         this.term = term;
@@ -20,14 +30,24 @@ final class LargeLoadFeed {
         fedUpTo = term.ledger().committed();
     }
 
-    /** An epoch has begun that ends here. */
-    void taken(CommitPoint end) {
-        takenUpTo = end;
+    /** An epoch has begun with these. */
+    void taken(Stretch writes) {
+        takenUpTo = writes.end();
+        if (!start.map(Start::from).equals(writes.load().map(LoadInProgress::from))) {
+            start = writes.load().map(load -> new Start(load.from(), term.loop().now()));
+        }
+    }
+
+    /** Whether the epoch that was taken last, in the middle of a load, should be published as an interim one. */
+    boolean needsInterim() {
+        return term.ledger().interim().isPresent()
+                || term.ledger().reservingLoad().isPresent()
+                || term.loop().since(start.orElseThrow().at).compareTo(UNSEEN_FOR) >= 0;
     }
 
     /** The next part is fed while the last is computed, so that the shards need not wait for the log. */
     void review() {
-        if (!feeding && takenUpTo.covers(fedUpTo) && term.ledger().queuedRows() > 0) {
+        if (!feeding && takenUpTo.covers(fedUpTo) && term.ledger().canAdvanceLoad()) {
             feeding = true;
             workers.record(new Step.AdvanceLoad(Math.ceilDiv(pace.epochRows(), 2)), () -> {
                 feeding = false;

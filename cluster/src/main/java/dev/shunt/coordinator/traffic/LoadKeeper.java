@@ -4,6 +4,7 @@ import dev.shunt.coordinator.epoch.Pace;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.ledger.Step;
+import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.FindRoutes;
 import dev.shunt.protocol.ToCoordinator.Routes;
 import dev.shunt.topology.ClusterShape;
@@ -24,6 +25,8 @@ import java.util.concurrent.CompletableFuture;
 public final class LoadKeeper {
     /** Longer than a gateway is cut off or paused for in a fault that its clients would sit out. */
     private static final Duration ABANDON_AFTER = Duration.ofSeconds(20);
+    /** For one that has reserved its place, and so keeps its tables from being fresh. */
+    private static final Duration ABANDON_RESERVED_AFTER = Duration.ofSeconds(3);
     /** As long as a client may be silent in a transaction. */
     private static final Duration HASHES_WANTED_FOR = Duration.ofMinutes(10);
     /** However costly the graph is, smaller files would not be worth their flushes. */
@@ -79,6 +82,20 @@ public final class LoadKeeper {
         return CompletableFuture.completedFuture(routes(load, usable));
     }
 
+    /** False while another large load is under way. */
+    public CompletableFuture<Boolean> reserve(ToCoordinator.Reserve request) {
+        if (term.ledger().hasLargeLoad() && !term.ledger().reservingLoad().equals(Optional.of(request.load()))) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return term.append(new Step.ReserveLoad(request.load(), request.bounds()))
+                .handle((verdict, failure) -> {
+                    if (failure != null) {
+                        throw LeaderTerm.notCoordinator();
+                    }
+                    return verdict.applied();
+                });
+    }
+
     public void review() {
         List<Long> open = term.ledger().openLoads();
         lastNamedAt.keySet().retainAll(open);
@@ -88,7 +105,9 @@ public final class LoadKeeper {
         Duration now = term.loop().now();
         roster.reports().values().forEach(report -> report.openLoads().forEach(load -> lastNamedAt.put(load, now)));
         for (long load : open) {
-            if (now.minus(lastNamedAt.computeIfAbsent(load, _ -> now)).compareTo(ABANDON_AFTER) > 0) {
+            Duration patience =
+                    term.ledger().reservingLoad().equals(Optional.of(load)) ? ABANDON_RESERVED_AFTER : ABANDON_AFTER;
+            if (now.minus(lastNamedAt.computeIfAbsent(load, _ -> now)).compareTo(patience) > 0) {
                 lastNamedAt.remove(load);
                 var _ = term.append(new Step.AbandonLoad(load));
             }

@@ -86,7 +86,7 @@ public final class WriteIntake {
 
     public CompletableFuture<ToCoordinator.RecentWrites> recentWrites(ToCoordinator.FindWrites request) {
         // A load that needs a pause is large, or nearly so, and could not commit at once behind another.
-        if (request.pauseFor().isEmpty() || pause.isPresent() || term.ledger().queuedRows() > 0) {
+        if (request.pauseFor().isEmpty() || pause.isPresent() || term.ledger().hasLargeLoad()) {
             return CompletableFuture.completedFuture(term.ledger().writesAfter(request.after(), false));
         }
         var answer = new CompletableFuture<ToCoordinator.RecentWrites>();
@@ -98,7 +98,7 @@ public final class WriteIntake {
 
     public void review() {
         send();
-        if (!queue.isEmpty() && term.ledger().queuedRows() == 0) {
+        if (!queue.isEmpty() && !term.ledger().hasLargeLoad()) {
             pace.meter().writersWait(term.loop().now());
         }
         queue.removeIf(waiting -> !waiting.admitted
@@ -146,8 +146,9 @@ public final class WriteIntake {
     }
 
     private List<Waiting> nextBatch() {
-        boolean open = term.ledger().unpublishedRows() < mostUnpublishedRows(!generations.isServing())
-                && !roster.isDiskFull(0);
+        boolean open =
+                term.ledger().unpublishedRows() - unseenLoadRows() < mostUnpublishedRows(!generations.isServing())
+                        && !roster.isDiskFull(0);
         long held = term.ledger().heldBytes() + bytesInFlight;
         long filedRows = 0;
         long size = 0;
@@ -173,7 +174,14 @@ public final class WriteIntake {
     /** A large load keeps up to an epoch's worth of rows in the backlog, and that is no reason for writers to wait. */
     private long mostUnpublishedRows(boolean recovering) {
         return pace.unpublishedRows(recovering)
-                + (term.ledger().interim().isPresent() || term.ledger().queuedRows() > 0 ? pace.epochRows() : 0);
+                + (term.ledger().interim().isPresent() || term.ledger().hasLargeLoad() ? pace.epochRows() : 0);
+    }
+
+    /** Those that a large load has put into the backlog in its first second, in which no epoch is published. */
+    private long unseenLoadRows() {
+        return term.ledger().hasLargeLoad() && term.ledger().interim().isEmpty() && generations.isServing()
+                ? term.ledger().unpublishedFiledRows()
+                : 0;
     }
 
     /** A smaller load than this holds other writers up for no longer than they may have to wait anyway. */
@@ -225,7 +233,7 @@ public final class WriteIntake {
     private void abandonStalled() {
         List<WritePart.Id> unfinished = term.ledger().unfinishedWrites();
         // Pieces are held back behind a load, and that time does not count against them.
-        lastPieceAt.keySet().retainAll(isLoading(0) || term.ledger().queuedRows() > 0 ? List.of() : unfinished);
+        lastPieceAt.keySet().retainAll(isLoading(0) || term.ledger().hasLargeLoad() ? List.of() : unfinished);
         for (WritePart.Id transaction : unfinished) {
             if (term.loop()
                             .since(lastPieceAt.computeIfAbsent(
@@ -240,6 +248,7 @@ public final class WriteIntake {
 
     /** A write that came in behind these rows would be acknowledged long before it could be seen. */
     private boolean isLoading(long moreFiledRows) {
-        return term.ledger().unpublishedFiledRows() + filedRowsInFlight + moreFiledRows >= mostUnpublishedRows(false);
+        return term.ledger().unpublishedFiledRows() - unseenLoadRows() + filedRowsInFlight + moreFiledRows
+                >= mostUnpublishedRows(false);
     }
 }

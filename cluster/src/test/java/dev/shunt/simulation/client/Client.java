@@ -60,7 +60,7 @@ public final class Client {
 
     /** The same without waiting for a large load, and without the relations that cannot be read during one. */
     public CompletableFuture<Reading> readLatest(boolean flush, Duration hold, Predicate<String> chosen) {
-        return read(new FindFrontier(CommitPoint.START, flush, true), hold, chosen);
+        return read(FindFrontier.latest(CommitPoint.START, flush), hold, chosen);
     }
 
     private CompletableFuture<Reading> read(FindFrontier request, Duration hold, Predicate<String> chosen) {

@@ -2,6 +2,7 @@ package dev.shunt.session.transaction;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
+import dev.shunt.database.Load;
 import dev.shunt.database.ScratchMap;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.Write;
@@ -49,13 +50,17 @@ public final class Transaction {
     private boolean readOnly;
     private WriteBuffer buffer;
 
-    /** The one snapshot of a repeatable read, once it has been needed, and otherwise null. */
+    /** The one snapshot of a repeatable read once it has been needed, or of a {@link #rerun}, and otherwise null. */
     private Snapshot held;
 
     /** No read on this connection is older, so that it sees its own writes. */
     private CommitPoint lastCommit = CommitPoint.START;
 
     private boolean lastCommitWasStale;
+    /** A transaction waits for keys that cannot be read only once, however many statements it has. */
+    private boolean lookupFailed;
+    /** The last transaction's load, if its commit met a conflict. */
+    private Optional<Load> conflicted = Optional.empty();
 
     public Transaction(Database database, WriteMemory memory, Cancellation cancellation) {
         this.database = database;
@@ -208,10 +213,13 @@ public final class Transaction {
     public OptionalLong countRows(Store.Table table, List<RowChange> deletions, List<List<Object>> keys) {
         if (keys.isEmpty()) {
             return OptionalLong.of(0);
+        } else if (lookupFailed) {
+            return OptionalLong.empty();
         }
         CommitPoint atLeast = Collections.min(List.of(recentCommits.forgottenUpTo(), lastWriteTo(table.id())));
         Optional<Database.FoundKeys> found = cancellation.interruptibly(() -> database.findKeys(table, keys, atLeast));
         if (found.isEmpty()) {
+            lookupFailed = true;
             return OptionalLong.empty();
         }
         boolean[] present = found.get().present();
@@ -271,6 +279,7 @@ public final class Transaction {
             }
             Database.Outcome outcome = send();
             lastCommitWasStale = outcome instanceof Database.Outcome.StaleCatalog;
+            conflicted = buffer.load().filter(_ -> outcome instanceof Database.Outcome.Conflict);
             return switch (outcome) {
                 case Database.Outcome.Committed(CommitPoint point) -> {
                     lastCommit = point;
@@ -293,6 +302,19 @@ public final class Transaction {
         }
     }
 
+    /**
+     * Prepares for the statement whose commit has just been refused to run again. A large one would only meet another
+     * conflict, so it goes ahead of the other writers. The commit must follow without waiting for the client.
+     */
+    public void rerun() {
+        conflicted.ifPresent(load -> {
+            conflicted = Optional.empty();
+            Load.Rerun rerun = cancellation.interruptibly(() -> load.rerun(memory::charge));
+            buffer = new WriteBuffer(database, memory::charge, rerun.load());
+            held = rerun.snapshot();
+        });
+    }
+
     public void discard() {
         try {
             releaseSnapshots();
@@ -300,6 +322,7 @@ public final class Transaction {
             buffer.close();
             buffer = new WriteBuffer(database, memory::charge, LOAD_BYTES);
             tables.clear();
+            lookupFailed = false;
             memory.releaseAll();
         }
     }
@@ -320,7 +343,7 @@ public final class Transaction {
     }
 
     public boolean holdsSnapshot() {
-        return isolation == Isolation.REPEATABLE_READ || isolation == Isolation.SERIALIZABLE;
+        return held != null || isolation == Isolation.REPEATABLE_READ || isolation == Isolation.SERIALIZABLE;
     }
 
     private Snapshot held() {

@@ -57,6 +57,16 @@ public final class WriteBuffer implements AutoCloseable {
         this.loadBytes = loadBytes;
     }
 
+    /** One that is this load from the start. */
+    WriteBuffer(Database database, LongConsumer memory, Load load) {
+        this(database, memory, 0);
+        this.load = Optional.of(load);
+    }
+
+    Optional<Load> load() {
+        return load;
+    }
+
     /** A place to roll back to: so many changes and reads. */
     record Mark(long changes, long reads) {}
 
