@@ -31,6 +31,7 @@ class PostgresSourceIT {
     private static final String GRAPH = SourceRig.REJECTS + """
             CREATE TABLE kinds (id BIGINT PRIMARY KEY, flag BOOLEAN, price NUMERIC(10, 2), ratio DOUBLE PRECISION,
                 note TEXT, day DATE, seen TIMESTAMP, span INTERVAL);
+            CREATE TABLE more (id UUID PRIMARY KEY, seen TIMESTAMPTZ, opens TIME, ratio REAL, code CHAR(3), body JSONB, tags TEXT[]);
             CREATE TABLE documents (id INT PRIMARY KEY, body TEXT, views INT);
             CREATE TABLE small (id INT PRIMARY KEY, amount SMALLINT);
             CREATE TABLE early (id INT PRIMARY KEY, amount INT);
@@ -87,6 +88,20 @@ class PostgresSourceIT {
         upstream.execute(rows.formatted(3, 4));
         rig.awaitSame(
                 upstream, "SELECT id, flag, price, ratio, note, day, seen::timestamp, span FROM kinds ORDER BY id");
+    }
+
+    @Test
+    void theLessUsualTypesArriveAsTheyAre() {
+        String row = """
+                INSERT INTO more VALUES (md5('%d')::uuid, '2024-03-01 01:02:03.4+05:30', '09:30', 0.1, 'a', '{"b": [1.50], "a": null}',
+                    ARRAY['x y', NULL])""";
+        upstream.execute(
+                "CREATE TABLE more (id UUID PRIMARY KEY, seen TIMESTAMPTZ, opens TIME, ratio REAL, code CHAR(3), body JSONB, tags TEXT[])");
+        upstream.execute(row.formatted(1));
+        follow("more");
+        upstream.execute(row.formatted(2));
+        rig.awaitSame(
+                upstream, "SELECT id, seen AT TIME ZONE 'UTC', opens, ratio, code, body, tags FROM more ORDER BY id");
     }
 
     @Test

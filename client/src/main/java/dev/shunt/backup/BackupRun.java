@@ -89,12 +89,13 @@ public final class BackupRun {
         Map<Integer, String> endpoints = cluster.status().nodes().stream()
                 .collect(Collectors.toMap(StatusApi.NodeStatus::node, StatusApi.NodeStatus::endpoint));
         var counter = new RowCounter(commentary);
+        Map<String, String> columnLists = Jobs.columnLists(contents.graph());
         var jobs = new ArrayList<Callable<List<Manifest.Piece>>>();
         for (Backup.Part part : begun.parts()) {
             int number = jobs.size();
             jobs.add(() -> {
                 try (var reader = new PartReader(cluster.open(endpoints.get(part.node())), folder, number, counter)) {
-                    return reader.read(part, contents.tables().keySet());
+                    return reader.read(part, columnLists);
                 }
             });
         }

@@ -1,16 +1,21 @@
 package dev.shunt.backup;
 
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.algebra.TableDefinition;
 import dev.shunt.client.AdminClient;
+import dev.shunt.sql.GraphReader;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
 
 /** Runs jobs side by side. The first to fail interrupts the others, and none outlives the call. */
 final class Jobs {
@@ -34,6 +39,17 @@ final class Jobs {
     static boolean isPassing(SQLException failure) {
         return AdminClient.isPassing(failure)
                 || String.valueOf(failure.getSQLState()).startsWith("40");
+    }
+
+    /** For each table, all its columns as a list for SQL. That includes the ids of rows without a key, which make loading them twice harmless. */
+    static Map<String, String> columnLists(List<SourceFile> graph) {
+        return new GraphReader()
+                .read(graph).tables().stream()
+                        .collect(Collectors.toMap(
+                                TableDefinition::name,
+                                table -> table.fields().stream()
+                                        .map(field -> quote(field.name()))
+                                        .collect(Collectors.joining(", "))));
     }
 
     static String quote(String table) {

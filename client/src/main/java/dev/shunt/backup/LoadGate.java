@@ -4,6 +4,7 @@ import dev.shunt.algebra.SourceFile;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Map;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 
@@ -12,9 +13,11 @@ import org.postgresql.copy.CopyIn;
  * that has written to a table which is no longer live. So once this one is dropped, a batch that was given up on cannot
  * commit, however long a frozen node has held it.
  */
-record LoadGate(String name) {
+record LoadGate(String name, Map<String, String> columnLists) {
     static LoadGate of(Manifest manifest) {
-        return new LoadGate("shunt_loading_" + manifest.id());
+        return new LoadGate(
+                "shunt_loading_" + manifest.id(),
+                Jobs.columnLists(manifest.contents().graph()));
     }
 
     SourceFile definition() {
@@ -30,7 +33,7 @@ record LoadGate(String name) {
         CopyIn copy = connection
                 .unwrap(PGConnection.class)
                 .getCopyAPI()
-                .copyIn("COPY %s FROM STDIN".formatted(Jobs.quote(table)));
+                .copyIn("COPY %s (%s) FROM STDIN".formatted(Jobs.quote(table), columnLists.get(table)));
         copy.writeToCopy(text, start, end - start);
         copy.endCopy();
     }

@@ -9,8 +9,9 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
@@ -36,17 +37,17 @@ final class PartReader implements AutoCloseable {
         this.progress = progress;
     }
 
-    List<Manifest.Piece> read(Backup.Part part, Collection<String> tables) throws SQLException, IOException {
+    List<Manifest.Piece> read(Backup.Part part, Map<String, String> columnLists) throws SQLException, IOException {
         connection.setNetworkTimeout(Runnable::run, (int) LONGEST_SILENCE.toMillis());
         try (Statement statement = connection.createStatement()) {
             statement.execute("BEGIN");
             statement.execute("SET %s = '%s'".formatted(Backup.PART_SETTING, part.handle()));
         }
-        for (String table : tables) {
+        for (String table : new TreeSet<>(columnLists.keySet())) {
             CopyOut lines = connection
                     .unwrap(PGConnection.class)
                     .getCopyAPI()
-                    .copyOut("COPY (SELECT * FROM %s) TO STDOUT".formatted(Jobs.quote(table)));
+                    .copyOut("COPY (SELECT %s FROM %s) TO STDOUT".formatted(columnLists.get(table), Jobs.quote(table)));
             byte[] line = lines.readFromCopy();
             while (line != null) {
                 line = writePiece(table, line, lines);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.sql.WrittenDefinition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,7 +12,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A compiled dbt project. Models and seeds become views, and sources name base tables. */
@@ -27,7 +30,7 @@ public final class DbtProject {
         this.name = manifest.path("metadata").path("project_name").asText();
         Stream.of("nodes", "sources")
                 .flatMap(section -> manifest.path(section).propertyStream())
-                .map(entry -> new ManifestNode(entry.getKey(), entry.getValue()))
+                .map(entry -> new ManifestNode(entry.getKey(), entry.getValue(), false))
                 .filter(ManifestNode::isEnabled)
                 .forEach(node -> nodes.put(node.id(), node));
     }
@@ -56,6 +59,9 @@ public final class DbtProject {
 
     /** The whole desired graph, given the live one. */
     public List<SourceFile> graph(List<SourceFile> live) throws IOException {
+        keepSchemas(WrittenDefinition.allIn(live).stream()
+                .map(WrittenDefinition::name)
+                .collect(Collectors.toSet()));
         var tables = new SourceTables(live, ofType("source"));
         requireInputs(tables);
         requireDistinctNames(tables);
@@ -136,14 +142,42 @@ public final class DbtProject {
                 }
                 if (input.type().equals("source") && !tables.has(input.name())) {
                     throw new IllegalArgumentException(
-                            "%s names the table %s, which does not exist. Apply its CREATE TABLE first, or give the source a primary_key in its meta and each column a data_type."
+                            "%s names the table %s, which does not exist. Apply its CREATE TABLE first, or give each of the source's columns a data_type."
                                     .formatted(input.label(), input.name()));
                 }
             }
         }
     }
 
-    /** Two sources may name one table. Nothing else may share a name, as the schemas that kept them apart are gone. */
+    /**
+     * A relation loses its schema, unless it asks to keep it, is live under it, or needs it to differ from another. A live table
+     * never moves to make room.
+     */
+    private void keepSchemas(Set<String> live) {
+        Map<String, List<ManifestNode>> byName = nodes.values().stream()
+                .filter(ManifestNode::isRelation)
+                .collect(Collectors.groupingBy(ManifestNode::name));
+        nodes.replaceAll((_, node) -> {
+            if (!node.isRelation()) {
+                return node;
+            }
+            List<ManifestNode> others = byName.get(node.name()).stream()
+                    .filter(other -> !other.qualifiedName().equals(node.qualifiedName()))
+                    .toList();
+            boolean holdsName = node.type().equals("source")
+                    && live.contains(node.name())
+                    && others.stream()
+                            .noneMatch(other -> other.type().equals("source")
+                                    && !live.contains(other.withSchema().name()));
+            return node.meta("keep_schema").asBoolean()
+                            || live.contains(node.withSchema().name())
+                            || (!others.isEmpty() && !holdsName)
+                    ? node.withSchema()
+                    : node;
+        });
+    }
+
+    /** Two sources may name one table. Nothing else may share a name, as relations of two databases could. */
     private void requireDistinctNames(SourceTables tables) {
         var byName = new HashMap<String, ManifestNode>();
         Stream.of("source", "seed", "model")
@@ -153,7 +187,7 @@ public final class DbtProject {
                     ManifestNode other = byName.putIfAbsent(node.name(), node);
                     if (other != null && !other.qualifiedName().equals(node.qualifiedName())) {
                         throw new IllegalArgumentException(
-                                "%s and %s would both be called %s, as Shunt has one schema. Give one another alias or identifier."
+                                "%s and %s would both be called %s. Give one another alias or identifier."
                                         .formatted(other.label(), node.label(), node.name()));
                     }
                 });

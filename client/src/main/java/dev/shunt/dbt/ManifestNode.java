@@ -7,7 +7,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A model, seed, source or anything else in a manifest. Its JSON differs between dbt's versions, so only what is needed is read. */
-record ManifestNode(String id, JsonNode json) {
+record ManifestNode(String id, JsonNode json, boolean keepsSchema) {
+    ManifestNode withSchema() {
+        return new ManifestNode(id, json, true);
+    }
+
     String type() {
         return text("resource_type");
     }
@@ -53,9 +57,24 @@ record ManifestNode(String id, JsonNode json) {
                         .collect(Collectors.joining("."));
     }
 
-    /** Its name in Shunt, which has one schema. Without quotes, PostgreSQL folds it. */
+    /** Its name in Shunt. */
     String name() {
-        return qualifiedName().endsWith("\"") ? identifier() : identifier().toLowerCase(Locale.ROOT);
+        return String.join(".", nameParts());
+    }
+
+    /** The same, as SQL. */
+    String sqlName() {
+        return nameParts().stream().map(ManifestNode::quoted).collect(Collectors.joining("."));
+    }
+
+    /** Without quotes, PostgreSQL folds them. */
+    private List<String> nameParts() {
+        String name =
+                qualifiedName().endsWith("\"") ? identifier() : identifier().toLowerCase(Locale.ROOT);
+        String schema = qualifiedName().contains(quoted(text("schema")))
+                ? text("schema")
+                : text("schema").toLowerCase(Locale.ROOT);
+        return keepsSchema && !schema.isEmpty() && !schema.equals("public") ? List.of(schema, name) : List.of(name);
     }
 
     JsonNode config(String key) {

@@ -18,7 +18,7 @@ final class Models {
     private final Map<String, String> shortNames = new HashMap<>();
 
     Models(Collection<ManifestNode> relations) {
-        relations.forEach(node -> shortNames.put(node.qualifiedName(), ManifestNode.quoted(node.name())));
+        relations.forEach(node -> shortNames.put(node.qualifiedName(), node.sqlName()));
     }
 
     /** The statement begins on the query's first line, so that an error's line is that of the compiled file. */
@@ -38,9 +38,7 @@ final class Models {
         }
         String query = PIECE.matcher(code).replaceAll(piece -> Matcher.quoteReplacement(shorten(piece.group())));
         return new SourceFile(
-                model.path(),
-                "CREATE MATERIALIZED VIEW " + ManifestNode.quoted(model.name()) + " AS " + query.stripTrailing()
-                        + "\n;\n");
+                model.path(), "CREATE MATERIALIZED VIEW " + model.sqlName() + " AS " + query.stripTrailing() + "\n;\n");
     }
 
     /** A relation's name may have a column after it. */

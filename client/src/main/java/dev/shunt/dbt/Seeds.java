@@ -31,19 +31,13 @@ final class Seeds {
             new Guess("date", "\\d{4}-\\d\\d-\\d\\d"),
             new Guess("timestamp", "\\d{4}-\\d\\d-\\d\\d([ T]\\d\\d:\\d\\d(:\\d\\d(\\.\\d+)?)?)?"));
 
-    /** Each row is an input of its own in the dataflow, which every change sends to every node. */
-    private static final int MOST_ROWS = 2_000;
-
     private Seeds() {}
 
     static SourceFile view(ManifestNode seed, Path file) throws IOException {
         List<List<String>> lines = read(seed, file);
         List<String> header = lines.getFirst();
         List<List<String>> rows = lines.subList(1, lines.size());
-        if (rows.size() > MOST_ROWS) {
-            throw new IllegalArgumentException(seed.label() + " has more than " + MOST_ROWS
-                    + " rows. Make it a source, and load its table with COPY.");
-        }
+
         String columns = IntStream.range(0, header.size())
                 .mapToObj(column -> "  CAST(column%d AS %s) AS %s"
                         .formatted(column + 1, typeOf(seed, header, rows, column), nameOf(seed, header.get(column))))
@@ -57,11 +51,7 @@ final class Seeds {
         return new SourceFile(
                 seed.path() + ".sql",
                 "CREATE MATERIALIZED VIEW %s AS SELECT\n%s\nFROM (VALUES\n%s\n) AS seed%s;\n"
-                        .formatted(
-                                ManifestNode.quoted(seed.name()),
-                                columns,
-                                values,
-                                rows.isEmpty() ? " WHERE FALSE" : ""));
+                        .formatted(seed.sqlName(), columns, values, rows.isEmpty() ? " WHERE FALSE" : ""));
     }
 
     private static List<List<String>> read(ManifestNode seed, Path file) throws IOException {

@@ -3,23 +3,22 @@ package dev.shunt.dbt;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.sql.WrittenDefinition;
+import dev.shunt.sql.syntax.Definition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** The base tables: all that are live, as dbt never drops a source, and those that sources define in full. */
+/** The base tables: all that are live, as dbt never drops a source, and those that sources define in full. The live time zone stays too. */
 final class SourceTables {
     private final Map<String, String> statements = new TreeMap<>();
 
     SourceTables(List<SourceFile> live, List<ManifestNode> sources) {
         WrittenDefinition.allIn(live).stream()
-                .filter(definition -> !definition.isView())
+                .filter(definition -> !definition.isView() || definition.name().equals(Definition.TimeZone.NAME))
                 .forEach(table -> statements.put(table.name(), table.sql()));
-        sources.stream()
-                .filter(source -> !primaryKey(source).isEmpty())
-                .forEach(source -> statements.put(source.name(), define(source)));
+        sources.stream().filter(this::definesTable).forEach(source -> statements.put(source.name(), define(source)));
     }
 
     boolean has(String name) {
@@ -30,6 +29,16 @@ final class SourceTables {
         return statements.entrySet().stream()
                 .map(table -> new SourceFile("sources/" + table.getKey() + ".sql", table.getValue() + ";\n"))
                 .toList();
+    }
+
+    /** Types alone may be no more than documentation, so they define only a table that is not there yet. */
+    private boolean definesTable(ManifestNode source) {
+        JsonNode columns = source.json().path("columns");
+        return !primaryKey(source).isEmpty()
+                || source.meta("primary_key").isArray()
+                || (!has(source.name())
+                        && !columns.isEmpty()
+                        && columns.valueStream().allMatch(column -> column.hasNonNull("data_type")));
     }
 
     private static String define(ManifestNode source) {
@@ -43,8 +52,10 @@ final class SourceTables {
             lines.add(nameOf(column) + " " + column.get("data_type").asText()
                     + (has(column, "not_null") ? " NOT NULL" : ""));
         }
-        lines.add("PRIMARY KEY (" + String.join(", ", primaryKey(source)) + ")");
-        return "CREATE TABLE " + ManifestNode.quoted(source.name()) + " (\n  " + String.join(",\n  ", lines) + "\n)";
+        if (!primaryKey(source).isEmpty()) {
+            lines.add("PRIMARY KEY (" + String.join(", ", primaryKey(source)) + ")");
+        }
+        return "CREATE TABLE " + source.sqlName() + " (\n  " + String.join(",\n  ", lines) + "\n)";
     }
 
     private static List<String> primaryKey(ManifestNode source) {

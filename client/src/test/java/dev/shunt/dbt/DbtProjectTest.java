@@ -56,6 +56,12 @@ class DbtProjectTest {
     @Test
     void aSourceWithoutAKeyNamesALiveTableAndNoTableIsDropped() throws IOException {
         source("customers").remove(List.of("meta", "config"));
+        assertThat(graph("").tables())
+                .filteredOn(TableDefinition::hasRowId)
+                .extracting(TableDefinition::name)
+                .containsExactly("raw_customers");
+
+        source("customers").withObject("/columns/id").putNull("data_type");
         assertThatThrownBy(() -> graph("")).hasMessageContainingAll("source shop.customers", "raw_customers");
 
         Graph graph = graph("""
@@ -117,11 +123,25 @@ class DbtProjectTest {
         model("stg_orders").putNull("compiled_code");
         assertThatThrownBy(() -> graph("")).hasMessageContainingAll("stg_orders", "not compiled");
 
-        model("customers").put("alias", "raw_orders");
-        assertThatThrownBy(() -> graph("")).hasMessageContaining("would both be called raw_orders");
+        model("customers")
+                .put("alias", "raw_orders")
+                .put("database", "other")
+                .set("schema", source("orders").get("schema"));
+        assertThatThrownBy(() -> graph("")).hasMessageContaining("would both be called");
 
         model("stg_orders").put("resource_type", "snapshot");
         assertThatThrownBy(() -> graph("")).hasMessageContaining("Snapshots are not supported");
+    }
+
+    @Test
+    void relationsOfOneNameKeepTheirSchemas() throws IOException {
+        model("customers").put("alias", "raw_orders");
+        Graph graph = graph("");
+
+        assertThat(graph.tables()).extracting(TableDefinition::name).contains("raw_customers", "raw.raw_orders");
+        assertThat(graph.views())
+                .extracting(ViewDefinition::name)
+                .contains(model("customers").get("schema").asText() + ".raw_orders");
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.shunt.session;
 
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Relation;
+import dev.shunt.algebra.TableDefinition;
 import dev.shunt.database.Database;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.UnfinishedLoad;
@@ -200,6 +201,7 @@ final class DataStatements {
                             catalog.tables().containsKey(relation.getKey()) ? "table" : "view",
                             relation.getValue().fields().stream()
                                     .map(Field::name)
+                                    .filter(column -> !TableDefinition.isRowId(column))
                                     .collect(Collectors.joining(", "))
                         })
                         .iterator();

@@ -16,7 +16,18 @@ import java.util.stream.Stream;
 
 /** The rows of {@code shunt.relations} and {@code shunt.columns}: one version's names, and the system's own. */
 final class CatalogTables {
-    private record Entry(String schema, String name, String kind, List<Field> fields, Optional<TableDefinition> table) {
+    /** {@code liveName} is its name in the live graph, if it is part of that. */
+    private record Entry(
+            String schema,
+            String name,
+            String kind,
+            List<Field> fields,
+            Optional<TableDefinition> table,
+            Optional<String> liveName) {
+        Optional<TableDefinition> keyed() {
+            return table.filter(definition -> !definition.hasRowId());
+        }
+
         long oid() {
             return Oids.of(schema, name);
         }
@@ -28,32 +39,34 @@ final class CatalogTables {
     CatalogTables(Catalog catalog) {
         String held = Catalog.held("");
         catalog.relations()
-                .forEach((name, readable) -> entries.add(
-                        name.startsWith(held)
-                                ? new Entry(
-                                        Catalog.HELD_SCHEMA,
-                                        name.substring(held.length()),
-                                        "view",
-                                        readable.fields(),
-                                        Optional.empty())
-                                : new Entry(
-                                        "public",
-                                        name,
-                                        catalog.table(name).isPresent() ? "table" : "view",
-                                        readable.fields(),
-                                        catalog.table(name))));
+                .forEach((name, readable) -> entries.add(entry(
+                        name,
+                        catalog.table(name).isPresent() ? "table" : "view",
+                        readable.fields(),
+                        catalog.table(name),
+                        !name.startsWith(held))));
         SystemCatalog.relations()
-                .forEach((name, fields) -> entries.add(new Entry(
-                        name.substring(0, name.indexOf('.')),
-                        name.substring(name.indexOf('.') + 1),
-                        "system",
-                        fields,
-                        Optional.empty())));
+                .forEach((name, fields) -> entries.add(entry(name, "system", fields, Optional.empty(), false)));
+    }
+
+    /** A name holds its schema before a dot, unless that is public. */
+    private static Entry entry(
+            String name, String kind, List<Field> fields, Optional<TableDefinition> table, boolean live) {
+        int dot = name.indexOf('.');
+        return new Entry(
+                dot < 0 ? "public" : name.substring(0, dot),
+                name.substring(dot + 1),
+                kind,
+                fields.stream()
+                        .filter(field -> !TableDefinition.isRowId(field.name()))
+                        .toList(),
+                table,
+                Optional.of(name).filter(_ -> live));
     }
 
     /** Of the live tables and views. */
     Stream<String> names() {
-        return entries.stream().filter(entry -> entry.schema.equals("public")).map(Entry::name);
+        return entries.stream().flatMap(entry -> entry.liveName.stream());
     }
 
     Stream<Object[]> relations() {
@@ -63,12 +76,15 @@ final class CatalogTables {
                         entry.schema,
                         entry.name,
                         entry.kind,
-                        entry.table.map(_ -> Oids.of(entry.schema, entry.name + "_pkey")),
-                        entry.table.map(table -> key(table, ",", column -> Integer.toString(column + 1))),
-                        entry.table.map(table -> key(
-                                table,
-                                ", ",
-                                column -> table.columns().get(column).name()))));
+                        entry.keyed().map(_ -> Oids.of(entry.schema, entry.name + "_pkey")),
+                        entry.keyed().map(table -> key(table, ",", column -> Integer.toString(column + 1))),
+                        entry.keyed()
+                                .map(table -> key(
+                                        table,
+                                        ", ",
+                                        column -> table.columns().get(column).name())),
+                        entry.liveName,
+                        Oids.of(entry.schema, "")));
     }
 
     Stream<Object[]> columns() {

@@ -6,7 +6,7 @@ CREATE MATERIALIZED VIEW "information_schema.schemata" AS
 CREATE MATERIALIZED VIEW "information_schema.tables" AS
   SELECT 'shunt' AS table_catalog, schema AS table_schema, name AS table_name,
     CASE kind WHEN 'table' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
-    CASE WHEN kind = 'table' AND schema = 'public' THEN 'YES' ELSE 'NO' END AS is_insertable_into
+    CASE WHEN kind = 'table' THEN 'YES' ELSE 'NO' END AS is_insertable_into
   FROM shunt.relations;
 
 CREATE MATERIALIZED VIEW "information_schema.views" AS
@@ -31,7 +31,7 @@ CREATE MATERIALIZED VIEW "information_schema.columns" AS
 CREATE MATERIALIZED VIEW "information_schema.table_constraints" AS
   SELECT 'shunt' AS constraint_catalog, schema AS constraint_schema, name || '_pkey' AS constraint_name,
     'shunt' AS table_catalog, schema AS table_schema, name AS table_name, 'PRIMARY KEY' AS constraint_type
-  FROM shunt.relations WHERE kind = 'table';
+  FROM shunt.relations WHERE key_oid IS NOT NULL;
 
 CREATE MATERIALIZED VIEW "information_schema.key_column_usage" AS
   SELECT 'shunt' AS constraint_catalog, schema AS constraint_schema, r.name || '_pkey' AS constraint_name,

@@ -11,7 +11,9 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_namespace" AS
   SELECT oid::bigint, nspname, 10 AS nspowner, NULL AS nspacl, 2615 AS tableoid
   FROM (VALUES (11, 'pg_catalog'), (2200, 'public'), (2201, 'information_schema'), (2202, 'shunt'), (2203, 'held'))
     AS schemas (oid, nspname)
-  WHERE nspname = 'public' OR nspname IN (SELECT schema FROM shunt.relations);
+  WHERE nspname = 'public' OR nspname IN (SELECT schema FROM shunt.relations)
+  UNION
+  SELECT schema_oid, schema, 10, NULL FROM shunt.relations WHERE live_name <> name AND schema <> 'public';
 
 -- A table is stored in the order of its primary key, which is as near to an index as there is.
 CREATE MATERIALIZED VIEW "pg_catalog.pg_am" AS SELECT 403::bigint AS oid, 'btree' AS amname, 'i' AS amtype,
@@ -20,14 +22,15 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_am" AS SELECT 403::bigint AS oid, 'btree
 CREATE MATERIALIZED VIEW "pg_catalog.pg_class" AS
   SELECT r.oid, relname, n.oid AS relnamespace, 0 AS reltype, 0 AS reloftype, 10 AS relowner,
     CASE relkind WHEN 'i' THEN 403 ELSE 0 END AS relam, 0 AS reltablespace, 0 AS relpages, -1::float8 AS reltuples,
-    0 AS reltoastrelid, relkind = 'r' AS relhasindex, false AS relisshared, 'p' AS relpersistence, relkind,
+    0 AS reltoastrelid, has_key AS relhasindex, false AS relisshared, 'p' AS relpersistence, relkind,
     0 AS relchecks, false AS relhasrules, false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity,
     false AS relforcerowsecurity, true AS relispopulated, 'd' AS relreplident, false AS relispartition, NULL AS relacl,
     NULL AS reloptions, NULL AS relpartbound, 0 AS relfrozenxid, 0 AS relminmxid, 0 AS relfilenode, 1259 AS tableoid
-  FROM (SELECT oid, schema, name, CASE kind WHEN 'table' THEN 'r' WHEN 'view' THEN 'm' ELSE 'v' END FROM shunt.relations
+  FROM (SELECT oid, schema, name, CASE kind WHEN 'table' THEN 'r' WHEN 'view' THEN 'm' ELSE 'v' END, key_oid IS NOT NULL
+        FROM shunt.relations
         UNION ALL
-        SELECT key_oid, schema, name || '_pkey', 'i' FROM shunt.relations WHERE kind = 'table')
-    AS r (oid, schema, relname, relkind)
+        SELECT key_oid, schema, name || '_pkey', 'i', false FROM shunt.relations WHERE key_oid IS NOT NULL)
+    AS r (oid, schema, relname, relkind, has_key)
   JOIN pg_catalog.pg_namespace n ON nspname = schema;
 
 -- SystemCatalog writes "shunt.types" from the descriptors of the types.
@@ -65,7 +68,7 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_index" AS
     replace(key_positions, ',', ' ') AS indkey, rtrim(repeat('0 ', keys)) AS indoption,
     NULL AS indexprs, NULL AS indpred, true AS indisready, true AS indislive, false AS indisexclusion
   FROM (SELECT *, length(key_positions) - length(replace(key_positions, ',', '')) + 1 AS keys FROM shunt.relations) r
-  WHERE kind = 'table';
+  WHERE key_oid IS NOT NULL;
 
 CREATE MATERIALIZED VIEW "pg_catalog.pg_constraint" AS
   SELECT key_oid AS oid, name || '_pkey' AS conname, n.oid AS connamespace, 'p' AS contype, false AS condeferrable,
@@ -73,7 +76,7 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_constraint" AS
     ' ' AS confupdtype, ' ' AS confdeltype, '{' || key_positions || '}' AS conkey, NULL AS confkey,
     ' ' AS confmatchtype, true AS conislocal, 0 AS contypid, 2606 AS tableoid
   FROM shunt.relations r JOIN pg_catalog.pg_namespace n ON nspname = schema
-  WHERE kind = 'table';
+  WHERE key_oid IS NOT NULL;
 
 CREATE MATERIALIZED VIEW "pg_catalog.pg_description" AS
   SELECT 0::bigint AS objoid, 0::bigint AS classoid, 0 AS objsubid, '' AS description WHERE false;
@@ -99,10 +102,11 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_roles" AS
 
 CREATE MATERIALIZED VIEW "pg_catalog.pg_stat_user_tables" AS
   SELECT oid AS relid, schema AS schemaname, name AS relname, estimated_rows AS n_live_tup
-  FROM shunt.relations LEFT JOIN shunt.sizes USING (name) WHERE schema = 'public';
+  FROM shunt.relations LEFT JOIN (SELECT name AS live_name, estimated_rows, estimated_bytes FROM shunt.sizes) s USING (live_name)
+  WHERE kind IN ('table', 'view');
 
 CREATE MATERIALIZED VIEW "pg_catalog.pg_statio_all_tables" AS
-  SELECT oid AS relid, schema AS schemaname, name AS relname FROM shunt.relations WHERE schema = 'public';
+  SELECT oid AS relid, schema AS schemaname, name AS relname FROM shunt.relations WHERE kind IN ('table', 'view');
 
 CREATE MATERIALIZED VIEW "pg_catalog.pg_views" AS
   SELECT schema AS schemaname, name AS viewname, 'shunt' AS viewowner, NULL AS definition FROM shunt.relations WHERE kind = 'system';
@@ -129,7 +133,7 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_tables" AS
 
 CREATE MATERIALIZED VIEW "pg_catalog.pg_matviews" AS
   SELECT schema AS schemaname, r.name AS matviewname, 'shunt' AS matviewowner, true AS ispopulated, sql AS definition
-  FROM shunt.relations r LEFT JOIN shunt.definitions d ON d.name = r.name AND schema = 'public'
+  FROM shunt.relations r LEFT JOIN shunt.definitions d ON d.name = live_name
   WHERE kind = 'view';
 
 -- The places that an array can have, as the longest is a key.

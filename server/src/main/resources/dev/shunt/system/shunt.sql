@@ -2,7 +2,8 @@
 -- A name in quotes holds its schema too.
 
 CREATE TABLE "shunt.relations" (
-  oid BIGINT PRIMARY KEY, schema TEXT, name TEXT, kind TEXT, key_oid BIGINT, key_positions TEXT, key_columns TEXT);
+  oid BIGINT PRIMARY KEY, schema TEXT, name TEXT, kind TEXT, key_oid BIGINT, key_positions TEXT, key_columns TEXT,
+  live_name TEXT, schema_oid BIGINT);
 
 CREATE TABLE "shunt.columns" (
   relation BIGINT, ordinal INT, name TEXT, base_type TEXT, type_precision INT, type_scale INT, not_null BOOLEAN,
@@ -29,8 +30,8 @@ CREATE TABLE "shunt.changes" (
 
 CREATE MATERIALIZED VIEW "shunt.views" AS
   SELECT name, state, commit_point, lag_seconds, estimated_rows, estimated_bytes
-  FROM shunt.relations JOIN shunt.freshness USING (name) LEFT JOIN shunt.sizes USING (name)
-  WHERE schema = 'public' AND kind = 'view';
+  FROM shunt.freshness LEFT JOIN shunt.sizes USING (name)
+  WHERE name IN (SELECT live_name FROM shunt.relations WHERE kind = 'view');
 
 CREATE TABLE "shunt.settings" (name TEXT PRIMARY KEY, value TEXT, initial_value TEXT);
 

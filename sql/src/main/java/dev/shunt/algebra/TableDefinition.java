@@ -6,8 +6,25 @@ import java.util.List;
 
 /** A base table. {@code primaryKey} holds positions in {@code columns}. */
 public record TableDefinition(String name, List<ColumnDefinition> columns, List<Integer> primaryKey) {
+    /** The last column and the key of a table that was declared without one. {@code *} leaves it out, and writes fill it in. */
+    public static final ColumnDefinition ROW_ID = new ColumnDefinition(
+            "shunt_row_id", Type.of(Type.Kind.UUID), true, new Expression.Constant(null, Type.of(Type.Kind.UUID)));
+
     /** Without DEFAULT, {@code defaultValue} is a NULL of the column's type. */
     public record ColumnDefinition(String name, Type type, boolean notNull, Expression.Constant defaultValue) {}
+
+    public static boolean isRowId(String column) {
+        return column.equals(ROW_ID.name());
+    }
+
+    public boolean hasRowId() {
+        return !columns.isEmpty() && columns.getLast().equals(ROW_ID);
+    }
+
+    /** How many of the columns were declared. */
+    public int declaredWidth() {
+        return columns.size() - (hasRowId() ? 1 : 0);
+    }
 
     public List<Field> fields() {
         return columns.stream()

@@ -20,6 +20,10 @@ import java.util.Optional;
  * beside BIGINT, or VARCHAR beside TEXT.
  */
 public record Typing(Zone zone) {
+    public static boolean hasFunction(String name) {
+        return Names.function(name).isPresent();
+    }
+
     /** LIKE is {@code ~~} and ILIKE {@code ~~*}, negated by a leading {@code !}. */
     public Expression operator(String symbol, Expression... operands) {
         if (symbol.startsWith("!~")) {

@@ -6,7 +6,6 @@ import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.value.SqlException;
 import java.util.List;
-import java.util.function.Supplier;
 
 /** A definition, and the file that holds it. */
 record Declaration(SourceFile file, Definition definition) {
@@ -23,19 +22,7 @@ record Declaration(SourceFile file, Definition definition) {
     }
 
     SqlException located(SourceError error) {
-        return located(file, error);
-    }
 
-    /** Runs a step on a file's text, and puts the path, line and column before any error. */
-    static <T> T within(SourceFile file, Supplier<T> step) {
-        try {
-            return step.get();
-        } catch (SourceError error) {
-            throw located(file, error);
-        }
-    }
-
-    private static SqlException located(SourceFile file, SourceError error) {
         return new SqlException(error.state(), place(file, error.offset()) + ": " + error.getMessage());
     }
 

@@ -60,7 +60,11 @@ final class DefinitionBinder {
             columns.add(
                     new ColumnDefinition(column.name().text(), type, notNull, new Expression.Constant(value, type)));
         }
-        return new TableDefinition(table.name().text(), List.copyOf(columns), key);
+        if (key.isEmpty()) {
+            columns.add(TableDefinition.ROW_ID);
+        }
+        return new TableDefinition(
+                table.name().text(), List.copyOf(columns), key.isEmpty() ? List.of(columns.size() - 1) : key);
     }
 
     static List<Renaming> renamings(Definition.Table table) {
@@ -76,13 +80,7 @@ final class DefinitionBinder {
     }
 
     private static List<Integer> primaryKey(Definition.Table table) {
-        if (table.primaryKey().isEmpty()) {
-            throw new SourceError(
-                    table.name().offset(),
-                    SqlState.INVALID_DEFINITION,
-                    "table \"" + table.name().text()
-                            + "\" needs a PRIMARY KEY, by which its rows are stored and changed");
-        }
+
         requireDistinct(table.primaryKey());
         List<String> columns =
                 table.columns().stream().map(column -> column.name().text()).toList();
@@ -111,6 +109,12 @@ final class DefinitionBinder {
     private static void requireDistinct(List<Name> columns) {
         var seen = new HashSet<String>();
         for (Name name : columns) {
+            if (TableDefinition.isRowId(name.text())) {
+                throw new SourceError(
+                        name.offset(),
+                        SqlState.DUPLICATE_COLUMN,
+                        "column name \"" + name.text() + "\" conflicts with a system column name");
+            }
             if (!seen.add(name.text())) {
                 throw new SourceError(
                         name.offset(),

@@ -13,7 +13,9 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 
 /** Puts each definition after those that it reads. It keeps its own stack, as a chain may be thousands long. */
@@ -26,11 +28,15 @@ final class DependencyOrder {
     private final Deque<Visit> path = new ArrayDeque<>();
     private final List<Declaration> order = new ArrayList<>();
 
-    private DependencyOrder() {}
+    private final BiConsumer<Declaration, SourceError> errors;
 
-    /** Refuses duplicates, missing inputs and cycles. */
-    static List<Declaration> of(List<Declaration> declarations) {
-        var sorter = new DependencyOrder();
+    private DependencyOrder(BiConsumer<Declaration, SourceError> errors) {
+        this.errors = errors;
+    }
+
+    /** Reports duplicates, missing inputs and cycles. */
+    static List<Declaration> of(List<Declaration> declarations, BiConsumer<Declaration, SourceError> errors) {
+        var sorter = new DependencyOrder(errors);
         declarations.forEach(sorter::register);
         declarations.forEach(sorter::visit);
         return List.copyOf(sorter.order);
@@ -39,10 +45,12 @@ final class DependencyOrder {
     private void register(Declaration declaration) {
         Declaration earlier = byName.putIfAbsent(declaration.name(), declaration);
         if (earlier != null) {
-            throw declaration.located(new SourceError(
-                    declaration.definition().name().offset(),
-                    SqlState.DUPLICATE_TABLE,
-                    "relation \"" + declaration.name() + "\" is already defined at " + earlier.place()));
+            errors.accept(
+                    declaration,
+                    new SourceError(
+                            declaration.definition().name().offset(),
+                            SqlState.DUPLICATE_TABLE,
+                            "relation \"" + declaration.name() + "\" is already defined at " + earlier.place()));
         }
     }
 
@@ -51,7 +59,7 @@ final class DependencyOrder {
         while (!path.isEmpty()) {
             Visit current = path.getLast();
             if (current.remainingInputs().hasNext()) {
-                enter(find(current.remainingInputs().next(), current.declaration()));
+                find(current.remainingInputs().next(), current.declaration()).ifPresent(this::enter);
             } else {
                 path.removeLast();
                 finished.add(current.declaration().name());
@@ -66,21 +74,23 @@ final class DependencyOrder {
         }
     }
 
-    private Declaration find(Name input, Declaration reader) {
+    private Optional<Declaration> find(Name input, Declaration reader) {
         String name = input.text();
         if (!byName.containsKey(name)) {
-            throw reader.located(FromBinder.noSuchRelation(input, Suggestions.hint(name, byName.keySet())));
+            errors.accept(reader, FromBinder.noSuchRelation(input, Suggestions.hint(name, byName.keySet())));
         }
         if (entered.contains(name) && !finished.contains(name)) {
             String cycle = path.stream()
                     .map(visit -> visit.declaration().name())
                     .dropWhile(member -> !member.equals(name))
                     .collect(Collectors.joining(" -> "));
-            throw reader.located(new SourceError(
-                    input.offset(),
-                    SqlState.INVALID_DEFINITION,
-                    "views read each other in a cycle: " + cycle + " -> " + name));
+            errors.accept(
+                    reader,
+                    new SourceError(
+                            input.offset(),
+                            SqlState.INVALID_DEFINITION,
+                            "views read each other in a cycle: " + cycle + " -> " + name));
         }
-        return byName.get(name);
+        return Optional.ofNullable(byName.get(name));
     }
 }

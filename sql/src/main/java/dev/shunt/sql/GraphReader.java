@@ -7,14 +7,18 @@ import dev.shunt.algebra.Schema;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.ViewDefinition;
+import dev.shunt.sql.bind.FunctionNames;
 import dev.shunt.sql.parse.DefinitionParser;
 import dev.shunt.sql.syntax.Definition;
+import dev.shunt.sql.syntax.SourceError;
+import dev.shunt.value.SqlState;
 import dev.shunt.value.Zone;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -26,51 +30,97 @@ public final class GraphReader {
     private Map<ViewContext, ViewDefinition> boundViews = Map.of();
 
     /** All that binding a view depends on. */
-    private record ViewContext(String sql, List<List<Field>> inputFields, List<List<Integer>> inputKeys) {}
+    private record ViewContext(String sql, Zone zone, List<List<Field>> inputFields, List<List<Integer>> inputKeys) {}
 
-    /** Errors are SqlExceptions whose message starts with "path:line:column: ". */
+    /** Fails with a SqlException that has a line for each error, which starts with "path:line:column: ". */
     public synchronized Graph read(List<SourceFile> files) {
+        var errors = new GraphErrors();
+        List<Declaration> declarations = DependencyOrder.of(parse(files, errors), errors::add);
+        Zone zone = zoneOf(declarations, errors);
         var schema = new GrowingSchema();
         var tables = new ArrayList<TableDefinition>();
         var views = new ArrayList<ViewDefinition>();
         var renamings = new ArrayList<Renaming>();
         var stillBound = new HashMap<ViewContext, ViewDefinition>();
-        for (Declaration declaration : DependencyOrder.of(parse(files))) {
+        for (Declaration declaration : declarations) {
             switch (declaration.definition()) {
-                case Definition.Table table -> {
-                    tables.add(Declaration.within(
-                            declaration.file(), () -> new DefinitionBinder(schema, Zone.UTC).table(table)));
-                    schema.add(tables.getLast());
-                    renamings.addAll(DefinitionBinder.renamings(table));
-                }
+                case Definition.Table table ->
+                    errors.attempt(declaration, () -> new DefinitionBinder(schema, zone).table(table))
+                            .ifPresent(bound -> {
+                                tables.add(bound);
+                                schema.add(bound);
+                                renamings.addAll(DefinitionBinder.renamings(table));
+                            });
                 case Definition.View view -> {
-                    ViewContext context = schema.contextOf(view);
-                    views.add(
-                            boundViews.containsKey(context)
-                                    ? boundViews.get(context)
-                                    : Declaration.within(
-                                            declaration.file(),
-                                            () -> new DefinitionBinder(schema, Zone.UTC).view(view)));
-                    stillBound.put(context, views.getLast());
-                    schema.add(views.getLast());
+                    ViewContext context = schema.contextOf(view, zone);
+                    bind(declaration, view, context, schema, errors).ifPresent(bound -> {
+                        views.add(bound);
+                        schema.add(bound);
+                        stillBound.put(context, bound);
+                    });
                 }
+                case Definition.TimeZone _, Definition.Faulty _ -> {}
             }
         }
+        errors.throwIfAny();
         boundViews = stillBound;
         return new Graph(List.copyOf(tables), List.copyOf(views), List.copyOf(renamings));
     }
 
-    /** In the order of the paths, so that neither the graph nor the first error depends on how a folder was listed. */
-    private List<Declaration> parse(List<SourceFile> files) {
+    /** Binding stops at a view's first error, and cannot begin if an input has one. Unknown functions are reported even so. */
+    private Optional<ViewDefinition> bind(
+            Declaration declaration, Definition.View view, ViewContext context, Schema schema, GraphErrors errors) {
+        Optional<ViewDefinition> bound = context.inputFields.stream().anyMatch(Objects::isNull)
+                ? Optional.empty()
+                : Optional.ofNullable(boundViews.get(context))
+                        .or(() -> errors.attempt(
+                                declaration, () -> new DefinitionBinder(schema, context.zone).view(view)));
+        if (bound.isEmpty()) {
+            view.functions().stream()
+                    .filter(name -> !FunctionNames.isSupported(name.text()))
+                    .forEach(name -> errors.add(
+                            declaration,
+                            new SourceError(
+                                    name.offset(),
+                                    SqlState.UNDEFINED_FUNCTION,
+                                    "function " + name.text() + "() does not exist or is not supported")));
+        }
+        return bound;
+    }
+
+    private static Zone zoneOf(List<Declaration> declarations, GraphErrors errors) {
+        for (Declaration declaration : declarations) {
+            if (declaration.definition() instanceof Definition.TimeZone set) {
+                return errors.attempt(
+                                declaration,
+                                () -> SourceError.at(
+                                        set.zone().offset(),
+                                        () -> Zone.ofSetting(set.zone().text())))
+                        .orElse(Zone.UTC);
+            }
+        }
+        return Zone.UTC;
+    }
+
+    /** In the order of the paths, so that neither the graph nor its errors depend on how a folder was listed. */
+    private List<Declaration> parse(List<SourceFile> files, GraphErrors errors) {
         var stillParsed = new HashMap<String, List<Definition>>();
         var declarations = new ArrayList<Declaration>();
         for (SourceFile file :
                 files.stream().sorted(Comparator.comparing(SourceFile::path)).toList()) {
             List<Definition> definitions = parsedByText.containsKey(file.text())
                     ? parsedByText.get(file.text())
-                    : Declaration.within(file, () -> DefinitionParser.parse(file.text()));
+                    : DefinitionParser.parseAll(file.text());
             stillParsed.put(file.text(), definitions);
-            definitions.forEach(definition -> declarations.add(new Declaration(file, definition)));
+            for (Definition definition : definitions) {
+                var declaration = new Declaration(file, definition);
+                if (definition instanceof Definition.Faulty faulty) {
+                    errors.add(declaration, faulty.error());
+                }
+                if (!declaration.name().isEmpty()) {
+                    declarations.add(declaration);
+                }
+            }
         }
         parsedByText = stillParsed;
         return declarations;
@@ -90,9 +140,10 @@ public final class GraphReader {
             fields.put(view.name(), view.fields());
         }
 
-        ViewContext contextOf(Definition.View view) {
+        ViewContext contextOf(Definition.View view, Zone zone) {
             return new ViewContext(
                     view.sql(),
+                    zone,
                     view.inputs().stream()
                             .map(input -> fields.get(input.text()))
                             .toList(),

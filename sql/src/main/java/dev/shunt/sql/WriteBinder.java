@@ -123,7 +123,7 @@ final class WriteBinder {
 
     private List<Integer> positions(List<Name> columns, int values, int offset) {
         List<Integer> positions = columns.isEmpty()
-                ? IntStream.range(0, Math.min(values, target.types().size()))
+                ? IntStream.range(0, Math.min(values, target.table().declaredWidth()))
                         .boxed()
                         .toList()
                 : target.positions(columns);
@@ -146,7 +146,9 @@ final class WriteBinder {
                     "the columns of ON CONFLICT must be those of the primary key");
         }
         if (clause.assignments().isEmpty()) {
-            return new OnConflict.DoNothing();
+            return target.table().hasRowId() && clause.key().isEmpty()
+                    ? new OnConflict.Overwrite()
+                    : new OnConflict.DoNothing();
         }
         var excluded = new From.Alias(new Name(clause.offset(), "excluded"), List.of());
         var terms = new TermBinder(targetWith(List.of(new From.Table(written.name(), true, Optional.of(excluded)))));

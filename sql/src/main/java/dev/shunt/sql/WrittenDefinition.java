@@ -4,24 +4,36 @@ import dev.shunt.algebra.SourceFile;
 import dev.shunt.sql.parse.DefinitionParser;
 import dev.shunt.sql.syntax.Definition;
 import dev.shunt.sql.syntax.Name;
+import dev.shunt.sql.syntax.SourceError;
 import java.util.List;
 
-/** One statement of a graph as its author wrote it, without the semicolon, with the path of its file and the names that it reads. */
-public record WrittenDefinition(String name, boolean isView, String path, String sql, List<String> inputs) {
+/** One statement of a graph as its author wrote it, without the semicolon, with the path of its file and the names that it reads. The time zone counts as a view, as it holds no data. */
+public record WrittenDefinition(String name, boolean isView, String path, String sql, int offset, List<String> inputs) {
     /** Parses the files, and checks nothing else. */
     public static List<WrittenDefinition> allIn(List<SourceFile> files) {
         return files.stream()
-                .flatMap(file -> Declaration.within(file, () -> DefinitionParser.parse(file.text())).stream()
+                .flatMap(file -> parse(file, files).stream()
                         .map(definition -> new WrittenDefinition(
                                 definition.name().text(),
-                                definition instanceof Definition.View,
+                                !(definition instanceof Definition.Table),
                                 file.path(),
                                 definition.sql(),
+                                definition.offset(),
                                 new Declaration(file, definition)
                                         .inputs().stream()
                                                 .map(Name::text)
                                                 .distinct()
                                                 .toList())))
                 .toList();
+    }
+
+    private static List<Definition> parse(SourceFile file, List<SourceFile> all) {
+        try {
+            return DefinitionParser.parse(file.text());
+        } catch (SourceError first) {
+            // It fails, and lists the others too.
+            new GraphReader().read(all);
+            throw first;
+        }
     }
 }

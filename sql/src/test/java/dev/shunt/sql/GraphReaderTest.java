@@ -78,7 +78,7 @@ class GraphReaderTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             CREATE TABLE »orders (id INT PRIMARY KEY) | relation "orders" is already defined at a/orders.sql:1:14
-            CREATE TABLE »x (id INT) | table "x" needs a PRIMARY KEY
+            CREATE TABLE x (»shunt_row_id INT) | column name "shunt_row_id" conflicts with a system column name
             CREATE TABLE x (id INT PRIMARY KEY, »PRIMARY KEY (id)) | multiple primary keys
             CREATE TABLE x (id INT, PRIMARY KEY (»ix)) | column "ix" named in key does not exist
             CREATE TABLE x (id INT PRIMARY KEY, »id INT) | column "id" specified more than once
@@ -92,9 +92,9 @@ class GraphReaderTest {
             CREATE TABLE x (id INT PRIMARY KEY) »PARTITION BY HASH (id) | the storage option PARTITION is not
             CREATE TABLE x (id INT PRIMARY KEY, d DATE DEFAULT »now()) | now() is not deterministic
             CREATE TABLE x (id INT PRIMARY KEY DEFAULT »'one') | invalid input syntax
-            CREATE TABLE »other.x (id INT PRIMARY KEY) | schema "other" is not supported
+            CREATE TABLE »held.x (id INT PRIMARY KEY) | changing the schema "held" is not supported
             CREATE TABLE x (id INT PRIMARY KEY) »CREATE TABLE y () | syntax error at or near "CREATE"
-            »CREATE OR REPLACE VIEW v AS SELECT 1 | CREATE OR REPLACE VIEW is not supported
+            SET TIME ZONE »'Mars/Olympus' | time zone "Mars/Olympus" not recognized
             »CREATE UNIQUE INDEX ON orders (id) | CREATE UNIQUE INDEX is not supported
             »INSERT INTO orders VALUES (1) | INSERT is not supported
             """)

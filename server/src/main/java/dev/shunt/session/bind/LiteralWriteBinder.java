@@ -66,7 +66,7 @@ final class LiteralWriteBinder {
     private BoundStatement insert() {
         List<Integer> targets = lexer.at('(')
                 ? lexer.parenthesized(this::column)
-                : IntStream.range(0, table.columns().size()).boxed().toList();
+                : IntStream.range(0, table.declaredWidth()).boxed().toList();
         lexer.require(Set.copyOf(targets).size() == targets.size());
         lexer.expect("values");
         Expression[] defaults =

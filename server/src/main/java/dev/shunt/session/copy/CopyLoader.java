@@ -42,7 +42,8 @@ public final class CopyLoader {
         List<ColumnDefinition> columns = table.definition().columns();
         row = columns.stream().map(column -> column.defaultValue().value()).toArray();
         List<String> all = columns.stream().map(ColumnDefinition::name).toList();
-        List<String> named = copy.columns().isEmpty() ? all : copy.columns();
+        List<String> named =
+                copy.columns().isEmpty() ? all.subList(0, table.definition().declaredWidth()) : copy.columns();
         requireAmong(named, all);
         requireAmong(format.forceNull(), named);
         requireAmong(format.forceNotNull(), named);

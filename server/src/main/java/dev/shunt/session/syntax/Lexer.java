@@ -105,10 +105,10 @@ public final class Lexer {
         return take();
     }
 
-    /** A table's name, which may be qualified by the one schema that there is. */
+    /** A table's name, with its schema before a dot unless that is public. */
     public String tableName() {
         String name = name();
-        return name.equals("public") && accept('.') ? name() : name;
+        return !accept('.') ? name : name.equals("public") ? name() : name + "." + name();
     }
 
     /** One or more items with commas between. */

@@ -8,22 +8,30 @@ import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Uuid;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 
 /** Checks and encodes one table's rows, which it takes in the order of their columns. Not thread-safe. */
 public final class RowEncoder {
     private static final int DROPPED = -1;
+    private static final int RANDOM_HIGH_BITS = 20;
 
     private final Catalog.Writable table;
     private final int[] keyColumns;
     private final int[] requiredColumns;
     private final int[] columnBySlot;
     private final ByteWriter scratch = new ByteWriter();
+    private final boolean hasRowId;
+
+    /** Null until a row has needed one. */
+    private Uuid lastRowId;
 
     public RowEncoder(Catalog.Writable table) {
         this.table = table;
+        hasRowId = table.definition().hasRowId();
         List<ColumnDefinition> columns = table.definition().columns();
         columnBySlot = new int[table.store().missingValues().size()];
         Arrays.fill(columnBySlot, DROPPED);
@@ -39,7 +47,13 @@ public final class RowEncoder {
                 .toArray();
     }
 
-    public RowChange upsert(Object[] row) {
+    /** A row of a table without a declared key is a new one, unless it brings its id. */
+    public RowChange upsert(Object[] given) {
+        Object[] row = given;
+        if (hasRowId && given[given.length - 1] == null) {
+            row = given.clone();
+            row[row.length - 1] = newRowId();
+        }
         for (int column : requiredColumns) {
             if (row[column] == null) {
                 throw new SqlException(
@@ -75,5 +89,18 @@ public final class RowEncoder {
             KeyCodec.write(scratch, row[column]);
         }
         return scratch.toByteArray();
+    }
+
+    /** The time, then 82 random bits that count up. So rows lie in about the order in which they came, and nodes need not agree on anything. */
+    private Uuid newRowId() {
+        if (lastRowId == null) {
+            UUID random = UUID.randomUUID();
+            lastRowId = new Uuid(
+                    System.currentTimeMillis() << RANDOM_HIGH_BITS
+                            | random.getMostSignificantBits() >>> (Long.SIZE - RANDOM_HIGH_BITS),
+                    random.getLeastSignificantBits());
+        }
+        lastRowId = new Uuid(lastRowId.high(), lastRowId.low() + 1);
+        return lastRowId;
     }
 }

@@ -56,7 +56,7 @@ public final class FromBinder {
             case From.Join join -> join(bind(join.left(), lateral), join, lateral);
             case From.AliasedJoin(From join, From.Alias alias) -> {
                 FromClause inner = bind(join, lateral);
-                List<Entry> entries = inner.names().columns();
+                List<Entry> entries = Namespace.shown(inner.names().columns());
                 var columns = new Relation.Project(
                         inner.relation(), entries.stream().map(Entry::value).toList());
                 List<String> names = entries.stream().map(Entry::name).toList();

@@ -1,10 +1,11 @@
 package dev.shunt.sql.bind;
 
+import dev.shunt.expression.Typing;
 import java.util.Map;
 import java.util.Set;
 
 /** PostgreSQL's functions that are not plain scalar ones, so that each is handled or refused for what it is. */
-final class FunctionNames {
+public final class FunctionNames {
 
     /** With the type that each gives. */
     static final Map<String, String> CLOCKS = Map.of(
@@ -38,6 +39,16 @@ final class FunctionNames {
             """);
 
     private FunctionNames() {}
+
+    /** Whether Shunt has a function of this name, for some arguments. */
+    public static boolean isSupported(String name) {
+        return Typing.hasFunction(name)
+                || AggregateFunction.named(name).isPresent()
+                || WindowFunction.named(name).isPresent()
+                || SetFunction.named(name).isPresent()
+                || CLOCKS.containsKey(name)
+                || name.equals("grouping");
+    }
 
     private static Set<String> words(String list) {
         return Set.of(list.strip().split("\\s+"));

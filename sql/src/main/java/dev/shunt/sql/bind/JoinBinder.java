@@ -125,7 +125,7 @@ final class JoinBinder {
 
     private List<Name> sharedNames() {
         List<String> others = right.columns().stream().map(Entry::name).toList();
-        return left.columns().stream()
+        return Namespace.shown(left.columns()).stream()
                 .filter(entry -> others.contains(entry.name()))
                 .map(entry -> new Name(join.offset(), entry.name()))
                 .toList();

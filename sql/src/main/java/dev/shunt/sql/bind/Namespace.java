@@ -1,5 +1,6 @@
 package dev.shunt.sql.bind;
 
+import dev.shunt.algebra.TableDefinition;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.sql.decorrelate.Relations;
@@ -35,6 +36,13 @@ public record Namespace(List<Entry> columns, List<Range> ranges) {
     static List<Entry> entries(List<String> names, List<Expression> values) {
         return IntStream.range(0, names.size())
                 .mapToObj(index -> new Entry(names.get(index), values.get(index)))
+                .toList();
+    }
+
+    /** Those that {@code *} stands for. */
+    static List<Entry> shown(List<Entry> entries) {
+        return entries.stream()
+                .filter(entry -> !TableDefinition.isRowId(entry.name()))
                 .toList();
     }
 

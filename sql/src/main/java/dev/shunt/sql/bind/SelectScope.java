@@ -94,12 +94,12 @@ public final class SelectScope {
             if (source.names().ranges().isEmpty()) {
                 throw SourceError.syntax(star.offset(), "SELECT * with no tables specified is not valid");
             }
-            return borrow(this, source.names().columns(), star.offset());
+            return borrow(this, Namespace.shown(source.names().columns()), star.offset());
         }
         for (SelectScope owner : visibleBlocks()) {
             Optional<Range> range = owner.source.names().range(star.table().get());
             if (range.isPresent()) {
-                return borrow(owner, range.get().columns(), star.offset());
+                return borrow(owner, Namespace.shown(range.get().columns()), star.offset());
             }
         }
         throw noSuchRange(star.table().get(), star.offset());

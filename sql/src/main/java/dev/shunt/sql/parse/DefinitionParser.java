@@ -1,5 +1,6 @@
 package dev.shunt.sql.parse;
 
+import dev.shunt.sql.scan.TokenKind;
 import dev.shunt.sql.syntax.Definition;
 import dev.shunt.sql.syntax.Expr;
 import dev.shunt.sql.syntax.Name;
@@ -29,25 +30,74 @@ public final class DefinitionParser {
 
     private final Tokens tokens;
 
+    /** The name of the definition that is being parsed. */
+    private Name current;
+
     private DefinitionParser(String text) {
         this.tokens = new Tokens(text);
     }
 
+    /** Fails at the first error. */
     public static List<Definition> parse(String text) {
-        return new DefinitionParser(text).definitions();
+        List<Definition> definitions = parseAll(text);
+        for (Definition definition : definitions) {
+            if (definition instanceof Definition.Faulty faulty) {
+                throw faulty.error();
+            }
+        }
+        return definitions;
+    }
+
+    /** Goes on after a statement that is {@linkplain Definition.Faulty faulty}. */
+    public static List<Definition> parseAll(String text) {
+        try {
+            return new DefinitionParser(text).definitions();
+        } catch (SourceError unreadable) {
+            return List.of(new Definition.Faulty(new Name(0, ""), unreadable, text, 0));
+        }
     }
 
     private List<Definition> definitions() {
         var definitions = new ArrayList<Definition>();
         while (!tokens.atEnd()) {
-            if (!tokens.sees(";")) {
-                definitions.add(definition());
+            int start = tokens.offset();
+            current = new Name(start, "");
+            try {
+                if (tokens.sees("comment", "on") || tokens.sees("create", "schema")) {
+                    skipRemark();
+                } else if (!tokens.sees(";")) {
+                    definitions.add(ended(definition()));
+                }
+            } catch (SourceError error) {
+                tokens.skipStatement();
+                definitions.add(new Definition.Faulty(current, error, "", start));
             }
-            if (!tokens.atEnd()) {
-                tokens.expect(";");
-            }
+            tokens.accept(";");
         }
         return List.copyOf(definitions);
+    }
+
+    /** A schema exists as soon as a name has it, and a comment stays in its file, so neither is a definition. */
+    private void skipRemark() {
+        if (tokens.accept("create", "schema")) {
+            tokens.accept("if", "not", "exists");
+            ended(tokens.name());
+        } else {
+            while (!tokens.accept("is")) {
+                if (tokens.sees(";")) {
+                    throw tokens.unexpected();
+                }
+                tokens.next();
+            }
+            ended(tokens.sees("null") ? tokens.next() : tokens.next(TokenKind.STRING));
+        }
+    }
+
+    private <T> T ended(T statement) {
+        if (!tokens.atEnd() && !tokens.sees(";")) {
+            throw tokens.unexpected();
+        }
+        return statement;
     }
 
     private Definition definition() {
@@ -55,7 +105,19 @@ public final class DefinitionParser {
         if (tokens.accept("create", "table")) {
             return table(newName(), start);
         }
-        if (tokens.accept("create", "materialized", "view")) {
+        if (tokens.accept("set", "time", "zone")
+                || tokens.accept("set", "timezone", "=")
+                || tokens.accept("set", "timezone", "to")) {
+            Token zone = tokens.peek().isName() ? tokens.next() : tokens.next(TokenKind.STRING);
+            return new Definition.TimeZone(
+                    new Name(start, Definition.TimeZone.NAME),
+                    new Name(zone.start(), zone.text()),
+                    tokens.textSince(start),
+                    start);
+        }
+        if (tokens.accept("create", "materialized", "view")
+                || tokens.accept("create", "view")
+                || tokens.accept("create", "or", "replace", "view")) {
             return view(newName(), start);
         }
         if (!tokens.seesAny(Keywords.COMMANDS)) {
@@ -72,13 +134,14 @@ public final class DefinitionParser {
                 start,
                 SqlState.FEATURE_NOT_SUPPORTED,
                 command.toString().toUpperCase(Locale.ROOT)
-                        + " is not supported: a graph holds only CREATE TABLE and CREATE MATERIALIZED VIEW");
+                        + " is not supported: a graph holds tables, views, schemas, comments and its time zone");
     }
 
     private Name newName() {
         tokens.accept("if", "not", "exists");
-        tokens.acceptSchema();
-        return tokens.name();
+        List<Name> parts = tokens.ownName();
+        current = new Name(parts.getLast().offset(), Tokens.joined(parts).text());
+        return current;
     }
 
     private Definition view(Name name, int start) {
@@ -89,18 +152,19 @@ public final class DefinitionParser {
         Query query = queries.query();
         tokens.refuse("with", "no", "data");
         tokens.accept("with", "data");
-        return new Definition.View(name, columns, query, queries.inputs(), tokens.textSince(start));
+        return new Definition.View(
+                name, columns, query, queries.inputs(), queries.functions(), tokens.textSince(start), start);
     }
 
     /** It is a comment so that the file stays valid in PostgreSQL, and follows the name so that it is clear whose it is. */
-    private Optional<String> formerName() {
+    private Optional<String> formerName(boolean ofTable) {
         Matcher comment = RENAMED.matcher(tokens.gap());
         if (!comment.lookingAt()) {
             return Optional.empty();
         }
         try {
             var inner = new Tokens(comment.group(1));
-            Name name = inner.name();
+            Name name = ofTable ? Tokens.joined(inner.qualifiedName()) : inner.name();
             if (!inner.atEnd()) {
                 throw inner.unexpected();
             }
@@ -111,7 +175,7 @@ public final class DefinitionParser {
     }
 
     private Definition table(Name name, int start) {
-        Optional<String> formerName = formerName();
+        Optional<String> formerName = formerName(true);
         if (tokens.sees("as")) {
             throw SourceError.unsupported(tokens.offset(), "CREATE TABLE AS");
         }
@@ -135,12 +199,13 @@ public final class DefinitionParser {
         } while (tokens.accept(","));
         tokens.expect(")");
         refuseStorageOptions();
-        return new Definition.Table(name, formerName, List.copyOf(columns), List.copyOf(key), tokens.textSince(start));
+        return new Definition.Table(
+                name, formerName, List.copyOf(columns), List.copyOf(key), tokens.textSince(start), start);
     }
 
     private Definition.Column column(List<Name> key) {
         Name name = tokens.name();
-        Optional<String> formerName = formerName();
+        Optional<String> formerName = formerName(false);
         TypeName type = TypeParser.type(tokens);
         boolean notNull = false;
         boolean nullable = false;

@@ -103,17 +103,15 @@ final class FromParser {
     From table() {
         // No table has children, so ONLY changes nothing.
         tokens.accept("only");
-        Optional<Name> schema = tokens.schema();
-        Name bare = tokens.name();
-        Name name = schema.filter(given -> !given.text().equals("public"))
-                .map(other -> new Name(other.offset(), other.text() + "." + bare.text()))
-                .orElse(bare);
-        boolean qualified = schema.isPresent();
+        List<Name> parts = tokens.qualifiedName();
+        Name name = Tokens.joined(parts);
+        boolean qualified = parts.size() > 1;
         if (tokens.sees("(")) {
             throw SourceError.unsupported(name.offset(), "the function " + name.text() + "() in FROM");
         }
         queries.noteInput(name, qualified);
-        Optional<From.Alias> alias = alias().or(() -> schema.map(_ -> new From.Alias(bare, List.of())));
+        Optional<From.Alias> alias = alias().or(() ->
+                Optional.of(new From.Alias(parts.getLast(), List.of())).filter(_ -> qualified));
         tokens.refuse("tablesample");
         return new From.Table(name, qualified, alias);
     }

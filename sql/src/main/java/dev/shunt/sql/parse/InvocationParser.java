@@ -45,6 +45,7 @@ final class InvocationParser {
     }
 
     private Expr ordinary(Name name) {
+        queries.noteFunction(name);
         tokens.expect("(");
         boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
         List<Expr> arguments = arguments();

@@ -116,8 +116,10 @@ final class OperandParser {
         if (tokens.peek(1).is("(")) {
             return invocations.invocation(tokens.name());
         }
-        if (tokens.peek(1).is(".") && tokens.peek(3).is(".")) {
-            tokens.acceptSchema();
+        // A table is known in a query by its last name alone.
+        while (tokens.peek(1).is(".") && tokens.peek(3).is(".")) {
+            tokens.name();
+            tokens.next();
         }
         String first = tokens.name().text();
         if (!tokens.accept(".")) {

@@ -28,6 +28,7 @@ final class QueryParser {
     private final FromParser sources;
     private final List<String> commonTablesInScope = new ArrayList<>();
     private final List<Name> inputs = new ArrayList<>();
+    private final List<Name> functions = new ArrayList<>();
 
     QueryParser(Tokens tokens) {
         this.tokens = tokens;
@@ -41,6 +42,14 @@ final class QueryParser {
 
     List<Name> inputs() {
         return List.copyOf(inputs);
+    }
+
+    List<Name> functions() {
+        return List.copyOf(functions);
+    }
+
+    void noteFunction(Name name) {
+        functions.add(name);
     }
 
     void noteInput(Name name, boolean qualified) {

@@ -10,6 +10,7 @@ import dev.shunt.sql.syntax.Statement.Assignment;
 import dev.shunt.value.SqlState;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Parses one SELECT, INSERT, UPDATE or DELETE. */
@@ -60,7 +61,7 @@ public final class StatementParser {
 
     private Statement insert(List<Query.CommonTable> with) {
         tokens.expect("into");
-        var target = new From.Table(tableName(), true, tokens.after("as", this::alias));
+        From.Table target = target(tokens.ownName(), () -> tokens.after("as", this::alias));
         List<Name> columns = tokens.seesQueryInParentheses() ? List.of() : tokens.optionalNames();
         tokens.refuse("overriding");
         Optional<Query> source = columns.isEmpty() && tokens.accept("default", "values")
@@ -95,14 +96,18 @@ public final class StatementParser {
 
     private From.Table target() {
         tokens.accept("only");
-        Name name = tableName();
-        boolean aliased = tokens.accept("as") || (tokens.peek().isName() && !tokens.sees("set"));
-        return new From.Table(name, true, aliased ? Optional.of(alias()) : Optional.empty());
+        return target(
+                tokens.ownName(),
+                () -> tokens.accept("as") || (tokens.peek().isName() && !tokens.sees("set"))
+                        ? Optional.of(alias())
+                        : Optional.empty());
     }
 
-    private Name tableName() {
-        tokens.acceptSchema();
-        return tokens.name();
+    private static From.Table target(List<Name> name, Supplier<Optional<From.Alias>> alias) {
+        return new From.Table(
+                Tokens.joined(name),
+                true,
+                alias.get().or(() -> Optional.of(new From.Alias(name.getLast(), List.of()))));
     }
 
     private From.Alias alias() {

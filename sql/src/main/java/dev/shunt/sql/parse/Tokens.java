@@ -10,6 +10,8 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** A cursor over one text's tokens. */
 final class Tokens {
@@ -19,6 +21,8 @@ final class Tokens {
     private static final Set<String> QUERY_STARTS = Keywords.words("select with values table");
     private static final Set<String> QUERY_CONTINUATIONS =
             Keywords.words("union intersect except order limit offset fetch )");
+
+    private static final Set<String> SYSTEM_SCHEMAS = Keywords.words("held shunt pg_catalog information_schema");
 
     private final String text;
     private final List<Token> tokens;
@@ -122,21 +126,42 @@ final class Tokens {
         return new Name(token.start(), token.text());
     }
 
-    /** Takes the schema before a name, if there is one. */
-    Optional<Name> schema() {
-        if (!peek(1).is(".")) {
-            return Optional.empty();
+    /** The name of a table or view, in its parts. A database before the schema means nothing, but "held" does. */
+    List<Name> qualifiedName() {
+        var parts = new ArrayList<>(List.of(name()));
+        while (parts.size() < 3 && accept(".")) {
+            parts.add(label());
         }
-        Name schema = name();
-        expect(".");
-        return Optional.of(schema);
+        return parts.size() == 3 && !parts.getFirst().text().equals("held") ? parts.subList(1, 3) : parts;
     }
 
-    /** Takes the schema before a name that can only be in "public". */
-    void acceptSchema() {
-        schema().filter(schema -> !schema.text().equals("public")).ifPresent(other -> {
-            throw SourceError.unsupported(other.offset(), "schema \"" + other.text() + "\"");
-        });
+    /** As one name, in which any schema but "public" stands before a dot. */
+    static Name joined(List<Name> parts) {
+        List<Name> kept = IntStream.range(0, parts.size())
+                .filter(part ->
+                        part != parts.size() - 2 || !parts.get(part).text().equals("public"))
+                .mapToObj(parts::get)
+                .toList();
+        return new Name(kept.getFirst().offset(), kept.stream().map(Name::text).collect(Collectors.joining(".")));
+    }
+
+    /** The name of a table or view that is defined or written, which cannot be in one of the system's schemas. */
+    List<Name> ownName() {
+        List<Name> parts = qualifiedName();
+        if (parts.size() > 1 && SYSTEM_SCHEMAS.contains(parts.getFirst().text())) {
+            throw SourceError.unsupported(
+                    parts.getFirst().offset(),
+                    "changing the schema \"" + parts.getFirst().text() + "\"");
+        }
+        return parts;
+    }
+
+    /** Goes to the end of the statement. */
+    void skipStatement() {
+        while (!atEnd() && !sees(";")) {
+            at++;
+        }
+        depth = 0;
     }
 
     /** Names in parentheses, or none if no parenthesis comes next. */

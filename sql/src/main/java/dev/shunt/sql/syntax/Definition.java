@@ -10,13 +10,27 @@ public sealed interface Definition {
     /** The statement as written. */
     String sql();
 
+    /** Where it starts in its file. */
+    int offset();
+
     /** {@code primaryKey} is empty if none was declared. */
-    record Table(Name name, Optional<String> formerName, List<Column> columns, List<Name> primaryKey, String sql)
+    record Table(
+            Name name, Optional<String> formerName, List<Column> columns, List<Name> primaryKey, String sql, int offset)
             implements Definition {}
 
     record Column(
             Name name, Optional<String> formerName, TypeName type, boolean notNull, Optional<Expr> defaultValue) {}
 
-    /** {@code inputs} holds each mention of a table or view. */
-    record View(Name name, List<Name> columns, Query query, List<Name> inputs, String sql) implements Definition {}
+    /** {@code inputs} holds each mention of a table or view, and {@code functions} each call. */
+    record View(
+            Name name, List<Name> columns, Query query, List<Name> inputs, List<Name> functions, String sql, int offset)
+            implements Definition {}
+
+    /** {@code SET TIME ZONE}, which holds for the whole graph. Its name is always {@link #NAME}. */
+    record TimeZone(Name name, Name zone, String sql, int offset) implements Definition {
+        public static final String NAME = "time zone";
+    }
+
+    /** A statement that could not be parsed. Its name is empty if the error came before that. */
+    record Faulty(Name name, SourceError error, String sql, int offset) implements Definition {}
 }

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** A graph's files, cut into definitions. They are parsed, but need not make a valid graph. */
 public final class GraphText {
@@ -30,7 +31,9 @@ public final class GraphText {
     /** @throws dev.shunt.value.SqlException for a syntax error, or a name that is defined twice */
     public GraphText(List<SourceFile> files) {
         this.files = List.copyOf(files);
-        files.forEach(this::cut);
+        Map<String, List<WrittenDefinition>> byPath =
+                WrittenDefinition.allIn(files).stream().collect(Collectors.groupingBy(WrittenDefinition::path));
+        files.forEach(file -> cut(file, byPath.getOrDefault(file.path(), List.of())));
     }
 
     public List<SourceFile> files() {
@@ -128,13 +131,13 @@ public final class GraphText {
         file.append(definition.text());
     }
 
-    private void cut(SourceFile file) {
+    private void cut(SourceFile file, List<WrittenDefinition> parsed) {
         String text = file.text();
-        List<WrittenDefinition> parsed = WrittenDefinition.allIn(List.of(file));
+
         int from = text.startsWith("\uFEFF") ? 1 : 0;
         for (int i = 0; i < parsed.size(); i++) {
             WrittenDefinition statement = parsed.get(i);
-            int start = startOfStatement(text, from);
+            int start = statement.offset();
             int end = start + statement.sql().length();
             TokenScanner semicolon = tokenAt(text, end);
             int until = i == parsed.size() - 1 ? text.length() : endOfLine(text, semicolon.end());
@@ -150,15 +153,6 @@ public final class GraphText {
             new GraphReader().read(files);
         }
         statements.put(statement.name(), statement);
-    }
-
-    /** Empty statements may come first. */
-    private static int startOfStatement(String text, int from) {
-        TokenScanner token = tokenAt(text, from);
-        while (token.kind() == TokenKind.PUNCTUATION) {
-            token.advance();
-        }
-        return token.start();
     }
 
     private static TokenScanner tokenAt(String text, int offset) {
