@@ -56,8 +56,7 @@ class RandomViewsIT {
             for (Write write : writes) {
                 int count = statement.executeUpdate(write.sql());
                 int expected = oracle.write(write).size();
-                // A DELETE by key reads nothing, and so counts the keys that it names (docs/clients.md).
-                assertThat(count).as("the row count of %s", write.sql()).isEqualTo(write.deletesByKey() ? 1 : expected);
+                assertThat(count).as("the row count of %s", write.sql()).isEqualTo(expected);
             }
         }
         writer.setAutoCommit(true);

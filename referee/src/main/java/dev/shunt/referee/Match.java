@@ -132,8 +132,9 @@ final class Match {
         var watched = new LinkedHashSet<>(
                 sample(edited.stream().filter(before::isView).toList(), 3));
         watched.addAll(sample(affected.stream().filter(before::isView).toList(), 3));
-        Fault fault =
-                settings.faults ? Fault.values()[Math.floorMod(index + settings.seed, Fault.values().length)] : null;
+        Fault fault = settings.faults
+                ? List.of(Fault.values()).get(Math.floorMod(index + settings.seed, Fault.values().length))
+                : null;
         Findings.Task strike = fault == null ? () -> {} : fault.prepare(cluster, random);
         int delayMillis = fault == null ? 0 : random.nextInt(300, 1500);
 

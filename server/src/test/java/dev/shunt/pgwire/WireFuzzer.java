@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,6 +120,11 @@ public final class WireFuzzer {
 
         ScriptedSocket(byte[] input) {
             sent = new ByteArrayInputStream(input);
+        }
+
+        @Override
+        public InetAddress getInetAddress() {
+            return InetAddress.getLoopbackAddress();
         }
 
         @Override

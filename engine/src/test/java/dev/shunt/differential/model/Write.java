@@ -33,12 +33,6 @@ public record Write(Table table, String sql) {
         return sql.startsWith("DELETE");
     }
 
-    public boolean deletesByKey() {
-        return deletes()
-                && table.keyWidth() == 1
-                && sql.contains(" WHERE " + table.key().getFirst() + " = ");
-    }
-
     private static Write draw(Dice dice, Table table) {
         return switch (dice.between(0, 9)) {
             case 0, 1 -> delete(dice, table);
