@@ -13,7 +13,7 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_namespace" AS
     AS schemas (oid, nspname)
   WHERE nspname = 'public' OR nspname IN (SELECT schema FROM shunt.relations)
   UNION
-  SELECT schema_oid, schema, 10, NULL FROM shunt.relations WHERE live_name <> name AND schema <> 'public';
+  SELECT schema_oid, schema, 10, NULL, 2615 FROM shunt.relations WHERE live_name <> name AND schema <> 'public';
 
 -- A table is stored in the order of its primary key, which is as near to an index as there is.
 CREATE MATERIALIZED VIEW "pg_catalog.pg_am" AS SELECT 403::bigint AS oid, 'btree' AS amname, 'i' AS amtype,
