@@ -141,13 +141,13 @@ class EveryStepTest {
         assertThat(rehearsal.world.counts()).containsKeys("read: of a frozen view", "swap: back from a rebuild");
     }
 
-    private static Ambush.Moment momentOf(Fault fault) {
+    static Ambush.Moment momentOf(Fault fault) {
         return fault == Fault.COORDINATOR_CRASHES_AFTER || fault == Fault.SHARD_LEADER_CRASHES_AFTER
                 ? Ambush.Moment.AFTER
                 : Ambush.Moment.BEFORE;
     }
 
-    private static void strike(Rehearsal rehearsal, Fault fault, Ambush.Caught caught) {
+    static void strike(Rehearsal rehearsal, Fault fault, Ambush.Caught caught) {
         switch (fault) {
             case COORDINATOR_CRASHES_BEFORE, COORDINATOR_CRASHES_AFTER -> rehearsal.crashAWhile(caught.coordinator());
             case SHARD_LEADER_CRASHES_BEFORE, SHARD_LEADER_CRASHES_AFTER ->
@@ -190,7 +190,7 @@ class EveryStepTest {
                 || (step == MigrationStep.RECORD_FILLED && moment == Ambush.Moment.AFTER);
     }
 
-    private static long seed(Enum<?>... names) {
+    static long seed(Enum<?>... names) {
         return Arrays.toString(names).hashCode();
     }
 }

@@ -9,7 +9,8 @@ import java.util.List;
 
 /** The steps of a migration. Each is a record in the log or an order to the workers. */
 enum MigrationStep {
-    BEGIN,
+ ENQUEUE,
+ BEGIN,
     /** An epoch in which the fills scan a piece. */
     SCAN,
     /** The workers cut a checkpoint that holds some of the fills' work. */
@@ -33,7 +34,8 @@ enum MigrationStep {
                 ? !ended.isEmpty() && ended.getLast().phase() == Phase.ROLLED_BACK
                 : journal.running().stream().anyMatch(Journal.Running::isUndoing);
         return switch (this) {
-            case BEGIN -> action instanceof Step.BeginMigration;
+            case ENQUEUE -> action instanceof Step.Enqueue;
+ case BEGIN -> action instanceof Step.BeginMigration;
             case SCAN ->
                 action instanceof ToWorker.RunEpoch order && order.builds().advances();
             case CUT ->

@@ -1,5 +1,8 @@
 package dev.shunt.differential;
 
+import java.util.Set;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.planner.Rebase;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.algebra.SourceFile;
@@ -97,6 +100,23 @@ final class LocalGraph implements AutoCloseable {
         return plan;
     }
 
+    GraphVersion live() {
+        return live;
+    }
+
+    /** Takes the plan's numbers, and installs nothing. */
+    Plan planOnly(Schema desired, PlanOptions options) {
+        Plan plan = plan(planner, live, desired, options);
+        freeNumber = plan.nextFreeNumber();
+        return plan;
+    }
+
+    /** Installs the live dataflow with all these transitions. */
+    void runBeside(List<Rebase> migrations) {
+        running = live.dataflow();
+        migrations.forEach(migration -> running = migration.transitionOver(running));
+    }
+
     /** Plans as a new coordinator would, with an empty cache and a version that has been through the log. */
     Plan planAfresh(Schema desired) {
         return plan(new Planner(), Codec.decode(Codec.encode(live), GraphVersion.class), desired, USUAL);
@@ -115,7 +135,11 @@ final class LocalGraph implements AutoCloseable {
     }
 
     void swap(Plan plan, Schema desired) throws SQLException {
-        live = plan.next();
+        swap(plan.next(), desired);
+    }
+
+    void swap(GraphVersion next, Schema desired) throws SQLException {
+        live = next;
         running = live.dataflow();
         schema = desired;
         oracle.define(desired);
@@ -164,7 +188,11 @@ final class LocalGraph implements AutoCloseable {
     }
 
     void release() {
-        live = live.released();
+        release(Set.of());
+    }
+
+    void release(Set<StoreId> pinned) {
+        live = live.pruned(List.of(), pinned);
         running = live.dataflow();
     }
 

@@ -62,8 +62,19 @@ final class FootprintFinder {
                                         readIn(live, plan.transition(), Set.of(), own),
                                         readIn(plan.next(), plan.next().dataflow(), changed, own))))
                 .filter(liveStores::containsKey));
+        Set<String> altered = changed.stream()
+                .filter(name -> !contentsOf(live, name).equals(contentsOf(plans.getFirst().next(), name)))
+                .collect(Collectors.toCollection(TreeSet::new));
         return new PlanFootprint(
-                new TreeSet<>(edited), changed, withAncestors(changed), rebound(), changedStores, added, readStores);
+                new TreeSet<>(edited),
+                changed,
+                altered,
+                withAncestors(edited),
+                changed.stream().flatMap(this::inputsOf).collect(Collectors.toCollection(TreeSet::new)),
+                readersOf(altered),
+                changedStores,
+                added,
+                readStores);
     }
 
     private Set<String> changedNames(Set<String> edited) {
@@ -83,22 +94,20 @@ final class FootprintFinder {
         var found = new TreeSet<>(names);
         var open = new ArrayDeque<>(names);
         while (!open.isEmpty()) {
-            String name = open.remove();
-            Stream.of(live, plans.getFirst().next())
-                    .flatMap(version -> Stream.ofNullable(version.views().get(name)))
-                    .flatMap(view -> view.inputs().stream())
-                    .filter(found::add)
-                    .forEach(open::add);
+            inputsOf(open.remove()).filter(found::add).forEach(open::add);
         }
         return found;
     }
 
-    private Set<String> rebound() {
-        GraphVersion next = plans.getFirst().next();
-        Set<String> altered = next.catalog().relations().keySet().stream()
-                .filter(name -> !contentsOf(live, name).equals(contentsOf(next, name)))
-                .collect(Collectors.toSet());
-        return next.views().entrySet().stream()
+    /** In either version. */
+    private Stream<String> inputsOf(String name) {
+        return Stream.of(live, plans.getFirst().next())
+                .flatMap(version -> Stream.ofNullable(version.views().get(name)))
+                .flatMap(view -> view.inputs().stream());
+    }
+
+    private Set<String> readersOf(Set<String> altered) {
+        return plans.getFirst().next().views().entrySet().stream()
                 .filter(view -> view.getValue().inputs().stream().anyMatch(altered::contains))
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toCollection(TreeSet::new));
@@ -110,7 +119,7 @@ final class FootprintFinder {
         return List.of(
                 version.catalog().fields(name),
                 Optional.ofNullable(version.catalog().tables().get(name)),
-                view.map(ViewDigest::rows),
+                Optional.ofNullable(version.catalog().relations().get(name)).map(Catalog.Readable::checks), view.map(ViewDigest::rows),
                 view.map(ViewDigest::columns));
     }
 

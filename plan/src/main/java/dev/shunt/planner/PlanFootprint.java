@@ -11,8 +11,10 @@ import java.util.Set;
  *
  * @param edited the tables and views whose text it edits
  * @param changed those, and all that get other rows or columns, or are read from other state
- * @param read the changed ones, and all above them in either version
- * @param rebound the views that directly read one whose rows or columns change. Each of two plans may prove that such a
+ * @param altered those of them in which a reader could see a difference: in their rows, columns or errors
+ * @param read the edited ones, and all above them in either version
+ * @param inputs what the changed views read directly. A change further up matters to them only if it alters one of these
+ * @param rebound the views that directly read an altered one. Each of two plans may prove that such a
  *     view stays the same, and together they may still change it. Say, each drops one of two filters that say the same
  * @param changedStores live stores that it alters, stops or frees
  * @param addedStores its own. They take no part in overlaps, as a queued plan's numbers are not reserved
@@ -21,7 +23,7 @@ import java.util.Set;
 public record PlanFootprint(
         Set<String> edited,
         Set<String> changed,
-        Set<String> read,
+        Set<String> altered, Set<String> read, Set<String> inputs,
         Set<String> rebound,
         Set<StoreId> changedStores,
         Set<StoreId> addedStores,
@@ -34,8 +36,8 @@ public record PlanFootprint(
     public Optional<String> overlapWith(PlanFootprint other) {
         return sameEditAs(other)
                 .or(() -> common(changed, other.changed).map("both change %s"::formatted))
-                .or(() -> common(read, other.changed).map("it changes %s, which this one reads"::formatted))
-                .or(() -> common(changed, other.read).map("it reads %s, which this one changes"::formatted))
+                .or(() -> readOf(other).map("it changes %s, which this one reads"::formatted))
+                .or(() -> other.readOf(this).map("it reads %s, which this one changes"::formatted))
                 .or(() -> common(rebound, other.rebound).map("both change an input of %s"::formatted))
                 .or(() -> Collections.disjoint(changedStores, other.readStores)
                                 && Collections.disjoint(readStores, other.changedStores)
@@ -50,6 +52,11 @@ public record PlanFootprint(
     /** Whether the plan adds the store, or changes it. */
     public boolean owns(StoreId store) {
         return changedStores.contains(store) || addedStores.contains(store);
+    }
+
+    /** Something that this plan reads, and the other changes. */
+    private Optional<String> readOf(PlanFootprint other) {
+        return common(read, other.changed).or(() -> common(inputs, other.altered));
     }
 
     private static Optional<String> common(Set<String> one, Set<String> other) {

@@ -1,5 +1,6 @@
 package dev.shunt.differential.model;
 
+import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -51,6 +52,30 @@ public record Schema(List<Table> tables, List<View> views) {
     public List<String> statements() {
         return Stream.concat(tables.stream().map(Table::sql), views.stream().map(View::sql))
                 .toList();
+    }
+
+    /** This graph, with the edits that lead from one other to another. */
+    public Schema merging(Schema before, Schema after) {
+        List<View> unsorted = merged(views, before.views, after.views, View::sql);
+        var sorted = new ArrayList<View>();
+        while (!unsorted.isEmpty()) {
+            View next = unsorted.stream()
+                    .filter(view -> unsorted.stream().noneMatch(other -> view.reads(other.name())))
+                    .findFirst()
+                    .orElseThrow();
+            unsorted.remove(next);
+            sorted.add(next);
+        }
+        return new Schema(merged(tables, before.tables, after.tables, Table::sql), sorted);
+    }
+
+    private static <T> List<T> merged(List<T> own, List<T> before, List<T> after, Function<T, String> sql) {
+        List<String> old = before.stream().map(sql).toList();
+        List<String> wanted = after.stream().map(sql).toList();
+        var merged = new ArrayList<>(own);
+        merged.removeIf(each -> old.contains(sql.apply(each)) && !wanted.contains(sql.apply(each)));
+        after.stream().filter(each -> !old.contains(sql.apply(each))).forEach(merged::add);
+        return merged;
     }
 
     /** Just this table or view and whatever it depends on. */

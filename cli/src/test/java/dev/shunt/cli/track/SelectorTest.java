@@ -1,0 +1,77 @@
+package dev.shunt.cli.track;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.cli.input.GraphInput;
+import dev.shunt.sql.text.DefinitionEdit;
+import dev.shunt.sql.text.GraphText;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SelectorTest {
+    private static final List<SourceFile> FILES = List.of(
+            new SourceFile("base/t.sql", "CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE u (id INT PRIMARY KEY)"),
+            view("staging/stg", "TABLE t"),
+            view("marts/finance/mid", "TABLE stg"),
+            view("marts/finance/top", "SELECT * FROM mid JOIN u USING (id)"),
+            view("marts/side", "TABLE stg"));
+    private static final List<SourceFile> BASE = List.of(view("marts/finance/mid", "TABLE t"), view("marts/gone", "TABLE t"));
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            mid                 | mid
+            +mid                | mid stg t
+            1+mid               | mid stg
+            stg+                | mid side stg top
+            stg+1               | mid side stg
+            +mid+               | mid stg t top
+            @mid                | mid stg t top u
+            s*                  | side stg
+            mid side            | mid side
+            stg+,+top           | mid stg top
+            finance             | mid top
+            marts.finance.*     | mid top
+            path:marts          | gone mid side top
+            graph/marts/finance | mid top
+            side.sql            | side
+            tag:nightly+        | mid top
+            source:shop.u+      | top u
+            state:new,marts     | side top
+            gone                | gone
+            """)
+    void itPicksAsDbtDoes(String selector, String names) {
+        assertThat(pick(List.of(selector), List.of())).isEqualTo(names);
+    }
+
+    @Test
+    void whatIsExcludedIsLeftOut() {
+        assertThat(pick(List.of(), List.of("stg+"))).isEqualTo("gone t u");
+    }
+
+    @Test
+    void aSelectorThatMatchesNothingIsAMistake() {
+        assertThatThrownBy(() -> pick(List.of("mud"), List.of())).hasMessageContaining("matches nothing");
+        assertThatThrownBy(() -> pick(List.of("exposure:x"), List.of())).hasMessageContaining("not supported");
+    }
+
+    private static String pick(List<String> select, List<String> exclude) {
+        var folder = new GraphText(FILES);
+        var input = new GraphInput(Path.of("graph"), FILES, Optional.empty(), Map.of("mid", List.of("nightly")));
+        return String.join(
+                " ",
+                new Selector(input, folder, new GraphText(BASE).editsTo(folder))
+                        .pick(select, exclude).stream().map(DefinitionEdit::name).toList());
+    }
+
+    private static SourceFile view(String path, String query) {
+        return new SourceFile(
+                path + ".sql", "CREATE MATERIALIZED VIEW %s AS %s".formatted(Path.of(path).getFileName(), query));
+    }
+}

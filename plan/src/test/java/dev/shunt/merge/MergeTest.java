@@ -1,0 +1,140 @@
+package dev.shunt.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.Edits;
+import dev.shunt.planner.Refusal;
+import dev.shunt.sql.GraphReader;
+import dev.shunt.sql.text.DefinitionEdit;
+import dev.shunt.sql.text.GraphText;
+import dev.shunt.value.SqlException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** Ann and Bob start from the same base. Bob has applied his edit, as migration 2, and Ann applies hers. */
+class MergeTest {
+    private static final String BASE = """
+            CREATE TABLE t (id INT PRIMARY KEY, v INT);
+            CREATE MATERIALIZED VIEW a AS SELECT id, v FROM t;
+            CREATE MATERIALIZED VIEW b AS SELECT id FROM a WHERE id > 1;
+            CREATE MATERIALIZED VIEW c AS SELECT id FROM t WHERE id > 100;
+            """;
+    private static final String NEW_READER = "CREATE MATERIALIZED VIEW d AS SELECT v FROM a;\n";
+    private static final String WITHOUT_V = BASE.replace("id, v FROM", "id FROM");
+
+    private long daysAgo;
+
+    @Test
+    void editsOfDifferentViewsInOneFileAreBothKept() {
+        Merge merge = tracked(BASE.replace("> 100", "> 200") + NEW_READER, BASE.replace("> 1;", "> 2;"), false);
+
+        assertThat(resultOf(merge)).isEqualTo(BASE.replace("> 100", "> 200").replace("> 1;", "> 2;") + NEW_READER);
+        assertThat(merge.kept()).containsExactly("c", "d");
+        assertThat(merge.undone()).isEmpty();
+    }
+
+    @Test
+    void theSameEditTwiceIsNoConflictAndNoChange() {
+        assertThat(tracked(BASE + NEW_READER, BASE + NEW_READER, false).edits()).isEmpty();
+    }
+
+    @Test
+    void twoEditsOfOneViewAreRefusedWithWhoWhenAndTheDiff() {
+        assertThatThrownBy(() -> tracked(BASE.replace("> 100", "> 200"), BASE.replace("> 100", "> 300"), false))
+                .isInstanceOf(Refusal.class)
+                .hasMessageContainingAll(
+                        "c was changed in migration 2 by bob at 1970-01-01T00:00:00Z (\"Why\")",
+                        "-CREATE MATERIALIZED VIEW c AS SELECT id FROM t WHERE id > 200",
+                        "+CREATE MATERIALIZED VIEW c AS SELECT id FROM t WHERE id > 300",
+                        "--overwrite");
+    }
+
+    @Test
+    void anEditOfAViewThatWasDroppedIsAConflictToo() {
+        assertThatThrownBy(() -> tracked(BASE.replaceAll(".*> 100;", ""), BASE.replace("> 100", "> 300"), false))
+                .hasMessageContaining("c was dropped in migration 2 by bob");
+    }
+
+    @Test
+    void overwriteWinsOnlyTheConflictAndSaysSo() {
+        Merge merge = tracked(BASE.replace("> 100", "> 200") + NEW_READER, BASE.replace("> 100", "> 300"), true);
+
+        assertThat(resultOf(merge)).isEqualTo(BASE.replace("> 100", "> 300") + NEW_READER);
+        assertThat(merge.undone()).singleElement().asString().contains("change to c in migration 2 by bob");
+    }
+
+    @Test
+    void anInvalidMergeNamesTheOtherChangeWhicheverSideBroke() {
+        assertThatThrownBy(() -> resultOf(tracked(BASE + NEW_READER, WITHOUT_V, false)))
+                .isInstanceOf(Refusal.class)
+                .hasMessageContainingAll("column \"v\" does not exist", "d was created in migration 2 by bob");
+        assertThatThrownBy(() -> resultOf(tracked(WITHOUT_V, BASE + NEW_READER, false)))
+                .isInstanceOf(Refusal.class)
+                .hasMessageContainingAll("a was changed in migration 2 by bob", "+CREATE MATERIALIZED VIEW a AS SELECT id, v");
+    }
+
+    @Test
+    void overwriteGivesUpOnlyWhatIsInTheWay() {
+        Merge merge = tracked(BASE.replace("> 100", "> 200") + NEW_READER, WITHOUT_V, true);
+
+        assertThat(resultOf(merge)).isEqualTo(WITHOUT_V.replace("> 100", "> 200"));
+        assertThat(merge.undone()).singleElement().asString().contains("change to d in");
+    }
+
+    @Test
+    void aMistakeOfOnesOwnIsBadInputAtItsPlaceInOnesOwnFile() {
+        String longer = BASE.replace("id, v FROM", "id,\n\n v FROM");
+        assertThatThrownBy(() -> resultOf(tracked(longer, BASE.replace("id > 1;", "nope > 1;"), false)))
+                .isInstanceOf(SqlException.class)
+                .hasMessageStartingWith("graph.sql:3:");
+    }
+
+    @Test
+    void aFolderWithoutABaseReplacesAllAndSaysWhoseRecentChangeItUndoes() {
+        String bobs = BASE.replace("> 100", "> 200") + NEW_READER;
+
+        assertThat(resultOf(untracked(bobs, BASE))).isEqualTo(BASE);
+        assertThat(untracked(bobs, BASE).undone()).singleElement().asString().contains("c, d in migration 2 by bob");
+        assertThat(untracked(bobs, BASE.replace("> 100", "> 100 AND v > 0") + NEW_READER).undone()).hasSize(1);
+        assertThat(untracked(bobs, bobs.replace("> 200", "> 200 AND v > 0")).undone()).isEmpty();
+        daysAgo = 15;
+        assertThat(untracked(bobs, BASE).undone()).isEmpty();
+    }
+
+    private Merge tracked(String bobs, String anns, boolean overwrite) {
+        return merge(bobs, anns, new Edits(editsOf(BASE, anns), true, overwrite, List.of()));
+    }
+
+    private Merge untracked(String bobs, String anns) {
+        return merge(bobs, anns, Edits.untracked(editsOf(bobs, anns)));
+    }
+
+    private Merge merge(String bobs, String anns, Edits edits) {
+        var past = new PastMigration(2, "bob", 0, Optional.of("Why"), editsOf(BASE, bobs));
+        return new Merge(
+                text(bobs), Optional.of(text(anns)), edits, new Authorship(List.of(past), Duration.ofDays(daysAgo).toMillis()));
+    }
+
+    private static String resultOf(Merge merge) {
+        while (true) {
+            try {
+                new GraphReader().read(merge.sources());
+                return merge.sources().getFirst().text();
+            } catch (SqlException invalid) {
+                merge.resolve(invalid);
+            }
+        }
+    }
+
+    private static List<DefinitionEdit> editsOf(String before, String after) {
+        return text(before).editsTo(text(after));
+    }
+
+    private static GraphText text(String sql) {
+        return new GraphText(List.of(new SourceFile("graph.sql", sql)));
+    }
+}
