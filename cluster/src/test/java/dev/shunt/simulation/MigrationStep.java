@@ -9,7 +9,7 @@ import java.util.List;
 
 /** The steps of a migration. Each is a record in the log or an order to the workers. */
 enum MigrationStep {
- ENQUEUE,
+ /** It is put in the queue, or begins. */
  BEGIN,
     /** An epoch in which the fills scan a piece. */
     SCAN,
@@ -34,8 +34,7 @@ enum MigrationStep {
                 ? !ended.isEmpty() && ended.getLast().phase() == Phase.ROLLED_BACK
                 : journal.running().stream().anyMatch(Journal.Running::isUndoing);
         return switch (this) {
-            case ENQUEUE -> action instanceof Step.Enqueue;
- case BEGIN -> action instanceof Step.BeginMigration;
+            case BEGIN -> action instanceof Step.BeginMigration || action instanceof Step.Enqueue;
             case SCAN ->
                 action instanceof ToWorker.RunEpoch order && order.builds().advances();
             case CUT ->

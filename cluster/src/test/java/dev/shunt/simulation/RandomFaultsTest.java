@@ -38,6 +38,11 @@ class RandomFaultsTest {
         storm(Math.ceilDiv(SEEDS, 5), RandomRun::withSlowNodes);
     }
 
+    @Test
+    void everyPromiseHoldsForEachMigrationOfATeam() {
+        storm(Math.ceilDiv(SEEDS, 5), RandomRun::withATeam);
+    }
+
     private static void storm(long count, LongFunction<World> run) {
         var failures = new ConcurrentSkipListMap<Long, Throwable>();
         var seedsThatReached = new ConcurrentSkipListMap<String, Long>();

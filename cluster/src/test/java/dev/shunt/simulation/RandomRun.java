@@ -26,7 +26,8 @@ final class RandomRun {
     private final boolean allowRebuild;
     private final boolean holds;
     private boolean slowNodes;
-    private boolean ending;
+    private boolean team;
+ private boolean ending;
 
     private RandomRun(World world, boolean allowRebuild, boolean holds, boolean loads) {
         this(world, Setup.draw(world), allowRebuild, holds, loads);
@@ -83,6 +84,15 @@ final class RandomRun {
         return world;
     }
 
+    /** Four operators at once, whose migrations run side by side or queue. */
+    static World withATeam(long seed) {
+        var world = new World(seed);
+        var run = new RandomRun(world, seed % 2 == 0, seed % 3 == 0, seed % 5 == 0);
+        run.team = true;
+        run.run();
+        return world;
+    }
+
     /** Prints the fingerprints of some seeds, for comparing with another process's. */
     public static void main(String[] seeds) {
         for (String seed : seeds) {
@@ -92,7 +102,7 @@ final class RandomRun {
 
     private void run() {
         CompletableFuture<?> loaded = cluster.operator.setUp(Definition.PLAIN, cluster.rows);
-        int operators = world.chance(0.2) ? 2 : 1;
+        int operators = team ? 4 : world.chance(0.2) ? 2 : 1;
         CompletableFuture<?> work = loaded.thenCompose(_ -> Futures.all(
                 Stream.generate(this::keepMigrating).limit(operators).toList()));
         if (world.chance(0.8)) {

@@ -32,7 +32,8 @@ import java.util.stream.Collectors;
 public final class MigrationAudit implements Observer {
     private final World world;
     private final Map<String, Definition> requested = new HashMap<>();
-    private final Map<Long, String> tokens = new HashMap<>();
+    private final Map<String, Set<String>> onlyEdits = new HashMap<>();
+ private final Map<Long, String> tokens = new HashMap<>();
     private final Map<Long, Set<String>> edited = new HashMap<>();
     private final Set<Long> cancelled = new HashSet<>();
     private final Map<Long, Long> versionByMigration = new HashMap<>();
@@ -65,6 +66,13 @@ public final class MigrationAudit implements Observer {
     public String requesting(Definition definition) {
         String token = "request-" + requested.size();
         requested.put(token, definition);
+        return token;
+    }
+
+    /** The same, for a request that is to edit only the definition which has this feature. */
+    public String requestingOnly(Feature feature) {
+        String token = requesting(Definition.PLAIN.toggle(feature));
+        onlyEdits.put(token, Set.of(feature.definition()));
         return token;
     }
 
@@ -250,7 +258,7 @@ public final class MigrationAudit implements Observer {
         if (!tokens.containsKey(migration)) {
             world.check(!tokens.containsValue(submission.token()), "%s began twice", submission.token());
             tokens.put(migration, submission.token());
-            edited.put(migration, definitions);
+            edited.put(migration, onlyEdits.getOrDefault(submission.token(), definitions));
             versionsWhenAsked.put(migration, versions.size());
         }
     }

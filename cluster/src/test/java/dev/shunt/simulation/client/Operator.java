@@ -1,5 +1,8 @@
 package dev.shunt.simulation.client;
 
+import dev.shunt.simulation.model.Feature;
+import dev.shunt.sql.text.GraphText;
+import dev.shunt.change.Edits;
 import static java.time.Duration.ofMillis;
 
 import dev.shunt.admin.MembershipApi;
@@ -85,6 +88,15 @@ public final class Operator {
                     });
                     return reply.migration();
                 });
+    }
+
+    /** Turns one feature on from a folder whose base is the plain graph, so that all else stays as it is live. */
+    public CompletableFuture<MigrationReport> edit(Feature feature) {
+        Definition folder = Definition.PLAIN.toggle(feature);
+        var plan = new PlanRequest(folder.sources(), new PlanOptions(false, false, true, Optional.empty()))
+                .with(Edits.tracked(new GraphText(Definition.PLAIN.sources()).editsTo(new GraphText(folder.sources()))));
+        return apply(ApplyRequest.of(plan, audit.requestingOnly(feature), "colleague"))
+                .thenApply(reply -> reply.migration().orElseThrow(() -> new AssertionError(reply)));
     }
 
     public CompletableFuture<MigrationReport> follow(MigrationReport report) {

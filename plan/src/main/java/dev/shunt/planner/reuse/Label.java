@@ -35,7 +35,7 @@ public record Label(
 
     /** Whether the two differ at most in their view. */
     public boolean hasContentsOf(Label other) {
-        return id.equals(other.id) && grouped.equals(other.grouped) && columns.equals(other.columns);
+        return other.equals(new Label(store, id, other.view, grouped, indexed, columns));
     }
 
     OptionalInt find(Identity content) {
