@@ -96,6 +96,25 @@ const scenarios = {
     await see('aside .title', new RegExp(`Migration ${Number(reverted.match(/\d+/)) + 1}done`));
   },
 
+  /** The graph lies in three folders. One migration is held, and one waits for it. */
+  async team(held, queued) {
+    await page.goto(url);
+    await see(box('marts/', '.backfill'), '1 of 2 affected');
+    assert.deepEqual(await drawn(), ['base/', 'marts/', 'other/']);
+    await see('header', '1 running, 1 queued');
+    await page.click(box('marts/'));
+    await see(box('by_shop', '.edited'));
+    assert.deepEqual(await drawn(), ['base/', 'by_shop', 'marts/top/', 'other/']);
+
+    await page.click(`.under-way >> text=Migration ${queued} by bob`);
+    await see('aside', `It waits for Migration ${held} by ann`);
+    await see('aside', 'Nobody reads it');
+    await see('aside .tag', '1 dropped');
+    await button('Cancel').click();
+    await button('Roll it back').click();
+    await see('.journal', /Queued.*Left the queue/);
+  },
+
   /** Every way in which another site could have the browser cancel a migration. */
   async attack(migration) {
     const site = createServer((_, response) => response.setHeader('content-type', 'text/html').end('<body>'));

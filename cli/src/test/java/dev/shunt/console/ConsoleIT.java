@@ -1,5 +1,7 @@
 package dev.shunt.console;
 
+import java.nio.file.Files;
+import java.io.IOException;
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -129,6 +131,33 @@ class ConsoleIT {
     }
 
     @Test
+    void itOpensFoldedByFolderAndShowsWhoWaitsForWhom() throws IOException {
+        String table = FIRST.substring(0, FIRST.indexOf(';') + 1);
+        Path graph = cluster.graph("");
+        write(graph, "base/sale.sql", table);
+        write(graph, "marts/by_shop.sql", "CREATE MATERIALIZED VIEW by_shop AS SELECT shop, count(*) FROM sale GROUP BY 1");
+        write(graph, "marts/top/shops.sql", "CREATE MATERIALIZED VIEW shops AS SELECT shop FROM by_shop");
+        write(graph, "other/ids.sql", "CREATE MATERIALIZED VIEW ids AS SELECT id FROM sale");
+        assertThat(cluster.shunt("apply", graph.toString(), "--yes").exit()).isZero();
+        write(graph, "marts/by_shop.sql", "CREATE MATERIALIZED VIEW by_shop AS SELECT shop, count(*), max(id) FROM sale GROUP BY 1");
+        cluster.shunt("apply", graph.toString(), "--yes", "--hold", "--author", "ann");
+        long held = vitals().lastMigration();
+        Files.delete(graph.resolve("marts/top/shops.sql"));
+        var waiting = CompletableFuture.supplyAsync(
+                () -> cluster.shunt("apply", graph.toString(), "--yes", "--author", "bob", "-m", "Nobody reads it"));
+        eventually(() -> assertThat(vitals().status().migrations()).hasSize(2));
+
+        try {
+            browser.play("team", String.valueOf(held), String.valueOf(held + 1));
+        } finally {
+            cluster.shunt("cancel", String.valueOf(held + 1));
+            cluster.shunt("cancel");
+            cluster.apply(FIRST);
+        }
+        assertThat(waiting.join().exit()).isEqualTo(4);
+    }
+
+    @Test
     void nothingIsServedButThePagesAndTheListedCalls() {
         assertThat(web.get("/../../system/shunt.sql").statusCode()).isEqualTo(404);
         assertThat(web.call("drain", "{\"node\": 0}").statusCode()).isEqualTo(404);
@@ -153,6 +182,11 @@ class ConsoleIT {
         eventually(() -> assertThat(web.get("/ready").statusCode()).isEqualTo(503));
         eventually(() -> assertThat(web.get("/metrics").body().lines()).contains("shunt_coordinator_reachable 0.0"));
         assertThat(web.get("/health").statusCode()).isEqualTo(200);
+    }
+
+    private static void write(Path graph, String file, String sql) throws IOException {
+        Files.createDirectories(graph.resolve(file).getParent());
+        Files.writeString(graph.resolve(file), sql);
     }
 
     private static Vitals vitals() {

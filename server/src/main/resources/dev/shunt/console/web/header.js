@@ -17,11 +17,14 @@ export function header(cluster, current) {
 }
 
 function vitals(cluster) {
-  const { migration, lag_seconds, live_version, healthy } = cluster.status;
+  const { migration, migrations, lag_seconds, live_version, healthy } = cluster.status;
   const [tone, health] = cluster.trouble ? ['bad', 'Out of touch'] : healthy ? ['good', 'Healthy'] : ['warn', 'Degraded'];
+  const queued = migrations.filter(({ phase }) => phase === 'queued').length;
   const figure = (label, value) => h('span', {}, `${label} `, h('b', {}, value));
   return [
-    migration && h('a.pill.busy', { href: link({ page: 'graph' }) }, `Migration ${migration.id}: ${plain(migration.phase)}`),
+    migration && h('a.pill.busy', { href: link({ page: 'graph' }) }, migrations.length === 1
+      ? `Migration ${migration.id}: ${plain(migration.phase)}`
+      : `${migrations.length - queued} running${queued > 0 ? `, ${queued} queued` : ''}`),
     figure('Version', live_version),
     figure('Ingest', `${amount(cluster.ingest)}/s`),
     figure('Lag', duration(lag_seconds)),

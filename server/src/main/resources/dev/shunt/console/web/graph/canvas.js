@@ -91,7 +91,7 @@ function shortened(caption, width) {
 }
 
 function boxOf(box, { x, y, width, height }, roomy) {
-  const states = ['selected', 'faded', 'edited', 'dropped'].filter((state) => box[state]);
+  const states = ['selected', 'faded', 'edited', 'folder'].filter((state) => box[state]);
   return s(['g.box', box.kind, ...states].join('.'), { transform: `translate(${x} ${y})`, 'data-name': box.name },
     s('title', {}, `${box.name}: ${box.caption}`),
     s('rect.body', { width, height, rx: 5 }),

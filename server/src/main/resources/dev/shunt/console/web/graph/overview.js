@@ -22,7 +22,7 @@ export function overviewPanel(cluster) {
     .slice(0, MOST_HUBS);
   return [
     h('h2', {}, `Version ${status.live_version}`),
-    h('p.quiet', {}, 'Select a view for its freshness, size, columns and SQL. Drag to pan, and scroll to zoom.'),
+    h('p.quiet', {}, 'Select a folder to open it, or a view for its freshness, size, columns and SQL. Drag to pan, and scroll to zoom.'),
     facts(['Views', status.views], ['Tables', status.tables], ['Lag', duration(status.lag_seconds)]),
     section('Last change', h('ul.rows', {}, h('li', {},
       h('a', { href: graphLink({ migration: last.id, scope: undefined }) },

@@ -2,6 +2,7 @@ import { h } from '../lib/dom.js';
 import { facts, section } from '../lib/parts.js';
 import { graphLink } from '../lib/route.js';
 import { amount, bytes, count, duration } from '../lib/words.js';
+import { kindOf } from '../model/progress.js';
 import { classTag } from '../migration/labels.js';
 import { diffBlock, sqlBlock } from './sql.js';
 
@@ -10,14 +11,14 @@ export function relationPanel(cluster, { relation, column, migration }) {
   const { graph } = cluster;
   const { name, view, path, sql } = relation;
   const change = migration?.tables.find((table) => table.name === name);
-  const effect = change && migration === cluster.status.migration ? graph.effects.get(name) : undefined;
+  const effect = change && migration.phase !== 'queued' && cluster.status.migrations.includes(migration) ? graph.effects.get(name) : undefined;
   return [
     h('div.title', {}, h('h2', {}, name),
       h('a.close', { href: graphLink({ view: undefined, column: undefined }), 'aria-label': 'Close' }, '×')),
     h('p.quiet', {}, view ? 'View' : 'Table', ` in ${path}, with ${count(graph.below(name).length, 'view')} below it`),
     effect && change.action === 'create' ? h('p', {}, 'It cannot be read until the swap.') : vitals(cluster, name),
     change && section(`In migration ${migration.id}`,
-      h('p', {}, classTag(change.class), ' ', change.reason),
+      h('p', {}, classTag(kindOf(change)), ' ', change.reason),
       change.obstacle !== '' && h('p.quiet', {}, `Not cheaper: ${change.obstacle}`),
       effect?.diff.length > 0 && diffBlock(effect.diff)),
     section('Columns', h('ul.columns', {}, relation.columns.map((each) =>

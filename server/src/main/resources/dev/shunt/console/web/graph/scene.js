@@ -1,14 +1,19 @@
 // Chooses what the canvas draws. Hundreds of views cannot all be read at once, so each scope gets a layout of its own.
 import { progressOf } from '../model/progress.js';
+import { fold, folderLook, foldersAround, hasFolders } from './folders.js';
 
 /** With more boxes than this, each has only one line. */
 const MOST_ROOMY_BOXES = 60;
 
-const ACTIONS = { create: 'new, ', alter: 'edited, ', drop: 'dropped, ' };
+const ACTIONS = { create: 'new, ', alter: 'edited, ' };
 
-export function scopesOf({ migration, relation }) {
+/** A version may be held for days, so a hold is drawn first only if it was `chosen`. */
+export function scopesOf(graph, { migration, relation, chosen }) {
+  const folded = hasFolders(graph);
+  const working = Boolean(migration) && (chosen || !folded || migration.phase !== 'held');
   return [
-    { name: 'all', title: 'Whole graph', usual: !migration },
+    folded && { name: 'folders', title: 'Folders', usual: !working },
+    { name: 'all', title: 'Whole graph', usual: !working },
     migration && { name: 'migration', title: `Migration ${migration.id}`, usual: true },
     relation && { name: 'near', title: 'Neighbours' },
     relation && { name: 'lineage', title: 'Lineage' },
@@ -17,6 +22,7 @@ export function scopesOf({ migration, relation }) {
 
 /** Boxes, each after its inputs, and links between their positions. */
 export function sceneOf(cluster, focus, scope) {
+  if (scope === 'folders') return foldedScene(cluster, focus);
   const { graph } = cluster;
   const lineage = lineageOf(graph, focus);
   const names = namesIn(graph, focus, scope, lineage);
@@ -37,6 +43,24 @@ export function sceneOf(cluster, focus, scope) {
     .filter((input) => positions.get(input) < to && (scope !== 'migration' || changes.has(input) || changes.has(name)))
     .map((input) => ({ from: positions.get(input), to, lit: stressed.has(input) && stressed.has(name) })));
   return { boxes, links, roomy };
+}
+
+/** Two folders that read each other have one link, as links lead only from left to right. */
+function foldedScene(cluster, { migration, relation, opened }) {
+  const groups = fold(cluster.graph, [...opened, ...foldersAround(relation)]);
+  const positions = new Map(groups.map(({ name }, position) => [name, position]));
+  const changes = new Map(migration?.tables.map((change) => [change.name, change]));
+  const boxes = groups.map((group) => ({
+    name: group.name,
+    ...(group.folder ? folderLook(group, changes) : look(cluster, migration, changes.get(group.name), group.members[0].view)),
+    selected: group.name === relation?.name,
+  }));
+  const links = new Map(groups.flatMap(({ inputs }, reader) => inputs
+    .map((input) => positions.get(input))
+    .filter((input) => input !== reader)
+    .map((input) => ({ from: Math.min(input, reader), to: Math.max(input, reader) }))
+    .map(({ from, to }) => [`${from} ${to}`, { from, to, lit: boxes[from].selected || boxes[to].selected }])));
+  return { boxes, links: [...links.values()], roomy: boxes.length <= MOST_ROOMY_BOXES };
 }
 
 /** For each relation that is above or below the selected one, or its column, the columns that make it so. */
@@ -76,13 +100,13 @@ function look(cluster, migration, change, isView) {
     const kind = isView ? 'view' : 'table';
     return { kind, caption: isView && migration ? 'untouched' : kind };
   }
+  if (change.action === 'drop') return { kind: 'dropped', edited: true, caption: 'dropped' };
   const { done, expected } = progressOf(migration, change.name);
   const working = expected > 0 && migration.phase === 'filling';
   const state = cluster.lagOf(change.name).stopped ? 'catching up' : change.class;
   return {
     kind: change.class,
     edited: change.action !== 'downstream',
-    dropped: change.action === 'drop',
     done: working ? done : undefined,
     caption: (ACTIONS[change.action] ?? '') + (working ? `${state} ${Math.floor(100 * done)}%` : state),
   };

@@ -2,6 +2,7 @@ import { call } from '../lib/api.js';
 import { h, patch } from '../lib/dom.js';
 import { go, link } from '../lib/route.js';
 import { duration } from '../lib/words.js';
+import { kindOf } from '../model/progress.js';
 import { classTag, classTags } from './labels.js';
 
 /** The buttons that make sense for this migration now. The node checks the role again. */
@@ -12,11 +13,10 @@ export function actionsFor(cluster, migration) {
     title: !cluster.mayMigrate && 'This needs the role migrate',
     onclick: () => new Question(cluster).ask(action),
   }, title);
-  const isLive = !cluster.status.migration && id === cluster.migrations.findLast((each) => each.phase === 'done')?.id;
   return [
     phase === 'held' && button('button.primary', 'Promote', () => promote(id)),
-    (phase === 'held' || phase === 'filling') && button('button', 'Cancel', () => cancel(id)),
-    isLive && button('button', 'Revert', revert),
+    ['queued', 'filling', 'held'].includes(phase) && button('button', 'Cancel', () => cancel(id)),
+    phase === 'done' && migration.tables.length > 0 && button('button', 'Revert', () => revert(id)),
   ];
 }
 
@@ -40,17 +40,17 @@ const cancel = (migration) => ({
   },
 });
 
-async function revert() {
-  const { plan, token } = await call('plan_revert');
+async function revert(migration) {
+  const { plan, token } = await call('plan_revert', { migration });
   if (plan.problem) throw new Error(plan.problem.message);
   if (plan.tables.length === 0) {
-    return { title: 'There is nothing to revert', text: h('p', {}, 'The last change was itself a revert.') };
+    return { title: 'There is nothing to revert', text: h('p', {}, 'It has been undone already.') };
   }
   return {
-    title: 'Go back to the version before?',
+    title: `Undo migration ${migration}, and keep all others?`,
     text: [
       h('p', {}, classTags(plan.tables), ` in about ${duration(plan.estimated_seconds)}`),
-      h('ul.rows', {}, plan.tables.map((table) => h('li', { title: table.reason }, table.name, classTag(table.class)))),
+      h('ul.rows', {}, plan.tables.map((table) => h('li', { title: table.reason }, table.name, classTag(kindOf(table))))),
     ],
     verb: 'Go back',
     run: async () => migrationIn(await call('revert', { token })),

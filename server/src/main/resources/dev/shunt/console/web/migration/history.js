@@ -3,10 +3,9 @@ import { bar, table } from '../lib/parts.js';
 import { link } from '../lib/route.js';
 import { amount, bytes, date, duration } from '../lib/words.js';
 import { progressOf } from '../model/progress.js';
-import { classTags, phasePill } from './labels.js';
+import { classTags, counted, phasePill, subjects } from './labels.js';
 
 const HEADINGS = ['Migration', 'Outcome', 'Changes', 'Took#', 'Estimate#', '', 'Rows#', 'Estimate#', 'Disk#', 'Bound#'];
-const NAMES_SHOWN = 2;
 
 export function historyPage(cluster) {
   const element = h('div.page', {});
@@ -27,9 +26,9 @@ function row(migration) {
   const quiet = (text) => h('span.quiet', {}, text);
   return [
     [h('a', { href: link({ page: 'graph', migration: id }) }, h('b.serial', {}, id), subjects(tables)),
-      h('div.quiet', {}, `${author}, ${date(migration.started_at_millis)}`)],
+      h('div.quiet', {}, `${author}, ${date(migration.started_at_millis)}`, migration.message && `: ${migration.message}`)],
     h('span', { title: migration.detail }, phasePill(migration), late && [' ', h('span.pill.warn', {}, 'late')]),
-    classTags(tables),
+    [classTags(tables), h('div.quiet', {}, counted(migration))],
     duration(seconds),
     quiet(duration(estimate.seconds)),
     h('div.against', { title: 'What it took, above its estimate' },
@@ -39,10 +38,4 @@ function row(migration) {
     bytes(migration.disk_bytes),
     quiet(bytes(estimate.disk_bytes)),
   ];
-}
-
-function subjects(tables) {
-  const edited = tables.filter(({ action }) => action !== 'downstream').map(({ name }) => name);
-  const more = edited.length - NAMES_SHOWN;
-  return edited.slice(0, NAMES_SHOWN).join(', ') + (more > 0 ? ` and ${more} more` : '');
 }

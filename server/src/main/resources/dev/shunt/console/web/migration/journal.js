@@ -2,6 +2,8 @@ import { h } from '../lib/dom.js';
 import { amount, clock, count, duration } from '../lib/words.js';
 
 const SENTENCES = {
+  queued: () => 'Queued',
+  left_queue: () => 'Left the queue',
   began: ({ term }) => `Admitted, in term ${term}`,
   saved: ({ times, rows }) => `${count(times, 'checkpoint')}, with ${amount(rows)} rows in all`,
   filled: ({ rows }) => `Filled: ${amount(rows)} rows are saved`,
@@ -18,7 +20,7 @@ export function journal(migration, steps) {
   return [
     h('ol.journal', {}, steps.map((step) => h(`li.${step.kind}`, {},
       h('span', {}, SENTENCES[step.kind](step)),
-      h('time.quiet', { title: clock(step.at_millis) }, step.kind === 'began' ? clock(step.at_millis) : since(step.at_millis))))),
+      h('time.quiet', { title: clock(step.at_millis) }, ['queued', 'began'].includes(step.kind) ? clock(step.at_millis) : since(step.at_millis))))),
     migration.refused_steps > 0
       && h('p.quiet', {}, `The fence refused ${count(migration.refused_steps, 'step')} of a deposed coordinator.`),
   ];

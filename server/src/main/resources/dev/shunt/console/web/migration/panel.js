@@ -2,10 +2,11 @@ import { h } from '../lib/dom.js';
 import { bar, facts, section } from '../lib/parts.js';
 import { graphLink, link } from '../lib/route.js';
 import { amount, bytes, clock, count, date, duration } from '../lib/words.js';
-import { byClass, hasEnded, progressOf, secondsLeft } from '../model/progress.js';
+import { byClass, hasEnded, kindOf, progressOf, secondsLeft } from '../model/progress.js';
 import { actionsFor } from './actions.js';
 import { journal } from './journal.js';
-import { classTags, phasePill } from './labels.js';
+import { classTags, counted, phasePill } from './labels.js';
+import { othersUnderWay, waitingFor } from './queue.js';
 
 export function migrationPanel(cluster, migration) {
   const { id, author, phase, tables, estimate, started_at_millis: started } = migration;
@@ -13,15 +14,20 @@ export function migrationPanel(cluster, migration) {
   return [
     h('div.title', {}, h('h2', {}, `Migration ${id}`), phasePill(migration),
       ended && h('a.close', { href: link({ page: 'graph' }), 'aria-label': 'Close' }, '×')),
-    h('p.quiet', {}, `By ${author}, `, ended ? date(started) : `since ${clock(started)}`),
+    h('p.quiet', {}, `By ${author}, `, ended ? date(started) : `since ${clock(started)}`,
+      migration.commit && [', at ', h('code', { title: migration.commit }, migration.commit.replace(/(?<=^\w{8})\w+/, ''))]),
+    migration.message && h('p', {}, h('b', {}, migration.message)),
+    migration.undoes.map((sentence) => h('p.problem', {}, sentence)),
     outlook(cluster, migration),
-    facts(
+    phase !== 'queued' && facts(
       [ended ? 'Took' : 'Worked for', duration(migration.elapsed_millis / 1000)],
       ['Estimate', duration(estimate.seconds)],
       ['Disk', bytes(migration.disk_bytes)]),
     h('div.actions', {}, actionsFor(cluster, migration)),
+    othersUnderWay(cluster, migration),
     section('Journal', journal(migration, cluster.journalOf(migration))),
     section('Changes',
+      h('p', {}, counted(migration)),
       h('p', {}, classTags(tables), !ended && h('span.quiet', {}, ` ${untouched(cluster.graph, tables)} untouched in the whole graph`)),
       h('ul.rows', {}, byClass(tables).reverse().map(([, changes]) => changes.map((each) => changeRow(migration, each))))),
   ];
@@ -32,6 +38,10 @@ const untouched = (graph, tables) =>
 
 function outlook(cluster, migration) {
   switch (migration.phase) {
+    case 'queued':
+      return waitingFor(migration);
+    case 'refused':
+      return h('pre', {}, migration.detail);
     case 'filling':
       return filling(cluster, migration);
     case 'held':
@@ -60,11 +70,13 @@ function filling(cluster, migration) {
     stopped && h('p.problem', {}, `${count(stopped, 'view')} stopped, and catching up.`));
 }
 
-function changeRow(migration, { name, class: kind, reason }) {
+function changeRow(migration, change) {
+  const { name, reason } = change;
+  const kind = kindOf(change);
   const { rows, expected, done } = progressOf(migration, name);
   return h(`li.${kind}`, { title: reason },
     h('a', { href: graphLink({ view: name, column: undefined }) }, h(`i.swatch.${kind}`, {}), name),
     migration.phase === 'filling' && expected > 0
       ? bar(['own', done])
-      : h('span.quiet', {}, rows > 0 ? count(rows, 'row') : 'no rows'));
+      : h('span.quiet', {}, kind === 'dropped' ? kind : rows > 0 ? count(rows, 'row') : 'no rows'));
 }

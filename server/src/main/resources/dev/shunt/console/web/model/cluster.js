@@ -60,10 +60,10 @@ export class Cluster {
     return ['migrate', 'admin'].includes(this.self.role);
   }
 
-  /** Oldest first. */
+  /** Those that have ended, in that order, then the running, then the queued. */
   get migrations() {
-    const running = this.status.migration;
-    return [...this.#history.value.migrations.filter(({ id }) => id !== running?.id), ...(running ? [running] : [])];
+    const unfinished = this.status.migrations;
+    return [...this.#history.value.migrations.filter(({ id }) => !unfinished.some((each) => each.id === id)), ...unfinished];
   }
 
   /** Rows a second. */
@@ -107,7 +107,7 @@ export class Cluster {
     document.addEventListener('visibilitychange', () => this.pollNow());
     for (;;) {
       if (!document.hidden) await this.#poll();
-      const migrating = this.vitals?.status.migration && !isAtRest(this.status.migration.phase);
+      const migrating = this.vitals?.status.migrations.some(({ phase }) => !isAtRest(phase) && phase !== 'queued');
       await new Promise((resolve) => {
         this.#wake = resolve;
         if (!document.hidden) setTimeout(resolve, migrating ? POLL_MILLIS.migrating : POLL_MILLIS.resting);
@@ -118,10 +118,11 @@ export class Cluster {
   async #poll() {
     try {
       const vitals = await call('vitals', { since_millis: this.samples.at(-1)?.at_millis ?? 0 });
-      const { live_version, migration } = vitals.status;
+      const { live_version, migrations } = vitals.status;
+      const unfinished = migrations.map(({ id, phase }) => (phase === 'queued' ? -id : id));
       await Promise.all([
-        this.#graph.renew([live_version, migration?.id].join(), async () => new Graph(await call('prospect'))),
-        this.#history.renew([vitals.last_migration, migration?.id, vitals.fenced_steps].join(), () => call('history')),
+        this.#graph.renew([live_version, unfinished.filter((id) => id > 0)].join(), async () => new Graph(await call('prospect'))),
+        this.#history.renew([vitals.last_migration, unfinished, vitals.fenced_steps].join(), () => call('history')),
       ]);
       this.vitals = vitals;
       this.samples = [...this.samples, ...vitals.samples]

@@ -8,7 +8,7 @@ export const CLASSES = {
   green: 'Built beside the old one, then swapped',
 };
 
-export const hasEnded = (phase) => phase === 'done' || phase === 'rolled_back';
+export const hasEnded = (phase) => ['done', 'rolled_back', 'refused'].includes(phase);
 export const isAtRest = (phase) => hasEnded(phase) || phase === 'held';
 
 const rowsOf = (tables, name) => tables
@@ -33,7 +33,10 @@ export function secondsLeft(migration) {
   return (done < 0.1 ? migration.estimate.seconds : elapsed / done) - elapsed;
 }
 
-/** Pairs of a class and the changes that have it. */
-export const byClass = (tables) => Object.keys(CLASSES)
-  .map((name) => [name, tables.filter((table) => table.class === name)])
+/** What is dropped is neither kept nor built, so it is shown apart from the classes. */
+export const kindOf = (change) => (change.action === 'drop' ? 'dropped' : change.class);
+
+/** Pairs of a class, or `dropped`, and the changes that have it. */
+export const byClass = (tables) => [...Object.keys(CLASSES), 'dropped']
+  .map((name) => [name, tables.filter((table) => kindOf(table) === name)])
   .filter(([, changes]) => changes.length > 0);
