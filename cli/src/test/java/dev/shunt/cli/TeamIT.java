@@ -113,7 +113,8 @@ class TeamIT {
 
         Result refused = bob.edit("n > 1", "n > 9").apply();
         assertThat(refused.exit()).isEqualTo(Exit.REFUSED);
-        assertThat(refused.err()).containsSubsequence("big_a was changed in migration", "by ann at 2", "n > 3", "n > 9");
+        assertThat(refused.err())
+                .containsSubsequence("big_a was changed in migration", "by ann at 2", "n > 3", "n > 9");
         assertThat(bob.apply("--overwrite").err()).contains("This undoes the change to big_a");
         assertThat(live()).contains("n > 9");
     }
@@ -161,7 +162,8 @@ class TeamIT {
         cluster.up();
         assertThat(cluster.shunt("promote").exit()).isZero();
 
-        assertThat(queued.join().out()).containsSubsequence("It waits for migration " + held + " by ann", "was live in");
+        assertThat(queued.join().out())
+                .containsSubsequence("It waits for migration " + held + " by ann", "was live in");
         assertThat(query("SELECT last FROM big_a")).isEqualTo("2");
         ann.edit("max(id)", "max(b)").applies();
         assertThat(live()).contains("max(b)", "AS first", "SELECT * FROM by_a");

@@ -1,7 +1,5 @@
 package dev.shunt.console;
 
-import java.nio.file.Files;
-import java.io.IOException;
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,8 +11,10 @@ import dev.shunt.change.Phase;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Postgres;
 import dev.shunt.topology.Peer;
+import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -135,11 +135,17 @@ class ConsoleIT {
         String table = FIRST.substring(0, FIRST.indexOf(';') + 1);
         Path graph = cluster.graph("");
         write(graph, "base/sale.sql", table);
-        write(graph, "marts/by_shop.sql", "CREATE MATERIALIZED VIEW by_shop AS SELECT shop, count(*) FROM sale GROUP BY 1");
+        write(
+                graph,
+                "marts/by_shop.sql",
+                "CREATE MATERIALIZED VIEW by_shop AS SELECT shop, count(*) FROM sale GROUP BY 1");
         write(graph, "marts/top/shops.sql", "CREATE MATERIALIZED VIEW shops AS SELECT shop FROM by_shop");
         write(graph, "other/ids.sql", "CREATE MATERIALIZED VIEW ids AS SELECT id FROM sale");
         assertThat(cluster.shunt("apply", graph.toString(), "--yes").exit()).isZero();
-        write(graph, "marts/by_shop.sql", "CREATE MATERIALIZED VIEW by_shop AS SELECT shop, count(*), max(id) FROM sale GROUP BY 1");
+        write(
+                graph,
+                "marts/by_shop.sql",
+                "CREATE MATERIALIZED VIEW by_shop AS SELECT shop, count(*), max(id) FROM sale GROUP BY 1");
         cluster.shunt("apply", graph.toString(), "--yes", "--hold", "--author", "ann");
         long held = vitals().lastMigration();
         Files.delete(graph.resolve("marts/top/shops.sql"));

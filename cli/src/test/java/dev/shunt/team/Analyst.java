@@ -62,9 +62,18 @@ final class Analyst {
         boolean hold = random.nextInt(8) == 0;
         certain = true;
         Result result = persist(
-                "apply", folder.toString(), "--yes", "--json", "-m", "" + stamp, "--overwrite=" + overwrite, "--hold=" + hold);
+                "apply",
+                folder.toString(),
+                "--yes",
+                "--json",
+                "-m",
+                "" + stamp,
+                "--overwrite=" + overwrite,
+                "--hold=" + hold);
         if (hold && result.exit() == Exit.DONE) {
-            result = persist("promote", "" + Json.read(result.out(), MigrationReport.class).id());
+            result = persist(
+                    "promote",
+                    "" + Json.read(result.out(), MigrationReport.class).id());
         }
         attempts.add(new Attempt(edition, parent, overwrite, result, certain));
         if (result.exit() != Exit.DONE || random.nextInt(3) == 0) {

@@ -15,7 +15,8 @@ record Edition(String view, int stamp, String body) {
             .toList();
 
     private static final List<String> KEYS = List.of("shop", "item", "amount / 10", "id % 5", "shop + item");
-    private static final List<String> AGGREGATES = List.of("sum(amount)", "max(amount)", "min(item)", "count(DISTINCT item)");
+    private static final List<String> AGGREGATES =
+            List.of("sum(amount)", "max(amount)", "min(item)", "count(DISTINCT item)");
 
     static Edition draw(String view, int stamp, Random random) {
         int number = view.charAt(view.length() - 1) - '0';

@@ -60,7 +60,8 @@ class EightAnalystsIT {
         Map<String, Integer> stamps() {
             return views.keySet().stream()
                     .collect(Collectors.toMap(
-                            view -> view, view -> Integer.valueOf(views.get(view).getFirst().getFirst())));
+                            view -> view,
+                            view -> Integer.valueOf(views.get(view).getFirst().getFirst())));
         }
     }
 
@@ -78,14 +79,16 @@ class EightAnalystsIT {
             var attempts = new HashMap<Integer, Attempt>();
             try {
                 for (Future<List<Attempt>> analyst : threads.invokeAll(analysts())) {
-                    analyst.get().forEach(attempt -> attempts.put(attempt.edition().stamp(), attempt));
+                    analyst.get()
+                            .forEach(attempt -> attempts.put(attempt.edition().stamp(), attempt));
                 }
             } finally {
                 working = false;
             }
             assertThat(List.of(writes.get(), faults.get())).allMatch(count -> count > 0);
 
-            List<MigrationReport> history = Json.read(cluster.shunt("history", "--json").out(), MigrationApi.History.class)
+            List<MigrationReport> history = Json.read(
+                            cluster.shunt("history", "--json").out(), MigrationApi.History.class)
                     .migrations();
             List<Map<String, Integer>> versions = versionsOf(history, attempts);
             int reads = 0;
@@ -96,7 +99,8 @@ class EightAnalystsIT {
             try (Connection connection = connect(0)) {
                 assertThat(read(connection).stamps()).isEqualTo(versions.getLast());
             }
-            long queued = history.stream().filter(each -> each.queuedMillis() > 0).count();
+            long queued =
+                    history.stream().filter(each -> each.queuedMillis() > 0).count();
             System.out.printf(
                     "%d edits, %d swaps, %d queued, %d reads, %d writes, %d faults%n",
                     attempts.size(), versions.size() - 1, queued, reads, writes.get(), faults.get());
@@ -113,7 +117,8 @@ class EightAnalystsIT {
             Attempt attempt = attempts.get(Integer.valueOf(migration.message().orElseThrow()));
             if (migration.phase() == Phase.DONE && !migration.tables().isEmpty()) {
                 var next = new HashMap<>(versions.getLast());
-                int replaced = next.put(attempt.edition().view(), attempt.edition().stamp());
+                int replaced =
+                        next.put(attempt.edition().view(), attempt.edition().stamp());
                 assertThat(attempt.overwrite() || attempt.parent() == replaced)
                         .as("%s replaced edit %d without having seen it", attempt, replaced)
                         .isTrue();
@@ -126,8 +131,11 @@ class EightAnalystsIT {
                 assertThat(wentLive).contains(attempt);
             } else {
                 assertThat(attempt.result().exit()).as("%s", attempt).isEqualTo(Exit.REFUSED);
-                assertThat(attempt.result().out()).contains("both edited " + attempt.edition().view());
-                assertThat(attempt.certain() && wentLive.contains(attempt)).as("%s went live", attempt).isFalse();
+                assertThat(attempt.result().out())
+                        .contains("both edited " + attempt.edition().view());
+                assertThat(attempt.certain() && wentLive.contains(attempt))
+                        .as("%s went live", attempt)
+                        .isFalse();
             }
         }
         return versions;
@@ -166,7 +174,9 @@ class EightAnalystsIT {
         try (Connection connection = connect(0)) {
             Postgres.execute(
                     connection,
-                    insert(IntStream.range(0, ROWS).mapToObj(id -> row(id, random)).toList()) + "; FLUSH");
+                    insert(IntStream.range(0, ROWS)
+                                    .mapToObj(id -> row(id, random))
+                                    .toList()) + "; FLUSH");
         }
     }
 

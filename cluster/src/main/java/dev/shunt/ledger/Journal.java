@@ -297,7 +297,7 @@ public record Journal(
     }
 
     Optional<Journal> enqueue(QueuedMigration entry) {
-        return isDue(entry.id())
+        return isDue(entry.id(), entry.submission())
                 ? Optional.of(with(running, queue.with(entry), history)
                         .numbered(entry.id(), entry.submission(), firstFreeNumber))
                 : Optional.empty();
@@ -316,7 +316,7 @@ public record Journal(
     /** Void if the plan was made from another version, or a migration that it overlaps has begun since. */
     Optional<Journal> begin(Step.BeginMigration step, CommitPoint committed) {
         Migration migration = step.migration();
-        if (!isDue(migration.id())
+        if (!isDue(migration.id(), migration.submission())
                 || step.firstFreeNumber() != firstFreeNumber
                 || migration.plan().next().number() != live.number() + 1
                 || running.stream()
@@ -455,9 +455,10 @@ public record Journal(
                 current.heldAtMillis));
     }
 
-    /** Whether the number is the next one, or one that is queued. */
-    private boolean isDue(long migration) {
-        return migration == lastMigration + 1 || queue.find(migration).isPresent();
+    /** Whether the number is the next one, or the one that this very request is queued under. */
+    private boolean isDue(long migration, Submission submission) {
+        return migration == lastMigration + 1
+                || queue.find(migration).map(QueuedMigration::submission).equals(Optional.of(submission));
     }
 
     private Optional<Running> beforeSwap(long migration) {

@@ -9,8 +9,8 @@ import java.util.List;
 
 /** The steps of a migration. Each is a record in the log or an order to the workers. */
 enum MigrationStep {
- /** It is put in the queue, or begins. */
- BEGIN,
+    /** It is put in the queue, or begins. */
+    BEGIN,
     /** An epoch in which the fills scan a piece. */
     SCAN,
     /** The workers cut a checkpoint that holds some of the fills' work. */

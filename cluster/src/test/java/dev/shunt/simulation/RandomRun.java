@@ -27,7 +27,7 @@ final class RandomRun {
     private final boolean holds;
     private boolean slowNodes;
     private boolean team;
- private boolean ending;
+    private boolean ending;
 
     private RandomRun(World world, boolean allowRebuild, boolean holds, boolean loads) {
         this(world, Setup.draw(world), allowRebuild, holds, loads);

@@ -81,9 +81,11 @@ class TwoMigrationsTest {
 
     private static Stream<Arguments> faults(boolean inTurn) {
         List<Case> cases = cases();
-        return IntStream.range(0, cases.size()).boxed().flatMap(i -> Stream.of(Fault.values())
-                .filter(fault -> inTurn == (fault == Fault.values()[i % Fault.values().length]))
-                .map(fault -> Arguments.of(cases.get(i).pair, cases.get(i).from, cases.get(i).step, fault)));
+        return IntStream.range(0, cases.size())
+                .boxed()
+                .flatMap(i -> Stream.of(Fault.values())
+                        .filter(fault -> inTurn == (fault == Fault.values()[i % Fault.values().length]))
+                        .map(fault -> Arguments.of(cases.get(i).pair, cases.get(i).from, cases.get(i).step, fault)));
     }
 
     @ParameterizedTest(name = "{0}, from {1}, {2}: {3}")
@@ -101,8 +103,7 @@ class TwoMigrationsTest {
             completeAtNextEnd(due, rehearsal);
         }
 
-        MigrationReport second = rehearsal
-                .await(operator.edit(pair.second).thenCompose(operator::follow));
+        MigrationReport second = rehearsal.await(operator.edit(pair.second).thenCompose(operator::follow));
         MigrationReport outcome = rehearsal.await(
                 pair == Pair.BACKFILL_BESIDE_A_HOLD ? operator.promote(first.id()) : operator.follow(first));
         rehearsal.finish();

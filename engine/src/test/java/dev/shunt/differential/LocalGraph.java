@@ -1,8 +1,5 @@
 package dev.shunt.differential;
 
-import java.util.Set;
-import dev.shunt.dataflow.StoreId;
-import dev.shunt.planner.Rebase;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.algebra.SourceFile;
@@ -16,6 +13,7 @@ import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.differential.model.Dice;
 import dev.shunt.differential.model.Schema;
 import dev.shunt.differential.model.Write;
@@ -26,6 +24,7 @@ import dev.shunt.inspect.Verifier;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
+import dev.shunt.planner.Rebase;
 import dev.shunt.planner.Rebuild;
 import dev.shunt.planner.SideBySide;
 import dev.shunt.query.QueryRunner;
@@ -48,6 +47,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** The real planner and engine in this process, driven as the coordinator drives them, in step with the oracle. */
 final class LocalGraph implements AutoCloseable {

@@ -94,15 +94,17 @@ class RandomSideBySideTest {
         private void begin(Change change) {
             GraphVersion live = graph.live();
             Plan plan = graph.planOnly(
-                    change.after(), new PlanOptions(dice.percent(3), false, true, Optional.empty(), dice.between(0, 1)));
+                    change.after(),
+                    new PlanOptions(dice.percent(3), false, true, Optional.empty(), dice.between(0, 1)));
             List<DefinitionEdit> edits = new GraphText(live.sources())
                     .editsTo(new GraphText(plan.next().sources()));
             var footprint = PlanFootprint.of(
                     live, plan, edits.stream().map(DefinitionEdit::name).collect(Collectors.toSet()));
             if (plan.tables().isEmpty()
                     || running.stream()
-                            .anyMatch(other ->
-                                    footprint.overlapWith(other.rebase.footprint()).isPresent())) {
+                            .anyMatch(other -> footprint
+                                    .overlapWith(other.rebase.footprint())
+                                    .isPresent())) {
                 statistics.count("had to wait", 1);
                 return;
             }
@@ -123,7 +125,8 @@ class RandomSideBySideTest {
 
         private void end(Running one) throws SQLException {
             boolean cancel = dice.percent(15);
-            history.append(cancel ? "\nCancel " : "\nSwap ").append(one.rebase.footprint().edited());
+            history.append(cancel ? "\nCancel " : "\nSwap ")
+                    .append(one.rebase.footprint().edited());
             if (!cancel && one.builds()) {
                 for (int epoch = 0; !graph.epoch(List.of(), 50); epoch++) {
                     assertThat(epoch).as("epochs of filling").isLessThan(1000);

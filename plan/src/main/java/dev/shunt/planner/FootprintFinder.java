@@ -63,7 +63,8 @@ final class FootprintFinder {
                                         readIn(plan.next(), plan.next().dataflow(), changed, own))))
                 .filter(liveStores::containsKey));
         Set<String> altered = changed.stream()
-                .filter(name -> !contentsOf(live, name).equals(contentsOf(plans.getFirst().next(), name)))
+                .filter(name -> !contentsOf(live, name)
+                        .equals(contentsOf(plans.getFirst().next(), name)))
                 .collect(Collectors.toCollection(TreeSet::new));
         return new PlanFootprint(
                 new TreeSet<>(edited),
@@ -119,7 +120,8 @@ final class FootprintFinder {
         return List.of(
                 version.catalog().fields(name),
                 Optional.ofNullable(version.catalog().tables().get(name)),
-                Optional.ofNullable(version.catalog().relations().get(name)).map(Catalog.Readable::checks), view.map(ViewDigest::rows),
+                Optional.ofNullable(version.catalog().relations().get(name)).map(Catalog.Readable::checks),
+                view.map(ViewDigest::rows),
                 view.map(ViewDigest::columns));
     }
 

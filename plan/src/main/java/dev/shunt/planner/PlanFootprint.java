@@ -23,7 +23,9 @@ import java.util.Set;
 public record PlanFootprint(
         Set<String> edited,
         Set<String> changed,
-        Set<String> altered, Set<String> read, Set<String> inputs,
+        Set<String> altered,
+        Set<String> read,
+        Set<String> inputs,
         Set<String> rebound,
         Set<StoreId> changedStores,
         Set<StoreId> addedStores,

@@ -20,7 +20,8 @@ class MassDropTest {
     void onlyOverTwentyViewsThatAreOverHalfAreRefused() {
         check(views(20), views(0));
         check(views(42), views(21));
-        assertThatThrownBy(() -> check(views(21), views(0))).hasMessageContainingAll("21 of the 21", "--allow-mass-drop");
+        assertThatThrownBy(() -> check(views(21), views(0)))
+                .hasMessageContainingAll("21 of the 21", "--allow-mass-drop");
         assertThatThrownBy(() -> check(views(41), views(20))).hasMessageContaining("21 of the 41");
     }
 
@@ -40,7 +41,8 @@ class MassDropTest {
 
     private static void check(String before, String after) {
         Plan first = plan(GraphVersion.EMPTY, before, 1);
-        MassDrop.check(first.next(), plan(first.next(), after, first.nextFreeNumber()).next());
+        MassDrop.check(
+                first.next(), plan(first.next(), after, first.nextFreeNumber()).next());
     }
 
     private static Plan plan(GraphVersion live, String sql, int firstFreeNumber) {

@@ -74,7 +74,8 @@ class MergeTest {
                 .hasMessageContainingAll("column \"v\" does not exist", "d was created in migration 2 by bob");
         assertThatThrownBy(() -> resultOf(tracked(WITHOUT_V, BASE + NEW_READER, false)))
                 .isInstanceOf(Refusal.class)
-                .hasMessageContainingAll("a was changed in migration 2 by bob", "+CREATE MATERIALIZED VIEW a AS SELECT id, v");
+                .hasMessageContainingAll(
+                        "a was changed in migration 2 by bob", "+CREATE MATERIALIZED VIEW a AS SELECT id, v");
     }
 
     @Test
@@ -99,8 +100,11 @@ class MergeTest {
 
         assertThat(resultOf(untracked(bobs, BASE))).isEqualTo(BASE);
         assertThat(untracked(bobs, BASE).undone()).singleElement().asString().contains("c, d in migration 2 by bob");
-        assertThat(untracked(bobs, BASE.replace("> 100", "> 100 AND v > 0") + NEW_READER).undone()).hasSize(1);
-        assertThat(untracked(bobs, bobs.replace("> 200", "> 200 AND v > 0")).undone()).isEmpty();
+        assertThat(untracked(bobs, BASE.replace("> 100", "> 100 AND v > 0") + NEW_READER)
+                        .undone())
+                .hasSize(1);
+        assertThat(untracked(bobs, bobs.replace("> 200", "> 200 AND v > 0")).undone())
+                .isEmpty();
         daysAgo = 15;
         assertThat(untracked(bobs, BASE).undone()).isEmpty();
     }
@@ -116,7 +120,10 @@ class MergeTest {
     private Merge merge(String bobs, String anns, Edits edits) {
         var past = new PastMigration(2, "bob", 0, Optional.of("Why"), editsOf(BASE, bobs));
         return new Merge(
-                text(bobs), Optional.of(text(anns)), edits, new Authorship(List.of(past), Duration.ofDays(daysAgo).toMillis()));
+                text(bobs),
+                Optional.of(text(anns)),
+                edits,
+                new Authorship(List.of(past), Duration.ofDays(daysAgo).toMillis()));
     }
 
     private static String resultOf(Merge merge) {

@@ -60,7 +60,8 @@ class PlanFootprintTest {
         makeLive(GRAPH);
         String reachingSummary = GRAPH.replace("n > 10", "n > 11");
 
-        assertThat(overlap(reachingSummary, GRAPH.replace("AS s ", "AS s, b > 0 AS d "))).isEmpty();
+        assertThat(overlap(reachingSummary, GRAPH.replace("AS s ", "AS s, b > 0 AS d ")))
+                .isEmpty();
         assertThat(overlap(reachingSummary, GRAPH.replace("s > 20", "s > 21"))).contains("both change summary");
     }
 
@@ -85,7 +86,8 @@ class PlanFootprintTest {
     @Test
     void freeingWhatWasRetainedIsNoOverlapAndSparesWhatTheOtherUses() {
         String graph = GRAPH.replaceAll(".*summary.*", "");
-        String regrouped = graph.replace("SELECT a, count(*) AS n FROM t GROUP BY a", "SELECT v AS a, count(*) AS n FROM t GROUP BY v");
+        String regrouped = graph.replace(
+                "SELECT a, count(*) AS n FROM t GROUP BY a", "SELECT v AS a, count(*) AS n FROM t GROUP BY v");
         makeLive(graph);
         makeLive(regrouped);
         Rebase backfill = plan(regrouped.replace("AS s ", "AS s, max(v) AS m "));
@@ -95,8 +97,13 @@ class PlanFootprintTest {
         live = backfill.swappedInto(live, revert.footprint().readStores());
         live = revert.swappedInto(live, Set.of()).released();
 
-        assertThat(live.dataflow().stores()).filteredOn(Store.Groups.class::isInstance).hasSize(2);
-        assertThat(plan(graph.replace("AS s ", "AS s, max(v) AS m ") + " ").plan().tables()).isEmpty();
+        assertThat(live.dataflow().stores())
+                .filteredOn(Store.Groups.class::isInstance)
+                .hasSize(2);
+        assertThat(plan(graph.replace("AS s ", "AS s, max(v) AS m ") + " ")
+                        .plan()
+                        .tables())
+                .isEmpty();
     }
 
     private Optional<String> overlap(String one, String other) {
@@ -114,7 +121,8 @@ class PlanFootprintTest {
         List<DefinitionEdit> edits = new GraphText(live.sources()).editsTo(new GraphText(files));
         return new Rebase(
                 plan,
-                PlanFootprint.of(live, plan, edits.stream().map(DefinitionEdit::name).collect(Collectors.toSet())),
+                PlanFootprint.of(
+                        live, plan, edits.stream().map(DefinitionEdit::name).collect(Collectors.toSet())),
                 edits);
     }
 }

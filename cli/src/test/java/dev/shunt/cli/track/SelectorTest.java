@@ -22,7 +22,8 @@ class SelectorTest {
             view("marts/finance/mid", "TABLE stg"),
             view("marts/finance/top", "SELECT * FROM mid JOIN u USING (id)"),
             view("marts/side", "TABLE stg"));
-    private static final List<SourceFile> BASE = List.of(view("marts/finance/mid", "TABLE t"), view("marts/gone", "TABLE t"));
+    private static final List<SourceFile> BASE =
+            List.of(view("marts/finance/mid", "TABLE t"), view("marts/gone", "TABLE t"));
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -67,11 +68,14 @@ class SelectorTest {
         return String.join(
                 " ",
                 new Selector(input, folder, new GraphText(BASE).editsTo(folder))
-                        .pick(select, exclude).stream().map(DefinitionEdit::name).toList());
+                        .pick(select, exclude).stream()
+                                .map(DefinitionEdit::name)
+                                .toList());
     }
 
     private static SourceFile view(String path, String query) {
         return new SourceFile(
-                path + ".sql", "CREATE MATERIALIZED VIEW %s AS %s".formatted(Path.of(path).getFileName(), query));
+                path + ".sql",
+                "CREATE MATERIALIZED VIEW %s AS %s".formatted(Path.of(path).getFileName(), query));
     }
 }

@@ -33,7 +33,7 @@ public final class MigrationAudit implements Observer {
     private final World world;
     private final Map<String, Definition> requested = new HashMap<>();
     private final Map<String, Set<String>> onlyEdits = new HashMap<>();
- private final Map<Long, String> tokens = new HashMap<>();
+    private final Map<Long, String> tokens = new HashMap<>();
     private final Map<Long, Set<String>> edited = new HashMap<>();
     private final Set<Long> cancelled = new HashSet<>();
     private final Map<Long, Long> versionByMigration = new HashMap<>();

@@ -1,8 +1,5 @@
 package dev.shunt.simulation.client;
 
-import dev.shunt.simulation.model.Feature;
-import dev.shunt.sql.text.GraphText;
-import dev.shunt.change.Edits;
 import static java.time.Duration.ofMillis;
 
 import dev.shunt.admin.MembershipApi;
@@ -15,6 +12,7 @@ import dev.shunt.admin.MigrationApi.Watch;
 import dev.shunt.admin.Procedure;
 import dev.shunt.admin.StatusApi;
 import dev.shunt.admin.StatusApi.Status;
+import dev.shunt.change.Edits;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.database.Database.Outcome;
@@ -22,9 +20,11 @@ import dev.shunt.loop.EventLoop;
 import dev.shunt.loop.Futures;
 import dev.shunt.simulation.audit.MigrationAudit;
 import dev.shunt.simulation.model.Definition;
+import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.model.Put;
 import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.World;
+import dev.shunt.sql.text.GraphText;
 import dev.shunt.topology.NodeId;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -94,7 +94,8 @@ public final class Operator {
     public CompletableFuture<MigrationReport> edit(Feature feature) {
         Definition folder = Definition.PLAIN.toggle(feature);
         var plan = new PlanRequest(folder.sources(), new PlanOptions(false, false, true, Optional.empty()))
-                .with(Edits.tracked(new GraphText(Definition.PLAIN.sources()).editsTo(new GraphText(folder.sources()))));
+                .with(Edits.tracked(
+                        new GraphText(Definition.PLAIN.sources()).editsTo(new GraphText(folder.sources()))));
         return apply(ApplyRequest.of(plan, audit.requestingOnly(feature), "colleague"))
                 .thenApply(reply -> reply.migration().orElseThrow(() -> new AssertionError(reply)));
     }

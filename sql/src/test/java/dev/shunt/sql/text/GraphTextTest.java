@@ -19,10 +19,14 @@ class GraphTextTest {
 
     @Test
     void aStatementMovesWithItsCommentsAndTheRestOfItsFileStays() {
-        GraphText edited = text("all.sql", FILE.replace("-- CREATE", "-- Was: CREATE").replace("';' FROM t;", "id FROM t;"));
+        GraphText edited =
+                text("all.sql", FILE.replace("-- CREATE", "-- Was: CREATE").replace("';' FROM t;", "id FROM t;"));
 
         assertThat(graph.editsTo(edited)).extracting(DefinitionEdit::name).containsExactly("a");
-        assertThat(graph.with(graph.editsTo(edited))).singleElement().extracting(SourceFile::text).isEqualTo("""
+        assertThat(graph.with(graph.editsTo(edited)))
+                .singleElement()
+                .extracting(SourceFile::text)
+                .isEqualTo("""
                 -- The table.
                 CREATE TABLE t (id INT PRIMARY KEY); -- Still the table.
 
@@ -33,7 +37,8 @@ class GraphTextTest {
 
     @Test
     void whatIsAddedAfterAnOpenCommentIsNotSwallowedByIt() {
-        List<DefinitionEdit> edits = new GraphText(List.of()).editsTo(text("all.sql", "\uFEFFCREATE MATERIALIZED VIEW c AS TABLE b"));
+        List<DefinitionEdit> edits =
+                new GraphText(List.of()).editsTo(text("all.sql", "\uFEFFCREATE MATERIALIZED VIEW c AS TABLE b"));
 
         assertThat(new GraphText(graph.with(edits)).names()).containsExactly("t", "a", "b", "c");
     }
