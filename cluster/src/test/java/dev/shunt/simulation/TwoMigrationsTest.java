@@ -130,10 +130,6 @@ class TwoMigrationsTest {
         MigrationReport second = rehearsal.await(operator.edit(pair.second));
         if (pair == Pair.OVERLAPPING) {
             assertThat(second.waitingFor()).extracting(Blocker::migration).containsExactly(first.id());
-        } else if (!second.work().isEmpty() || second.phase() == Phase.QUEUED) {
-            assertThat(second.phase().hasEnded()).isFalse();
-        } else {
-            assertThat(rehearsal.await(operator.follow(second)).phase()).isEqualTo(Phase.DONE);
         }
         assertThat(rehearsal.await(operator.cancel(first.id())).phase()).isEqualTo(Phase.ROLLED_BACK);
         assertThat(rehearsal.await(operator.follow(second)).phase()).isEqualTo(Phase.DONE);

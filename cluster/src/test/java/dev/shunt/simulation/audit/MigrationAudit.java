@@ -186,6 +186,8 @@ public final class MigrationAudit implements Observer {
                         migration.submission(),
                         live().differencesFrom(
                                         requested.get(migration.submission().token())));
+                // What somebody else has made live meanwhile is no longer this one's edit.
+                edited.put(migration.id(), live().differencesFrom(madeTo(live(), migration.id())));
                 if (!commit.before().journal().running().isEmpty()) {
                     world.count("migration: began beside another");
                 }
