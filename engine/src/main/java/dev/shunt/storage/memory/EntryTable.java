@@ -35,7 +35,9 @@ public final class EntryTable {
     /** Null while the open epoch has written nothing. */
     private OpenWrites writes;
 
-    private boolean complete;
+    /** Null unless the layer started empty, and so has no key but those here and those that this filter has. */
+    private ForgottenKeys forgotten;
+
     private long forgottenUpTo;
     private boolean dropped;
     private int recentInserts;
@@ -47,14 +49,14 @@ public final class EntryTable {
     /** {@code empty} says that the layer has no entries so far. */
     public EntryTable(ShardCache cache, boolean empty) {
         this.cache = cache;
-        this.complete = empty;
+        this.forgotten = empty ? new ForgottenKeys() : null;
         this.pages = new EntryPages(cache, this);
         this.slots = new HashSlots(pages, cache);
     }
 
-    /** Whether the table has all the layer's entries, so that any other key is absent. */
-    public boolean isComplete() {
-        return complete;
+    /** For a key that the table does not have: whether the layer may have it. */
+    public boolean mayLieBelow(byte[] key) {
+        return forgotten == null || forgotten.mayHave(HashSlots.hash(key));
     }
 
     /** The table knows every key that was written after this epoch. */
@@ -119,7 +121,7 @@ public final class EntryTable {
         int hash = HashSlots.hash(key);
         int slot = slots.slotOf(key, hash);
         int entry = slots.address(slot);
-        if (value == null && (entry == UNKNOWN ? complete : pages.isAbsent(entry))) {
+        if (value == null && (entry == UNKNOWN ? !mayLieBelow(key) : pages.isAbsent(entry))) {
             return;
         }
         if (entry == UNKNOWN) {
@@ -173,6 +175,7 @@ public final class EntryTable {
         dropped = true;
         cache.charge(-pages.heapBytes() - slots.heapBytes());
         cache.tableDropped();
+        dropFilter();
     }
 
     boolean isDropped() {
@@ -198,14 +201,31 @@ public final class EntryTable {
                 slots.move(slot, copy);
                 spared += pages.size(copy);
             } else {
+                if (!pages.isAbsent(entry)) {
+                    forget(slots.hash(slot));
+                }
                 slots.remove(slot);
-                complete &= pages.isAbsent(entry);
                 int age = (stamp(epoch) - (mark & ~REUSED)) >>> FLAG_BITS;
                 forgottenUpTo = Math.max(forgottenUpTo, epoch - age);
             }
         }
         pages.freePage(page);
         return spared;
+    }
+
+    private void forget(int hash) {
+        long growth = forgotten == null ? 0 : forgotten.nextGrowth();
+        if (growth > 0 && !cache.hasRoomForFilter(growth)) {
+            dropFilter();
+        } else if (forgotten != null) {
+            cache.chargeFilter(growth);
+            forgotten.add(hash);
+        }
+    }
+
+    private void dropFilter() {
+        cache.chargeFilter(forgotten == null ? 0 : -forgotten.heapBytes());
+        forgotten = null;
     }
 
     private int insert(int hash, byte[] key, byte[] value, long epoch) {

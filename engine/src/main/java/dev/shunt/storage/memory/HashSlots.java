@@ -48,6 +48,11 @@ final class HashSlots {
         return (int) slots[hash & (slots.length - 1)];
     }
 
+    /** The hash of the key in a slot that is not free. */
+    int hash(int slot) {
+        return hashIn(slots[slot]);
+    }
+
     /** The address in a slot, or 0. */
     int address(int slot) {
         return (int) slots[slot];

@@ -19,12 +19,16 @@ public final class ShardCache implements AutoCloseable {
 
     private static final int BYTES_FOR_EACH_ON_PROBATION = 8;
 
+    /** Filters cannot be evicted, so they get only this part of a shard's share. */
+    private static final int PART_FOR_FILTERS = 4;
+
     private final ShardMemory.Pool pool;
     private final AtomicInteger caches;
     private final PageQueue proven = new PageQueue();
     private final PageQueue onProbation = new PageQueue();
     private boolean hasDroppedOwners;
     private long bytes;
+    private long filterBytes;
     private boolean closed;
 
     ShardCache(ShardMemory.Pool pool, AtomicInteger caches) {
@@ -64,6 +68,17 @@ public final class ShardCache implements AutoCloseable {
 
     void tableDropped() {
         hasDroppedOwners = true;
+    }
+
+    boolean hasRoomForFilter(long more) {
+        return (filterBytes + more) * caches.get() * PART_FOR_FILTERS <= pool.limit();
+    }
+
+    void chargeFilter(long change) {
+        if (change != 0) {
+            filterBytes += change;
+            charge(change);
+        }
     }
 
     synchronized void charge(long change) {

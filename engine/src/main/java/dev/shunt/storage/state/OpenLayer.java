@@ -4,6 +4,7 @@ import dev.shunt.storage.memory.EntryTable;
 import dev.shunt.storage.run.Cursor;
 import dev.shunt.storage.run.KeyRange;
 import dev.shunt.storage.run.Run;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -31,7 +32,7 @@ final class OpenLayer implements LayerReader {
         if (entry != EntryTable.UNKNOWN) {
             return table.read(entry, owner.epoch());
         }
-        if (table.isComplete()) {
+        if (!table.mayLieBelow(key)) {
             return null;
         }
         SealedLayer below = sealed().upTo(table.forgottenUpTo());
@@ -45,21 +46,21 @@ final class OpenLayer implements LayerReader {
         int[] entries = table.findAll(keys);
         byte[][] values = new byte[entries.length][];
         List<byte[]> missing = new ArrayList<>();
+        IntArrayList places = new IntArrayList();
         for (int i = 0; i < entries.length; i++) {
             if (entries[i] != EntryTable.UNKNOWN) {
                 values[i] = table.read(entries[i], owner.epoch());
-            } else if (!table.isComplete()) {
+            } else if (table.mayLieBelow(keys.get(i))) {
                 missing.add(keys.get(i));
+                places.add(i);
             }
         }
         if (!missing.isEmpty()) {
             SealedLayer below = sealed().upTo(table.forgottenUpTo());
             byte[][] found = below.getAll(missing);
-            for (int i = 0, next = 0; next < found.length; i++) {
-                if (entries[i] == EntryTable.UNKNOWN) {
-                    values[i] = found[next++];
-                    remember(below, keys.get(i), values[i]);
-                }
+            for (int i = 0; i < found.length; i++) {
+                values[places.getInt(i)] = found[i];
+                remember(below, missing.get(i), found[i]);
             }
         }
         return values;

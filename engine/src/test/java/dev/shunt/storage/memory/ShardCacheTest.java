@@ -25,8 +25,8 @@ class ShardCacheTest {
             }
             write(cache, appended, round * 3000, (round + 1) * 3000);
         }
-        assertThat(groups.isComplete()).isTrue();
-        assertThat(appended.isComplete()).isFalse();
+        assertThat(groups.forgottenUpTo()).isZero();
+        assertThat(appended.forgottenUpTo()).isPositive();
         assertThat(known(appended, 300_000)).isBetween(1L, (long) BUDGET_BYTES / 2 / VALUE.length);
     }
 
@@ -41,8 +41,22 @@ class ShardCacheTest {
         write(otherCache, second, 0, 10_000);
         cache.shrink(epoch);
 
-        assertThat(second.isComplete()).isTrue();
+        assertThat(second.forgottenUpTo()).isZero();
         assertThat(known(first, 100_000)).isBetween(alone / 3, alone - 5000);
+    }
+
+    @Test
+    void aTableKnowsEveryKeyThatItEvictedAndFewThatItNeverHad() {
+        EntryTable table = new EntryTable(cache, true);
+        write(cache, table, 0, 100_000);
+
+        assertThat(known(table, 100_000)).isLessThan(50_000);
+        assertThat(IntStream.range(0, 100_000))
+                .allMatch(row -> table.find(key(row)) != EntryTable.UNKNOWN || table.mayLieBelow(key(row)));
+        assertThat(IntStream.range(100_000, 200_000)
+                        .filter(row -> table.mayLieBelow(key(row)))
+                        .count())
+                .isLessThan(5_000);
     }
 
     private void write(ShardCache owner, EntryTable table, int from, int to) {
