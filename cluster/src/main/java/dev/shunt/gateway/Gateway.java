@@ -44,6 +44,7 @@ public final class Gateway implements Database, Worker.Readers {
     private final Transport transport;
     private final CoordinatorLink coordinator;
     private final Pins pins = new Pins();
+    private final RecentFrontier recentFrontier = new RecentFrontier();
     private final LayoutCache layouts;
     private final WriteSender writes;
     private final Loads loads;
@@ -121,7 +122,11 @@ public final class Gateway implements Database, Worker.Readers {
 
     @Override
     public Optional<FoundKeys> findKeys(Store.Table table, List<List<Object>> keys, CommitPoint atLeast) {
-        return new KeyLookup(transport, () -> pin(FindFrontier.ifReadable(atLeast)), atLeast).find(table, keys);
+        var lookup = new KeyLookup(transport, () -> pin(FindFrontier.ifReadable(atLeast)), atLeast);
+        return recentFrontier
+                .get()
+                .map(recent -> lookup.find(table, keys, recent))
+                .orElseGet(() -> lookup.find(table, keys));
     }
 
     @Override
@@ -190,6 +195,7 @@ public final class Gateway implements Database, Worker.Readers {
         Pins.Asking asking = pins.beginAsking();
         try {
             Frontier frontier = coordinator.ask(ToCoordinator.FRONTIER, request);
+            recentFrontier.offer(frontier);
             LayoutCache.Version version = layouts.get(ToCoordinator.FetchLayout.of(frontier.publication()));
             return new ClusterSnapshot(transport, frontier, version, pins, _ -> true);
         } finally {

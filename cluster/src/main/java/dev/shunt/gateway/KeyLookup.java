@@ -54,6 +54,17 @@ record KeyLookup(Transport transport, Supplier<ClusterSnapshot> snapshots, Commi
         return Optional.empty();
     }
 
+    /** The same, but first at a frontier that some read has just been given. It is not pinned, and so may be gone. */
+    Optional<Database.FoundKeys> find(Store.Table table, List<List<Object>> keys, ToCoordinator.Frontier recent) {
+        try {
+            return findAt(recent, table, keys).or(() -> find(table, keys));
+        } catch (InterruptedException _) {
+            throw CoordinatorLink.cancelled();
+        } catch (ExecutionException _) {
+            return find(table, keys);
+        }
+    }
+
     private Optional<Database.FoundKeys> findAt(
             ToCoordinator.Frontier frontier, Store.Table table, List<List<Object>> keys)
             throws InterruptedException, ExecutionException {
