@@ -3,6 +3,7 @@ package dev.shunt.expression;
 import dev.shunt.expression.Expression.Call;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,12 +14,19 @@ import java.util.function.Supplier;
  * are inlined into their readers, and an aggregate is several accumulators, so most calls do. The value is kept in a
  * slot after the row's columns, from when it is first needed: the evaluators must be given {@linkplain #widen widened}
  * rows.
+ *
+ * <p>The two rows of an update share too: a call that reads no changed column is evaluated on the old row alone.
  */
 public final class SharedCalls {
     private static final Object NULL = new Object();
+    private static final int LAST_COLUMN_BIT = 62;
 
     private final Map<Call, Shared> shared = new HashMap<>();
+    private final Map<Call, Long> masks = new IdentityHashMap<>();
     private int columns;
+
+    /** In the last slot of an update's new row. */
+    private record Update(Object[] before, long changedColumns) {}
 
     public SharedCalls(List<Expression> expressions) {
         Set<Call> seen = new HashSet<>();
@@ -31,10 +39,37 @@ public final class SharedCalls {
         } else if (expression instanceof Call call) {
             if (seen.add(call)) {
                 call.arguments().forEach(argument -> survey(argument, seen));
-            } else if (!shared.containsKey(call)) {
-                shared.put(call, new Shared(shared.size()));
+            } else {
+                shared.computeIfAbsent(call, _ -> new Shared(shared.size()));
+            }
+            // An argument that reads fewer columns may stay as it is when an update changes the others.
+            for (Expression argument : call.arguments()) {
+                if (argument instanceof Call inner && isCostly(inner) && maskOf(inner) != maskOf(call)) {
+                    shared.computeIfAbsent(inner, _ -> new Shared(shared.size()));
+                }
             }
         }
+    }
+
+    private static boolean isCostly(Call call) {
+        return call.arguments().stream().anyMatch(Call.class::isInstance);
+    }
+
+    /** A column's bit in a mask of changed columns. Those from the 63rd on have one together. */
+    public static long maskOf(int column) {
+        return 1L << Math.min(column, LAST_COLUMN_BIT);
+    }
+
+    private long maskOf(Expression expression) {
+        if (!(expression instanceof Call call)) {
+            return expression instanceof Expression.Column column ? maskOf(column.index()) : 0;
+        }
+        Long known = masks.get(call);
+        if (known == null) {
+            known = call.arguments().stream().mapToLong(this::maskOf).reduce(0, (first, second) -> first | second);
+            masks.put(call, known);
+        }
+        return known;
     }
 
     public boolean isEmpty() {
@@ -51,8 +86,17 @@ public final class SharedCalls {
         if (row == null) {
             return null;
         }
-        var wide = new Object[columns + shared.size()];
+        var wide = new Object[columns + shared.size() + 1];
         System.arraycopy(row, 0, wide, 0, Math.min(row.length, columns));
+        return wide;
+    }
+
+    /** The same for the new row of an update, given the widened old one, which may be null. */
+    public Object[] widen(Object[] row, Object[] before, long changedColumns) {
+        Object[] wide = widen(row);
+        if (wide != null && before != null) {
+            wide[wide.length - 1] = new Update(before, changedColumns);
+        }
         return wide;
     }
 
@@ -63,7 +107,8 @@ public final class SharedCalls {
         }
         if (known.evaluator == null) {
             Evaluator plain = compile.get();
-            known.evaluator = plain instanceof Operands.Fixed ? plain : new Kept(columns + known.number, plain);
+            known.evaluator =
+                    plain instanceof Operands.Fixed ? plain : new Kept(columns + known.number, maskOf(call), plain);
         }
         return known.evaluator;
     }
@@ -77,14 +122,16 @@ public final class SharedCalls {
         }
     }
 
-    record Kept(int slot, Evaluator call) implements Evaluator {
+    record Kept(int slot, long mask, Evaluator call) implements Evaluator {
         @Override
         public Object evaluate(Object[] row) {
             Object kept = row[slot];
             if (kept != null) {
                 return kept == NULL ? null : kept;
             }
-            Object value = Evaluator.valueOf(call, row);
+            Object value = row[row.length - 1] instanceof Update update && (update.changedColumns & mask) == 0
+                    ? evaluate(update.before)
+                    : Evaluator.valueOf(call, row);
             row[slot] = value == null ? NULL : value;
             return value;
         }

@@ -44,7 +44,8 @@ public final class Change {
             return this;
         }
         if (widenedFor != shared) {
-            widened = new Change(position, shared.widen(before), shared.widen(after), count, changedColumns);
+            Object[] wide = shared.widen(before);
+            widened = new Change(position, wide, shared.widen(after, wide, changedColumns), count, changedColumns);
             widenedFor = shared;
         }
         return widened;

@@ -1,5 +1,6 @@
 package dev.shunt.engine.row;
 
+import dev.shunt.expression.SharedCalls;
 import java.util.BitSet;
 
 /**
@@ -10,7 +11,6 @@ public final class ColumnMask {
     static final long NONE = 0;
     static final long ALL = -1;
 
-    private static final int LAST_COLUMN_BIT = 62;
     private static final long EXISTENCE = Long.MIN_VALUE;
 
     private ColumnMask() {}
@@ -24,6 +24,6 @@ public final class ColumnMask {
     }
 
     public static long of(int column) {
-        return 1L << Math.min(column, LAST_COLUMN_BIT);
+        return SharedCalls.maskOf(column);
     }
 }

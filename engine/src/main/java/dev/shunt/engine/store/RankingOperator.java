@@ -1,5 +1,6 @@
 package dev.shunt.engine.store;
 
+import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.SortKey;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreInput;
@@ -62,14 +63,25 @@ final class RankingOperator implements Operator {
         while (index < stored.length) {
             byte[] partition = Keys.leading(partials.get(index).key(), ranking.keyWidth());
             List<Ranked> before = shown(state, partition);
+            boolean hidden = liesBeyond(before, partials.get(index).key());
             while (index < stored.length && Keys.startsWith(partials.get(index).key(), partition)) {
                 RowPartial partial = (RowPartial) partials.get(index);
                 Counts.store(state, space, partial.key(), Counts.of(stored[index]) + partial.count());
                 index++;
             }
-            compare(partition, before, shown(state, partition), changes);
+            if (!hidden) {
+                compare(partition, before, shown(state, partition), changes);
+            }
         }
         return changes;
+    }
+
+    /** Whether a partition shows all the rows that it may, and this entry and all after it come too late to be among them. */
+    private boolean liesBeyond(List<Ranked> shown, byte[] entryKey) {
+        return ranking.kind() == RankKind.ROW_NUMBER
+                && !shown.isEmpty()
+                && shown.size() == ranking.limit().orElse(-1)
+                && Arrays.compareUnsigned(shown.getLast().entryKey, entryKey) < 0;
     }
 
     private List<Ranked> shown(ShardState state, byte[] partition) {

@@ -50,16 +50,25 @@ final class RowByRow implements VectorEvaluator {
     /** Takes only the call itself row by row, and its arguments as vectors. */
     static RowByRow outermost(Call call, VectorCompiler compiler) {
         var inputs = new ArrayList<VectorEvaluator>();
+        return new RowByRow(overInputs(call, inputs, compiler), inputs);
+    }
+
+    /** A quotient stays under its ROUND, as the row evaluator then spares itself the digits that are rounded away. */
+    private static Call overInputs(Call call, List<VectorEvaluator> inputs, VectorCompiler compiler) {
         var arguments = new ArrayList<Expression>();
         for (Expression argument : call.arguments()) {
             if (Expressions.columns(argument).isEmpty()) {
                 arguments.add(argument);
+            } else if (call.function() == Function.ROUND
+                    && argument instanceof Call inner
+                    && inner.function() == Function.DIVIDE) {
+                arguments.add(overInputs(inner, inputs, compiler));
             } else {
                 arguments.add(new Expression.Column(inputs.size(), argument.type()));
                 inputs.add(compiler.compile(argument));
             }
         }
-        return new RowByRow(new Call(call.function(), arguments, call.type()), inputs);
+        return new Call(call.function(), arguments, call.type());
     }
 
     @Override
