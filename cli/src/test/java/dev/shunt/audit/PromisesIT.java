@@ -1,5 +1,6 @@
 package dev.shunt.audit;
 
+import java.sql.SQLException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.audit.checks.Checker;
@@ -22,9 +23,9 @@ class PromisesIT {
 
     @Test
     void promisesHoldThroughACrashAPartitionAndLostDisks(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path scratch)
-            throws IOException {
+            throws IOException, SQLException {
         var faults = List.of(Fault.KILL_COORDINATOR, Fault.CUT_OFF, Fault.WIPED_DISK, Fault.OLD_DISK_IN_A_MAJORITY);
-        Path record = Audit.recordLocally(scratch.resolve("audit"), 3, 3, SEED, List.of(Aim.MIGRATION), faults);
+        Path record = Audit.recordLocally(scratch.resolve("audit"), 3, 3, SEED, List.of(Aim.MIGRATION), /* source= */ false, faults);
 
         History history = History.read(record);
         var checker = new Checker(history);

@@ -102,16 +102,9 @@ final class ClusterSnapshot implements Snapshot {
 
     @Override
     public Optional<UnfinishedLoad> unfinishedLoad() {
-        return frontier.load().map(load -> {
-            var dataflow = new Dataflow(List.copyOf(version.stores().values()));
-            return new UnfinishedLoad(
-                    load.from(),
-                    Set.copyOf(load.unreadableIn(publication, catalog(), dataflow)),
-                    Set.copyOf(load.changedIn(catalog(), dataflow)),
-                    frontier.beforeLoad()
-                            .map(before -> () -> new ClusterSnapshot(
-                                    transport, new ToCoordinator.Frontier(before, leaders), version, pins, isRead)));
-        });
+        return frontier.interim().map(epoch -> new UnfinishedLoad(
+   epoch.from(), Set.copyOf(epoch.unreadableIn(catalog())), Set.copyOf(epoch.changedIn(catalog())),
+   frontier.beforeLoad().map(before -> () -> new ClusterSnapshot(transport, new ToCoordinator.Frontier(before, leaders), version, pins, isRead))));
     }
 
     @Override

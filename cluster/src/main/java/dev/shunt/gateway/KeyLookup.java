@@ -68,8 +68,7 @@ record KeyLookup(Transport transport, Supplier<ClusterSnapshot> snapshots, Commi
     private Optional<Database.FoundKeys> findAt(
             ToCoordinator.Frontier frontier, Store.Table table, List<List<Object>> keys)
             throws InterruptedException, ExecutionException {
-        boolean loading = frontier.load()
-                .filter(load -> load.tables().contains(table.id()))
+        boolean loading = frontier.interim().filter(epoch -> epoch.unfinished().contains(table.id()))
                 .isPresent();
         Optional<Publication> readable = (loading ? frontier.beforeLoad() : Optional.of(frontier.publication()))
                 .filter(epoch -> epoch.point().covers(atLeast));

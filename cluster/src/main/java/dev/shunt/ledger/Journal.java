@@ -428,7 +428,7 @@ public record Journal(
     }
 
     /** Every dataflow that is in force or may come to be. */
-    List<Dataflow> possibleDataflows() {
+    public List<Dataflow> possibleDataflows() {
         var dataflows = new ArrayList<>(List.of(live.dataflow()));
         for (Running current : running.stream().filter(each -> !each.swapped).toList()) {
             Plan own = current.migration.plan();

@@ -17,23 +17,6 @@ import java.util.stream.Stream;
  * @param writtenSince the tables that other transactions have written after that
  */
 public record LoadInProgress(CommitPoint from, List<StoreId> tables, List<StoreId> writtenSince) {
-    /** The tables and views that cannot be read until it has ended. Those that stand still for another reason can. */
-    public List<String> unreadableIn(Publication publication, Catalog catalog, Dataflow dataflow) {
-        return dependents(tables, catalog, dataflow).stream()
-                .filter(name -> publication
-                        .freeze()
-                        .filter(freeze -> freeze.views().contains(name))
-                        .isEmpty())
-                .filter(name -> publication.setAside().stream()
-                        .noneMatch(group -> group.affects(catalog.relations().get(name))))
-                .toList();
-    }
-
-    /** The tables and views that would no longer be as they were at {@link #from}, even without the load. */
-    public List<String> changedIn(Catalog catalog, Dataflow dataflow) {
-        return dependents(writtenSince, catalog, dataflow);
-    }
-
     public LoadInProgress withWritesTo(Collection<StoreId> more) {
         return writtenSince.containsAll(more)
                 ? this
@@ -45,12 +28,5 @@ public record LoadInProgress(CommitPoint from, List<StoreId> tables, List<StoreI
                                 .toList());
     }
 
-    /** The dataflow that gateways have does not say where a held version's stores come from, so all of that counts. */
-    private static List<String> dependents(List<StoreId> tables, Catalog catalog, Dataflow dataflow) {
-        Stream<String> held = catalog.relations().keySet().stream()
-                .filter(name -> !tables.isEmpty() && name.startsWith(Catalog.held("")));
-        return Stream.concat(Downstream.views(Downstream.of(tables, List.of(dataflow)), catalog).stream(), held)
-                .distinct()
-                .toList();
-    }
+    
 }

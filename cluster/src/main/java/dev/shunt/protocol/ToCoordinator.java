@@ -56,13 +56,13 @@ public interface ToCoordinator {
 
     /**
      * @param leaders by shard, the node that has the published state
-     * @param load present if the publication is an {@link Interim} one
+     * @param interim present if the publication is in the middle of a large load
      * @param beforeLoad the epoch that ended just before that load, unless a failover or a swap has left it behind
      */
     record Frontier(
             Publication publication,
             List<NodeId> leaders,
-            Optional<LoadInProgress> load,
+            Optional<Interim> interim,
             Optional<Publication> beforeLoad) {
         public Frontier(Publication publication, List<NodeId> leaders) {
             this(publication, leaders, Optional.empty(), Optional.empty());

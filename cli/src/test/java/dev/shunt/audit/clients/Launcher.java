@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Runs {@code ./shunt} against a cluster, and keeps graphs and output in a folder. */
-public record Launcher(Target target, Path folder) {
+public record Launcher(Target target, Path folder, String besideEveryGraph) {
     private static final int PATIENCE_MINUTES = 4;
 
     public record Running(Process process, Path outputFile) {
@@ -38,7 +38,9 @@ public record Launcher(Target target, Path folder) {
         }
     }
 
-    public Running start(String... arguments) {
+    public Launcher(Target target, Path folder) { this(target, folder, ""); }
+
+ public Running start(String... arguments) {
         var command = new ArrayList<>(List.of(Path.of("shunt").toAbsolutePath().toString()));
         command.addAll(List.of(arguments));
         command.addAll(List.of("--url", target.url()));
@@ -58,7 +60,7 @@ public record Launcher(Target target, Path folder) {
     public Running apply(String sql, String... flags) {
         try {
             Path graph = Files.createTempDirectory(folder, "graph");
-            Files.writeString(graph.resolve("graph.sql"), sql);
+            Files.writeString(graph.resolve("graph.sql"), sql + besideEveryGraph);
             var arguments = new ArrayList<>(List.of("apply", graph.toString(), "--yes", "--json"));
             arguments.addAll(List.of(flags));
             return start(arguments.toArray(String[]::new));

@@ -1,5 +1,8 @@
 package dev.shunt.audit.clients;
 
+import java.util.Optional;
+import java.sql.SQLException;
+import dev.shunt.audit.model.Graph;
 import dev.shunt.audit.history.Event;
 import dev.shunt.audit.history.Recorder;
 import java.io.IOException;
@@ -24,7 +27,8 @@ public final class Load {
     private final AtomicInteger lanes = new AtomicInteger();
     private final List<Link> links = new ArrayList<>();
     private final List<CompletableFuture<Void>> clients = new ArrayList<>();
-    private volatile boolean running = true;
+    private Optional<Origin> origin = Optional.empty();
+ private volatile boolean running = true;
 
     public Load(Target target, Recorder recorder, long seed, boolean hugeCopies) {
         this.hugeCopies = hugeCopies;
@@ -34,13 +38,20 @@ public final class Load {
         seeds = new Random(seed);
     }
 
+    /** Adds a source, with a writer on its origin and a reader on every node. It draws nothing from the others' seeds. */
+    public Load withSource() throws IOException, SQLException {
+        origin = Optional.of(new Origin(recorder, new Random(seed)));
+        return this;
+    }
+
     /** Keeps the clients going for as long as the faults take, and then reads everything from every node. */
     public void during(Path scratch, Runnable faults) throws IOException {
-        var launcher = new Launcher(target, Files.createDirectories(scratch));
+        var launcher = new Launcher(target, Files.createDirectories(scratch), origin.isPresent() ? Origin.GRAPH : "");
         var migrator = new Migrator(launcher, recorder, random());
         try {
             migrator.create(this::loadFirstRows);
-            startClients(migrator);
+            if (origin.isPresent()) { startSource(origin.get(), launcher); }
+ startClients(migrator);
             repeat(new Archivist(launcher, recorder, random())::backUp);
             long start = recorder.now();
             recorder.announce("the load is running");
@@ -53,13 +64,24 @@ public final class Load {
                 Pause.until(
                         LAST_READ_PATIENCE_SECONDS,
                         () -> reader.readEverything().call().done());
+ Link link = link(node);
+ origin.ifPresent(server -> Pause.until(LAST_READ_PATIENCE_SECONDS, () -> server.read(link, true)));
             }
             Launcher.Running history = launcher.start("history", "--json");
             history.exit();
             recorder.add(new Event.Journal(history.output()));
         } finally {
             running = false;
-            links.forEach(Link::close);
+            links.forEach(Link::close); origin.ifPresent(Origin::close); } }
+
+    private void startSource(Origin server, Launcher launcher) throws IOException {
+        server.declare(launcher, Graph.FIRST.sql(), link(0));
+        repeat(server::write);
+        var random = new Random(seed);
+        repeat(() -> Origin.sometimesReset(launcher, random));
+        for (int node = 0; node < target.size(); node++) {
+            Link link = link(node);
+            repeat(() -> server.read(link, false));
         }
     }
 

@@ -27,6 +27,18 @@ public sealed interface Event {
         }
     }
 
+    /** A transaction on the origin of a source, acknowledged at {@code end}, and the digest of the origin's rows after it. */
+    record OriginWrite(int seq, long end, String digest) implements Event {}
+
+    /**
+     * What a node showed of the source's rows.
+     *
+     * @param lag what the view's lag was said to be, just before it was read
+     * @param digests those of the table and of the view, from the statement that gave {@code seq}
+     * @param last whether the origin had long stopped writing
+     */
+    record SourceRead(Call call, String state, long lag, int seq, List<String> digests, boolean last) implements Request {}
+
     /** An increment that is its own transaction, and the value that it returned. */
     record Ticket(Call call, long number) implements Request {}
 

@@ -90,15 +90,14 @@ final class StatusReporter {
                                         .stream()
                                         .map(group -> describe(group, catalog)),
                                 term.ledger().interim().stream()
-                                        .map(interim -> describe(
-                                                interim, state.journal().live())))
+                                        .map(interim -> describe(interim, catalog)))
                         .toList(),
                 awaiting());
     }
 
-    private StatusApi.StaleViews describe(Interim interim, GraphVersion live) {
+    private StatusApi.StaleViews describe(Interim interim, Catalog catalog) {
         return new StatusApi.StaleViews(
-                interim.load().unreadableIn(interim.publication(), live.catalog(), live.dataflow()),
+                interim.unreadableIn(catalog),
                 false,
                 term.ledger().reservingLoad().isPresent()
                         ? "a large transaction is reading its rows"
@@ -106,7 +105,7 @@ final class StatusReporter {
                                 Locale.ROOT,
                                 "a large transaction is being applied, with %,d rows to go",
                                 term.ledger().queuedRows()),
-                Optional.of(interim.load().from().position()),
+                Optional.of(interim.from().position()),
                 loadLag.seconds());
     }
 

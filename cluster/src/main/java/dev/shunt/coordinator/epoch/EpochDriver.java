@@ -291,7 +291,7 @@ final class EpochDriver {
             long now = term.loop().wallMillis();
             workers.record(
                     writes.load()
-                            .<Step>map(load -> new Step.PublishInterim(new Interim(publication, load), now))
+                            .<Step>map(load -> new Step.PublishInterim(Interim.of(publication, load, work.journal().possibleDataflows()), now))
                             .orElseGet(() -> new Step.Publish(publication, now)),
                     () -> {});
         }

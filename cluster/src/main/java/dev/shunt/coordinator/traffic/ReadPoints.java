@@ -110,9 +110,9 @@ public final class ReadPoints {
         Publication now = interim.publication();
         Optional<Publication> before = Optional.of(state.published())
                 .filter(earlier -> isOfThisGeneration(earlier, state)
-                        && earlier.point().equals(interim.load().from())
+                        && earlier.point().equals(interim.from())
                         && FetchLayout.of(earlier).equals(FetchLayout.of(now)));
-        return Optional.of(new Frontier(now, state.generation().leaders(), Optional.of(interim.load()), before))
+        return Optional.of(new Frontier(now, state.generation().leaders(), Optional.of(interim), before))
                 .filter(_ -> isOfThisGeneration(now, state)
                         && now.version() >= state.published().version());
     }

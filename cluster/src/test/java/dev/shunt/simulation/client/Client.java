@@ -130,7 +130,7 @@ public final class Client {
     }
 
     private CompletableFuture<Reading> scan(EventDrivenGateway.Pinned pinned, Predicate<String> chosen) {
-        if (pinned.frontier().load().isPresent()) {
+        if (pinned.frontier().interim().isPresent()) {
             return scanDuringLoad(pinned, chosen);
         }
         Publication publication = pinned.frontier().publication();
@@ -157,10 +157,8 @@ public final class Client {
 
     private CompletableFuture<Reading> scanDuringLoad(EventDrivenGateway.Pinned pinned, Predicate<String> chosen) {
         Frontier frontier = pinned.frontier();
-        LoadInProgress load = frontier.load().orElseThrow();
-        var dataflow = new Dataflow(List.copyOf(pinned.stores().values()));
-        List<String> unreadable = load.unreadableIn(frontier.publication(), pinned.catalog(), dataflow);
-        List<String> changed = load.changedIn(pinned.catalog(), dataflow);
+        List<String> unreadable = frontier.interim().orElseThrow().unreadableIn(pinned.catalog());
+  List<String> changed = frontier.interim().orElseThrow().changedIn(pinned.catalog());
         world.count("read: during a large load");
         var scans = new ArrayList<CompletableFuture<Reading>>();
         scans.add(scan(pinned.at(frontier.publication()), chosen.and(name -> !unreadable.contains(name))));
