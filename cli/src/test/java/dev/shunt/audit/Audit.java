@@ -1,6 +1,5 @@
 package dev.shunt.audit;
 
-import java.sql.SQLException;
 import dev.shunt.audit.checks.Checker;
 import dev.shunt.audit.clients.Load;
 import dev.shunt.audit.clients.Pause;
@@ -15,6 +14,7 @@ import dev.shunt.audit.history.Recorder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -48,9 +48,13 @@ public final class Audit {
                             split = ",",
                             defaultValue = "migration",
                             description = "What each fault waits for, drawn from these: ${COMPLETION-CANDIDATES}")
-                    List<Aim> aims, @Option(names = "--source", description = "Also follow a PostgreSQL server, which it starts.") boolean source, @Parameters(paramLabel = "FAULT", arity = "1..*", description = "${COMPLETION-CANDIDATES}")
+                    List<Aim> aims,
+            @Option(names = "--source", description = "Also follow a PostgreSQL server, which it starts.")
+                    boolean source,
+            @Parameters(paramLabel = "FAULT", arity = "1..*", description = "${COMPLETION-CANDIDATES}")
                     List<Fault> faults)
-            throws IOException, SQLException { return check(recordLocally(folder, nodes, hosts == null ? nodes : hosts, seed, aims, source, faults));
+            throws IOException, SQLException {
+        return check(recordLocally(folder, nodes, hosts == null ? nodes : hosts, seed, aims, source, faults));
     }
 
     @Command(
@@ -87,14 +91,17 @@ public final class Audit {
         return checker.violations().isEmpty() ? 0 : 1;
     }
 
-    static Path recordLocally(Path folder, int nodes, int hosts, long seed, List<Aim> aims, boolean source, List<Fault> faults) throws IOException, SQLException { Files.createDirectories(folder.toAbsolutePath().getParent());
+    static Path recordLocally(
+            Path folder, int nodes, int hosts, long seed, List<Aim> aims, boolean source, List<Fault> faults)
+            throws IOException, SQLException {
+        Files.createDirectories(folder.toAbsolutePath().getParent());
         Path record = Files.createDirectory(folder).resolve("record.jsonl");
         try (var recorder = new Recorder(record);
                 var fleet = new Fleet(folder, nodes, hosts)) {
             var stage = new Stage(fleet, recorder, new Random(seed), aims);
             stage.startCluster(faults);
             var load = new Load(fleet.target(), recorder, seed, aims.contains(Aim.COPY));
- (source ? load.withSource() : load).during(folder.resolve("commands"), () -> stage.play(faults));
+            (source ? load.withSource() : load).during(folder.resolve("commands"), () -> stage.play(faults));
         }
         return record;
     }

@@ -1,6 +1,5 @@
 package dev.shunt.audit;
 
-import java.sql.SQLException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.audit.checks.Checker;
@@ -10,6 +9,7 @@ import dev.shunt.audit.history.Event;
 import dev.shunt.audit.history.History;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -25,7 +25,8 @@ class PromisesIT {
     void promisesHoldThroughACrashAPartitionAndLostDisks(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path scratch)
             throws IOException, SQLException {
         var faults = List.of(Fault.KILL_COORDINATOR, Fault.CUT_OFF, Fault.WIPED_DISK, Fault.OLD_DISK_IN_A_MAJORITY);
-        Path record = Audit.recordLocally(scratch.resolve("audit"), 3, 3, SEED, List.of(Aim.MIGRATION), /* source= */ false, faults);
+        Path record = Audit.recordLocally(
+                scratch.resolve("audit"), 3, 3, SEED, List.of(Aim.MIGRATION), /* source= */ false, faults);
 
         History history = History.read(record);
         var checker = new Checker(history);

@@ -102,9 +102,18 @@ final class ClusterSnapshot implements Snapshot {
 
     @Override
     public Optional<UnfinishedLoad> unfinishedLoad() {
-        return frontier.interim().map(epoch -> new UnfinishedLoad(
-   epoch.from(), Set.copyOf(epoch.unreadableIn(catalog())), Set.copyOf(epoch.changedIn(catalog())),
-   frontier.beforeLoad().map(before -> () -> new ClusterSnapshot(transport, new ToCoordinator.Frontier(before, leaders), version, pins, isRead))));
+        return frontier.interim()
+                .map(epoch -> new UnfinishedLoad(
+                        epoch.from(),
+                        Set.copyOf(epoch.unreadableIn(catalog())),
+                        Set.copyOf(epoch.changedIn(catalog())),
+                        frontier.beforeLoad()
+                                .map(before -> () -> new ClusterSnapshot(
+                                        transport,
+                                        new ToCoordinator.Frontier(before, leaders),
+                                        version,
+                                        pins,
+                                        isRead))));
     }
 
     @Override

@@ -122,7 +122,7 @@ public final class Gateway implements Database, Worker.Readers {
 
     @Override
     public Optional<FoundKeys> findKeys(Store.Table table, List<List<Object>> keys, CommitPoint atLeast) {
-        var lookup = new KeyLookup(transport, () -> pin(FindFrontier.ifReadable(atLeast)), atLeast);
+        var lookup = new KeyLookup(transport, () -> pin(FindFrontier.latest(atLeast, false)), atLeast);
         return recentFrontier
                 .get()
                 .map(recent -> lookup.find(table, keys, recent))

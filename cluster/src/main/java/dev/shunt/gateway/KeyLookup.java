@@ -19,7 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
@@ -28,17 +27,15 @@ import java.util.stream.IntStream;
 
 /** Finds which of many keys have rows, with one request to each node that leads some of them. */
 record KeyLookup(Transport transport, Supplier<ClusterSnapshot> snapshots, CommitPoint atLeast) {
-    private static final Set<SqlState> SHARDS_NOT_SERVING =
-            Set.of(SqlState.NOT_IN_PREREQUISITE_STATE, SqlState.INTERNAL_ERROR);
-
-    /** Empty if the shards cannot tell, though the log may take writes. Without a coordinator it fails, as a read does. */
+    /** Tries through a failover, and fails as a read does if the cluster cannot be read for longer. */
     Optional<Database.FoundKeys> find(Store.Table table, List<List<Object>> keys) {
         long deadline = System.nanoTime() + CoordinatorLink.PATIENCE.toNanos();
         do {
             try (ClusterSnapshot snapshot = snapshots.get()) {
                 return findAt(snapshot.frontier(), table, keys);
             } catch (SqlException e) {
-                if (SHARDS_NOT_SERVING.contains(e.state())) {
+                // No epoch can finish, and deleting rows may be how that is mended.
+                if (e.state() == SqlState.INTERNAL_ERROR) {
                     return Optional.empty();
                 }
                 throw e;
@@ -51,7 +48,7 @@ record KeyLookup(Transport transport, Supplier<ClusterSnapshot> snapshots, Commi
                 }
             }
         } while (System.nanoTime() - deadline < 0);
-        return Optional.empty();
+        throw Loads.notCommitted("a node that has some of its keys cannot be reached; run it again");
     }
 
     /** The same, but first at a frontier that some read has just been given. It is not pinned, and so may be gone. */
@@ -68,7 +65,8 @@ record KeyLookup(Transport transport, Supplier<ClusterSnapshot> snapshots, Commi
     private Optional<Database.FoundKeys> findAt(
             ToCoordinator.Frontier frontier, Store.Table table, List<List<Object>> keys)
             throws InterruptedException, ExecutionException {
-        boolean loading = frontier.interim().filter(epoch -> epoch.unfinished().contains(table.id()))
+        boolean loading = frontier.interim()
+                .filter(epoch -> epoch.unfinished().contains(table.id()))
                 .isPresent();
         Optional<Publication> readable = (loading ? frontier.beforeLoad() : Optional.of(frontier.publication()))
                 .filter(epoch -> epoch.point().covers(atLeast));

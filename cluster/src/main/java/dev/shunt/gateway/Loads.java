@@ -38,7 +38,6 @@ final class Loads {
     private static final long MOST_SLICE_BYTES = 16 << 20;
     /** A commit lists at most so many keys that were read. More are checked by a {@link ConflictWatch}. */
     private static final int MOST_READS_LISTED = 200_000;
-    
 
     private final LoadFiles loadFiles;
     private final LoadUploader uploader;
@@ -138,7 +137,7 @@ final class Loads {
         public void add(RowChange change) {
             WriteSender.checkSize(change);
             long hashes = Upload.MOST_HASHES + (listedReads.size() > 0 ? 2L * MOST_READS_LISTED : 0);
- long moreBytes = Long.BYTES * hashes + SLICES_IN_MEMORY * upload.sliceBytes() - chargedBytes;
+            long moreBytes = Long.BYTES * hashes + SLICES_IN_MEMORY * upload.sliceBytes() - chargedBytes;
             if (moreBytes > 0) {
                 chargedBytes += moreBytes;
                 memory.accept(moreBytes);

@@ -1,11 +1,12 @@
 package dev.shunt.protocol;
 
-import dev.shunt.dataflow.Catalog;
 import dev.shunt.database.CommitPoint;
+import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.planner.Downstream;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.planner.Downstream;
 import java.util.List;
+
 /**
  * An epoch that ended in the middle of a large load. Reads may use it for all that does not depend on that.
  *
@@ -26,8 +27,12 @@ public record Interim(Publication publication, CommitPoint from, List<StoreId> u
     /** The tables and views that must not be read from it. Those that stand still for another reason may be. */
     public List<String> unreadableIn(Catalog catalog) {
         return Downstream.views(unfinished, catalog).stream()
-                .filter(name -> publication.freeze().filter(freeze -> freeze.views().contains(name)).isEmpty())
-                .filter(name -> publication.setAside().stream().noneMatch(group -> group.affects(catalog.relations().get(name))))
+                .filter(name -> publication
+                        .freeze()
+                        .filter(freeze -> freeze.views().contains(name))
+                        .isEmpty())
+                .filter(name -> publication.setAside().stream()
+                        .noneMatch(group -> group.affects(catalog.relations().get(name))))
                 .toList();
     }
 

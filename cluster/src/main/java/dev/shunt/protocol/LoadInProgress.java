@@ -1,10 +1,7 @@
 package dev.shunt.protocol;
 
 import dev.shunt.database.CommitPoint;
-import dev.shunt.dataflow.Catalog;
-import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.planner.Downstream;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
@@ -27,6 +24,4 @@ public record LoadInProgress(CommitPoint from, List<StoreId> tables, List<StoreI
                                 .distinct()
                                 .toList());
     }
-
-    
 }

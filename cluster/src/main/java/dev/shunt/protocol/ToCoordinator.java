@@ -38,19 +38,14 @@ public interface ToCoordinator {
     /**
      * @param flush whether the point must also cover everything in the log
      * @param interim whether it may be in the middle of a large load; otherwise the answer waits for that to end
-     * @param optional whether the asker can do without. If the shards cannot serve soon, it is told NOT_IN_PREREQUISITE_STATE
      */
-    record FindFrontier(CommitPoint atLeast, boolean flush, boolean interim, boolean optional) {
+    record FindFrontier(CommitPoint atLeast, boolean flush, boolean interim) {
         public FindFrontier(CommitPoint atLeast, boolean flush) {
-            this(atLeast, flush, false, false);
+            this(atLeast, flush, false);
         }
 
         public static FindFrontier latest(CommitPoint atLeast, boolean flush) {
-            return new FindFrontier(atLeast, flush, true, false);
-        }
-
-        public static FindFrontier ifReadable(CommitPoint atLeast) {
-            return new FindFrontier(atLeast, false, true, true);
+            return new FindFrontier(atLeast, flush, true);
         }
     }
 

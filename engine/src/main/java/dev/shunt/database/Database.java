@@ -27,8 +27,8 @@ public interface Database {
     Snapshot latestSnapshot(CommitPoint atLeast, boolean flush);
 
     /**
-     * Tells which of these keys have rows, at the newest published point that covers {@code atLeast}. It is for a
-     * statement that must go on in any case, so it is empty if writes are taken but the shards cannot tell within seconds.
+     * Tells which of these keys have rows, at the newest published point that covers {@code atLeast}. It is empty
+     * if there will be no such point for long: behind a large transaction, or while an internal error stops all epochs.
      *
      * @param keys the values of each key's columns
      */

@@ -35,7 +35,8 @@ public final class Checker {
         new Admissions(history, findings).check();
         new Holds(history, findings).check();
         new Tickets(history, findings).check();
-        new Errors(history, findings).check(); new SourceReads(history, findings).check();
+        new Errors(history, findings).check();
+        new SourceReads(history, findings).check();
         service.check(findings);
         for (Event.Complaint complaint : history.all(Event.Complaint.class)) {
             findings.add(Violation.Promise.SELF_REPAIR, complaint.text() + " at " + History.seconds(complaint.time()));

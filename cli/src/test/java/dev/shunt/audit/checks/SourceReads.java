@@ -1,12 +1,12 @@
 package dev.shunt.audit.checks;
 
-import java.util.TreeMap;
-import java.util.Map;
+import dev.shunt.audit.history.Event;
+import dev.shunt.audit.history.History;
 import java.util.Comparator;
 import java.util.List;
-import dev.shunt.audit.history.Call;
-import dev.shunt.audit.history.History;
-import dev.shunt.audit.history.Event;
+import java.util.Map;
+import java.util.TreeMap;
+
 /** Whether a source's table and view always equal the origin after one of its transactions, and are as fresh as they say. */
 record SourceReads(History history, Findings findings) {
     /** A write may be committed here between the reading of the lag and that of the clock, and lags are rounded. */
@@ -29,7 +29,9 @@ record SourceReads(History history, Findings findings) {
             if (read.seq() < furthestByTime.lowerEntry(read.call().start()).getValue()) {
                 findings.add(Violation.Promise.NEVER_BACKWARDS, "the source went back to " + read);
             }
-            furthestByTime.put(read.call().end(), Math.max(read.seq(), furthestByTime.lastEntry().getValue()));
+            furthestByTime.put(
+                    read.call().end(),
+                    Math.max(read.seq(), furthestByTime.lastEntry().getValue()));
         }
         long complete = reads.stream()
                 .filter(read -> read.last() && read.seq() == writes.lastKey())
@@ -37,7 +39,9 @@ record SourceReads(History history, Findings findings) {
                 .distinct()
                 .count();
         if (complete < history.run().nodes()) {
-            findings.add(Violation.Promise.SOURCE_ROWS, "in the end only %d nodes had all of the origin's rows".formatted(complete));
+            findings.add(
+                    Violation.Promise.SOURCE_ROWS,
+                    "in the end only %d nodes had all of the origin's rows".formatted(complete));
         }
     }
 
@@ -48,7 +52,8 @@ record SourceReads(History history, Findings findings) {
     }
 
     private void isAsFreshAsItSays(Event.SourceRead read, Event.OriginWrite firstMissing) {
-        if (firstMissing != null && read.state().equals("fresh")
+        if (firstMissing != null
+                && read.state().equals("fresh")
                 && firstMissing.end() + read.lag() + SLACK < read.call().start()) {
             findings.add(Violation.Promise.SOURCE_FRESHNESS, "%s lacks %s".formatted(read, firstMissing));
         }

@@ -1,19 +1,25 @@
 package dev.shunt.audit.checks;
 
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.audit.history.Call;
+import dev.shunt.audit.history.Event;
+import dev.shunt.audit.history.History;
 import java.util.ArrayList;
 import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.shunt.audit.history.Call;
-import dev.shunt.audit.history.History;
-import dev.shunt.audit.history.Event;
+import org.junit.jupiter.api.Test;
+
 /** Shows that the checks of a source can fail. */
 class SourceReadsTest {
     private static final long SECOND = History.SECOND;
 
     @Test
     void honestReadsPass() {
-        assertThat(broken(read(2, 1, "fresh", 0, "one"), read(30, 1, "source stopped", 0, "one"), read(31, 1, "fresh", 22, "one"))).isEmpty();
+        assertThat(broken(
+                        read(2, 1, "fresh", 0, "one"),
+                        read(30, 1, "source stopped", 0, "one"),
+                        read(31, 1, "fresh", 22, "one")))
+                .isEmpty();
     }
 
     @Test
@@ -28,7 +34,8 @@ class SourceReadsTest {
 
     @Test
     void aStepBackIsFound() {
-        assertThat(broken(read(11, 2, "fresh", 0, "two"), read(12, 1, "source copying", 0, "one"))).containsExactly(Violation.Promise.NEVER_BACKWARDS);
+        assertThat(broken(read(11, 2, "fresh", 0, "two"), read(12, 1, "source copying", 0, "one")))
+                .containsExactly(Violation.Promise.NEVER_BACKWARDS);
     }
 
     /** The origin writes at 1 s and 10 s, and the last read has both. */

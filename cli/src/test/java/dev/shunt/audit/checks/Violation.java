@@ -17,7 +17,9 @@ public record Violation(Promise promise, String evidence) {
         REFUSED_MEANS_UNCHANGED,
         ADMITTED_MEANS_FINISHED,
         STOPPED_VIEWS,
-        HELD_VERSION, SOURCE_ROWS, SOURCE_FRESHNESS,
+        HELD_VERSION,
+        SOURCE_ROWS,
+        SOURCE_FRESHNESS,
         SELF_REPAIR
     }
 

@@ -38,9 +38,11 @@ public record Launcher(Target target, Path folder, String besideEveryGraph) {
         }
     }
 
-    public Launcher(Target target, Path folder) { this(target, folder, ""); }
+    public Launcher(Target target, Path folder) {
+        this(target, folder, "");
+    }
 
- public Running start(String... arguments) {
+    public Running start(String... arguments) {
         var command = new ArrayList<>(List.of(Path.of("shunt").toAbsolutePath().toString()));
         command.addAll(List.of(arguments));
         command.addAll(List.of("--url", target.url()));

@@ -1,15 +1,15 @@
 package dev.shunt.audit.clients;
 
-import java.util.Optional;
-import java.sql.SQLException;
-import dev.shunt.audit.model.Graph;
 import dev.shunt.audit.history.Event;
 import dev.shunt.audit.history.Recorder;
+import dev.shunt.audit.model.Graph;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -28,7 +28,7 @@ public final class Load {
     private final List<Link> links = new ArrayList<>();
     private final List<CompletableFuture<Void>> clients = new ArrayList<>();
     private Optional<Origin> origin = Optional.empty();
- private volatile boolean running = true;
+    private volatile boolean running = true;
 
     public Load(Target target, Recorder recorder, long seed, boolean hugeCopies) {
         this.hugeCopies = hugeCopies;
@@ -50,8 +50,10 @@ public final class Load {
         var migrator = new Migrator(launcher, recorder, random());
         try {
             migrator.create(this::loadFirstRows);
-            if (origin.isPresent()) { startSource(origin.get(), launcher); }
- startClients(migrator);
+            if (origin.isPresent()) {
+                startSource(origin.get(), launcher);
+            }
+            startClients(migrator);
             repeat(new Archivist(launcher, recorder, random())::backUp);
             long start = recorder.now();
             recorder.announce("the load is running");
@@ -64,15 +66,18 @@ public final class Load {
                 Pause.until(
                         LAST_READ_PATIENCE_SECONDS,
                         () -> reader.readEverything().call().done());
- Link link = link(node);
- origin.ifPresent(server -> Pause.until(LAST_READ_PATIENCE_SECONDS, () -> server.read(link, true)));
+                Link link = link(node);
+                origin.ifPresent(server -> Pause.until(LAST_READ_PATIENCE_SECONDS, () -> server.read(link, true)));
             }
             Launcher.Running history = launcher.start("history", "--json");
             history.exit();
             recorder.add(new Event.Journal(history.output()));
         } finally {
             running = false;
-            links.forEach(Link::close); origin.ifPresent(Origin::close); } }
+            links.forEach(Link::close);
+            origin.ifPresent(Origin::close);
+        }
+    }
 
     private void startSource(Origin server, Launcher launcher) throws IOException {
         server.declare(launcher, Graph.FIRST.sql(), link(0));

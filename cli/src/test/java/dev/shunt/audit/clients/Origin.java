@@ -1,18 +1,19 @@
 package dev.shunt.audit.clients;
 
-import java.util.ArrayList;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.sql.SQLException;
-import java.sql.DriverManager;
-import java.io.IOException;
-import java.sql.Connection;
-import dev.shunt.audit.history.Recorder;
-import java.util.Random;
-import java.util.List;
-import dev.shunt.testing.Postgres;
 import dev.shunt.audit.history.Call;
 import dev.shunt.audit.history.Event;
+import dev.shunt.audit.history.Recorder;
+import dev.shunt.testing.Postgres;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+
 /**
  * A PostgreSQL server that a source follows, beside the rest of the audit. Its transactions are numbered, and some are
  * large. The server itself says what its rows are after each.
@@ -22,7 +23,8 @@ final class Origin implements AutoCloseable {
             CREATE TABLE origin_head (one INT PRIMARY KEY, seq INT NOT NULL);
             CREATE TABLE origin_rows (id BIGINT PRIMARY KEY, amount BIGINT NOT NULL);
             """;
-    private static final String DIGEST = "SELECT count(*) || '/' || sum(amount * (id % 1009)) AS digest FROM origin_rows";
+    private static final String DIGEST =
+            "SELECT count(*) || '/' || sum(amount * (id % 1009)) AS digest FROM origin_rows";
 
     /** What every version of the graph has, after the rest. */
     static final String GRAPH = TABLES + "CREATE MATERIALIZED VIEW origin_digest AS " + DIGEST + ";\n";
@@ -52,7 +54,8 @@ final class Origin implements AutoCloseable {
     void declare(Launcher launcher, String graph, Link link) throws IOException {
         Path folder = Files.createDirectory(launcher.folder().resolve("with-source"));
         Files.writeString(folder.resolve("graph.sql"), graph + GRAPH);
-        Files.writeString(folder.resolve("shunt.toml"), """
+        Files.writeString(
+                folder.resolve("shunt.toml"), """
                 [sources.%s]
                 tables = { origin_head = "origin_head", origin_rows = "origin_rows" }
                 postgres = { url = "%s", user = "postgres", publication = "everything" }
@@ -60,7 +63,10 @@ final class Origin implements AutoCloseable {
         Launcher.Running apply = launcher.start("apply", folder.toString(), "--yes");
         var states = new ArrayList<String>();
         String state = "SELECT state FROM shunt.freshness WHERE name = 'origin_digest'";
-        if (apply.exit() != 0 || !Pause.until(120, () -> link.call(() -> states.addAll(link.run(state))).done() && states.contains("fresh"))) {
+        if (apply.exit() != 0
+                || !Pause.until(
+                        120,
+                        () -> link.call(() -> states.addAll(link.run(state))).done() && states.contains("fresh"))) {
             throw new IllegalStateException("The source did not start: " + apply.output());
         }
     }
@@ -89,8 +95,10 @@ final class Origin implements AutoCloseable {
     boolean read(Link link, boolean last) {
         var answer = new ArrayList<String>();
         Call call = link.call(() -> {
-            answer.addAll(link.run("SELECT state, (lag_seconds * 1000000)::bigint FROM shunt.freshness WHERE name = 'origin_digest'"));
-            answer.addAll(link.run("SELECT seq, v.digest, t.digest FROM origin_head, origin_digest v, (" + DIGEST + ") t"));
+            answer.addAll(link.run(
+                    "SELECT state, (lag_seconds * 1000000)::bigint FROM shunt.freshness WHERE name = 'origin_digest'"));
+            answer.addAll(
+                    link.run("SELECT seq, v.digest, t.digest FROM origin_head, origin_digest v, (" + DIGEST + ") t"));
         });
         String[] values = call.done() ? String.join("|", answer).split("\\|", -1) : new String[] {"", "0", "0"};
         int seen = Integer.parseInt(values[2]);

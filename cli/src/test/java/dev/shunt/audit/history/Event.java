@@ -37,7 +37,8 @@ public sealed interface Event {
      * @param digests those of the table and of the view, from the statement that gave {@code seq}
      * @param last whether the origin had long stopped writing
      */
-    record SourceRead(Call call, String state, long lag, int seq, List<String> digests, boolean last) implements Request {}
+    record SourceRead(Call call, String state, long lag, int seq, List<String> digests, boolean last)
+            implements Request {}
 
     /** An increment that is its own transaction, and the value that it returned. */
     record Ticket(Call call, long number) implements Request {}

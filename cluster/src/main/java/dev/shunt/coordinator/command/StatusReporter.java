@@ -13,7 +13,6 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.health.Resource;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.planner.Downstream;
-import dev.shunt.planner.GraphVersion;
 import dev.shunt.protocol.Interim;
 import dev.shunt.topology.MembershipState;
 import dev.shunt.topology.NodeId;
@@ -89,8 +88,7 @@ final class StatusReporter {
                                         .withViewsIn(state.journal().live())
                                         .stream()
                                         .map(group -> describe(group, catalog)),
-                                term.ledger().interim().stream()
-                                        .map(interim -> describe(interim, catalog)))
+                                term.ledger().interim().stream().map(interim -> describe(interim, catalog)))
                         .toList(),
                 awaiting());
     }

@@ -291,7 +291,8 @@ final class EpochDriver {
             long now = term.loop().wallMillis();
             workers.record(
                     writes.load()
-                            .<Step>map(load -> new Step.PublishInterim(Interim.of(publication, load, work.journal().possibleDataflows()), now))
+                            .<Step>map(load -> new Step.PublishInterim(
+                                    Interim.of(publication, load, work.journal().possibleDataflows()), now))
                             .orElseGet(() -> new Step.Publish(publication, now)),
                     () -> {});
         }

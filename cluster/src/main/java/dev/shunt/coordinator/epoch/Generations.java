@@ -77,7 +77,11 @@ public final class Generations {
         running.flatMap(driver -> driver.workers().trouble()).ifPresent(this::abandon);
         running.flatMap(_ -> slowLeader()).ifPresent(node -> abandon(node + " is slow"));
         // A new generation would not have the epoch from which the tables of a large load are read meanwhile.
- if (running.isPresent() && running.get().isAtCheckpoint() && !term.ledger().hasLargeLoad() && allReplicasAreReady() && !isBalanced()) {
+        if (running.isPresent()
+                && running.get().isAtCheckpoint()
+                && !term.ledger().hasLargeLoad()
+                && allReplicasAreReady()
+                && !isBalanced()) {
             abandon("its leaders are no longer the best placed");
         }
         if (running.isPresent()) {

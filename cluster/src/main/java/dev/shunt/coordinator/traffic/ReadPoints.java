@@ -24,8 +24,6 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class ReadPoints {
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(20);
-    /** Enough for a failover. */
-    private static final Duration LONGEST_OPTIONAL_WAIT = Duration.ofSeconds(5);
 
     private record Question(FindFrontier request, Duration since, CompletableFuture<Frontier> answer) {}
 
@@ -74,10 +72,7 @@ public final class ReadPoints {
             loadWasAt = loadIsAt;
             loadMovedAt = term.loop().now();
         }
-        confirmed.removeIf(waiting -> waiting.question.request.optional()
-                && term.loop().since(waiting.question.since).compareTo(LONGEST_OPTIONAL_WAIT) > 0
-                && waiting.question.answer.completeExceptionally(
-                        new SqlException(SqlState.NOT_IN_PREREQUISITE_STATE, "the shards are not serving")));
+
         confirmed.removeIf(waiting -> hasWaitedTooLong(waiting.question)
                 && waiting.question.answer.completeExceptionally(new SqlException(
                         SqlState.CLUSTER_UNAVAILABLE, "the shards have not caught up; see shunt status")));

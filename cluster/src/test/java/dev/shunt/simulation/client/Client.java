@@ -4,13 +4,11 @@ import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
-import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.gateway.EventDrivenGateway;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.KeysRead;
-import dev.shunt.protocol.LoadInProgress;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToCoordinator.FindFrontier;
 import dev.shunt.protocol.ToCoordinator.Frontier;
@@ -158,7 +156,7 @@ public final class Client {
     private CompletableFuture<Reading> scanDuringLoad(EventDrivenGateway.Pinned pinned, Predicate<String> chosen) {
         Frontier frontier = pinned.frontier();
         List<String> unreadable = frontier.interim().orElseThrow().unreadableIn(pinned.catalog());
-  List<String> changed = frontier.interim().orElseThrow().changedIn(pinned.catalog());
+        List<String> changed = frontier.interim().orElseThrow().changedIn(pinned.catalog());
         world.count("read: during a large load");
         var scans = new ArrayList<CompletableFuture<Reading>>();
         scans.add(scan(pinned.at(frontier.publication()), chosen.and(name -> !unreadable.contains(name))));

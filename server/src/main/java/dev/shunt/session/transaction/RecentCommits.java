@@ -12,9 +12,9 @@ import java.util.Optional;
 
 /** The keys that a connection has just written, so that it can tell which have rows without waiting for an epoch. */
 final class RecentCommits {
-    private static final int MOST_KEYS = 1 << 16;
-    /** Nearly every commit is published by then. */
-    private static final Duration KEPT_FOR = Duration.ofSeconds(2);
+    private static final int MOST_KEYS = 1 << 17;
+    /** Every commit is published by then, unless a promise is broken. */
+    private static final Duration KEPT_FOR = Duration.ofSeconds(10);
 
     /** Each change is the hash of its key, whose lowest bit is set if it has a row. */
     private record Commit(CommitPoint point, long atNanos, long[] changes) {}

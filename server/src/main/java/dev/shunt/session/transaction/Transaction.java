@@ -57,8 +57,7 @@ public final class Transaction {
     private CommitPoint lastCommit = CommitPoint.START;
 
     private boolean lastCommitWasStale;
-    /** A transaction waits for keys that cannot be read only once, however many statements it has. */
-    private boolean lookupFailed;
+
     /** The last transaction's load, if its commit met a conflict. */
     private Optional<Load> conflicted = Optional.empty();
 
@@ -213,13 +212,11 @@ public final class Transaction {
     public OptionalLong countRows(Store.Table table, List<RowChange> deletions, List<List<Object>> keys) {
         if (keys.isEmpty()) {
             return OptionalLong.of(0);
-        } else if (lookupFailed) {
-            return OptionalLong.empty();
         }
         CommitPoint atLeast = Collections.min(List.of(recentCommits.forgottenUpTo(), lastWriteTo(table.id())));
         Optional<Database.FoundKeys> found = cancellation.interruptibly(() -> database.findKeys(table, keys, atLeast));
         if (found.isEmpty()) {
-            lookupFailed = true;
+
             return OptionalLong.empty();
         }
         boolean[] present = found.get().present();
@@ -322,7 +319,7 @@ public final class Transaction {
             buffer.close();
             buffer = new WriteBuffer(database, memory::charge, LOAD_BYTES);
             tables.clear();
-            lookupFailed = false;
+
             memory.releaseAll();
         }
     }
