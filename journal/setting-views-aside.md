@@ -32,12 +32,16 @@ has its own views set aside. Our first sign of that, four generations without a 
 3 of 460 simulated storms. The ledger now remembers when the frontier last moved.
 
 ## Results
-Three nodes of 2 GB on one machine that was busy with other work; single runs, with fills by cursor.
+Three nodes of 2 GB on one machine that was busy with other work; single runs.
 
 | | Before | After |
 |---|---|---|
-| 20,000 rows into a self-join | Nodes die in every replay | Set aside 1.5 s after the acknowledgement; no node dies |
-| One row with 2M partners, twelve views | The same | Two failed epochs; other tables lag 3.6 s; the views are back 36 s after the write |
+| 20,000 rows into a self-join | Nodes die in every replay | Set aside 1.5 s after the acknowledgement; no node dies; the view is back, with 400M rows, 76 s later |
+| One row with 2M partners, twelve views | The same | Two failed epochs; other tables lag 3.6 s; no node dies |
 
 The 3.6 s are the two failed epochs and their replays. To get under 2 s, a failed epoch would have to be undone in memory,
 and not by a return to the checkpoint.
+
+`RandomFaultsTest` also overwhelms views during a storm of faults and migrations, and checks every read of a frozen view against
+its point. Its first 200 seeds found a group that outlived a rollback, and a request that took the number of a queued one.
+With both mended, 1,000 seeds passed.

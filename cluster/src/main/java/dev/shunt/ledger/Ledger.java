@@ -311,7 +311,10 @@ public final class Ledger implements LogApplier {
         }
         GraphVersion before = state.journal().live();
         GraphVersion live = next.get().journal().live();
-        if (live.number() != before.number() || !live.dataflow().equals(before.dataflow())) {
+        if (live.number() != before.number()
+                || !live.dataflow().equals(before.dataflow())
+                || next.get().journal().running().size()
+                        < state.journal().running().size()) {
             setAside = setAside.after(before, next.get().journal());
         }
         state = next.get();

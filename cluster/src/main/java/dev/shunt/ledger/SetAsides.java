@@ -167,7 +167,7 @@ public record SetAsides(List<SetAside> all) {
         return all.getLast().freeze().map(freeze -> freeze.images().size()).orElse(0);
     }
 
-    /** After a swap or a release. A view stays readable at its freeze only if it is read just as it was before. */
+    /** After a swap, a release or a rollback. A view stays readable at its freeze only if it is read just as it was before. */
     SetAsides after(GraphVersion before, Journal journal) {
         if (all.isEmpty()) {
             return this;

@@ -7,6 +7,7 @@ import dev.shunt.admin.Procedure;
 import dev.shunt.codec.Codec;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.Freeze;
+import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Flow;
@@ -56,6 +57,25 @@ public final class EventDrivenGateway implements Worker.Readers {
 
     /** A pinned point, which its reader must release. */
     public record Pinned(Frontier frontier, Catalog catalog, Map<StoreId, Store> stores, boolean partial) {
+        /** Present if the relation stands at an earlier point. */
+        public Optional<Freeze> freezeOf(String relation) {
+            return setAside(relation)
+                    .map(SetAside::freeze)
+                    .orElseGet(frontier.publication()::freeze)
+                    .filter(freeze -> freeze.views().contains(relation));
+        }
+
+        /** Whether a client would get an error for it. */
+        public boolean isUnreadable(String relation) {
+            return setAside(relation).isPresent() && freezeOf(relation).isEmpty();
+        }
+
+        private Optional<SetAside> setAside(String relation) {
+            return frontier.publication().setAside().stream()
+                    .filter(group -> group.affects(catalog.relations().get(relation)))
+                    .findFirst();
+        }
+
         /** One of the two epochs that a read during a large load has. */
         public Pinned at(Publication epoch) {
             return new Pinned(new Frontier(epoch, frontier.leaders()), catalog, stores, true);
@@ -152,17 +172,13 @@ public final class EventDrivenGateway implements Worker.Readers {
         byte[] everyKey = RowCodec.encode(new Object[0]);
         var pages = new ArrayList<CompletableFuture<ToWorker.Page>>();
         Catalog.Readable listed = pinned.catalog.relations().get(relation);
-        Catalog.Readable readable = pinned.frontier
-                .publication()
-                .freeze()
+        Catalog.Readable readable = pinned.freezeOf(relation)
                 .map(freeze -> freeze.redirect(relation, listed))
                 .orElse(listed);
-        Optional<Freeze> freeze = pinned.frontier.publication().freeze();
         for (Flow flow : readable.flows()) {
             Dataflow stores = Dataflow.readBy(
                     flow.source(),
-                    id -> pinned.stores.get(
-                            freeze.map(frozen -> frozen.originOf(id)).orElse(id)));
+                    id -> pinned.stores.get(pinned.frontier.publication().originOf(id)));
             shards.forEach((node, led) -> pages.add(transport.call(
                     node,
                     ToWorker.OPEN_SCAN,

@@ -43,6 +43,11 @@ class RandomFaultsTest {
         storm(Math.ceilDiv(SEEDS, 5), RandomRun::withATeam);
     }
 
+    @Test
+    void viewsThatAreSetAsideAreRightAtTheirPointAndReturnThroughAStorm() {
+        storm(Math.ceilDiv(SEEDS, 5), RandomRun::withHeavyWrites);
+    }
+
     private static void storm(long count, LongFunction<World> run) {
         var failures = new ConcurrentSkipListMap<Long, Throwable>();
         var seedsThatReached = new ConcurrentSkipListMap<String, Long>();

@@ -1,6 +1,7 @@
 package dev.shunt.simulation;
 
 import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.PlanOptions;
@@ -27,6 +28,7 @@ final class RandomRun {
     private final boolean holds;
     private boolean slowNodes;
     private boolean team;
+    private Runnable atEnd = () -> {};
     private boolean ending;
 
     private RandomRun(World world, boolean allowRebuild, boolean holds, boolean loads) {
@@ -93,6 +95,18 @@ final class RandomRun {
         return world;
     }
 
+    /** Writes also overwhelm views, which are set aside and built again among the migrations. */
+    static World withHeavyWrites(long seed) {
+        var world = new World(seed);
+        var run = new RandomRun(world, seed % 2 == 0, seed % 5 == 0, seed % 3 == 0);
+        var heavy = new HeavyWrites(run.cluster);
+        run.atEnd = heavy::end;
+        run.run();
+        heavy.awaitReturnOfAllViews();
+        Calm.settle(run.cluster, CompletableFuture.completedFuture(null));
+        return world;
+    }
+
     /** Prints the fingerprints of some seeds, for comparing with another process's. */
     public static void main(String[] seeds) {
         for (String seed : seeds) {
@@ -120,6 +134,7 @@ final class RandomRun {
         }
         world.runFor(ofSeconds(world.between(3, 20)));
         ending = true;
+        atEnd.run();
         Calm.settle(cluster, CompletableFuture.allOf(work, storm.end()));
     }
 

@@ -95,7 +95,9 @@ public final class MigrationAudit implements Observer {
     }
 
     boolean isUndisturbed(long migration) {
-        return awaitingPromotion.contains(migration) && !cancelled.contains(migration);
+        return awaitingPromotion.contains(migration)
+                && !cancelled.contains(migration)
+                && !rolledBack.contains(migration);
     }
 
     /** Nothing has been written yet to the tables and columns that it adds. */
@@ -220,6 +222,7 @@ public final class MigrationAudit implements Observer {
                 rolledBack.add(step.migration());
                 world.check(
                         cancelled.contains(step.migration())
+                                || (expectsSetAside && isAboutSettingAside(step))
                                 || (anySetAside && edited.get(step.migration()).isEmpty())
                                 || madeTo(live(), step.migration()).has(Feature.FAILING),
                         "%s without cause",
@@ -267,5 +270,9 @@ public final class MigrationAudit implements Observer {
 
     private Definition madeTo(Definition live, long migration) {
         return live.taking(edited.get(migration), requested.getOrDefault(tokens.get(migration), live));
+    }
+
+    private static boolean isAboutSettingAside(Step.RollBack step) {
+        return step.reason().contains("changes too many of its rows");
     }
 }

@@ -54,10 +54,9 @@ public final class ReadAudit {
                         held));
     }
 
-    public void scanned(Publication publication, String relation, List<List<Integer>> rows) {
+    public void scanned(Publication publication, Optional<Freeze> freeze, String relation, List<List<Integer>> rows) {
         world.count("read: checked", relation, publication);
-        Optional<Freeze> freeze =
-                publication.freeze().filter(frozen -> frozen.views().contains(relation));
+
         freeze.ifPresent(_ -> world.count("read: of a frozen view"));
         Optional<Tables> tables = writes.at(freeze.map(Freeze::point).orElse(publication.point()));
         world.check(tables.isPresent(), "%s is not at the end of a transaction", publication);
@@ -76,7 +75,7 @@ public final class ReadAudit {
     /** The rows are of an interim epoch, and are said to be the same as before its load. */
     public void unchangedSince(Publication before, String relation, List<List<Integer>> rows) {
         world.count("read: unchanged during a large load");
-        scanned(before, relation, rows);
+        scanned(before, before.freeze().filter(frozen -> frozen.views().contains(relation)), relation, rows);
     }
 
     private List<List<Integer>> expectedRows(Publication publication, String relation, Tables base) {

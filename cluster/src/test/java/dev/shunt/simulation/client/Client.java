@@ -135,6 +135,10 @@ public final class Client {
         var reading = new Reading(publication, pinned.catalog(), new TreeMap<>());
         var scans = new ArrayList<CompletableFuture<Void>>();
         pinned.catalog().relations().forEach((name, relation) -> {
+            if (pinned.isUnreadable(name)) {
+                world.count("read: refused, as its view is set aside");
+                return;
+            }
             boolean read = chosen.test(name);
             world.check(
                     (!read && pinned.partial())
@@ -146,7 +150,7 @@ public final class Client {
             if (read) {
                 scans.add(gateway.scan(pinned, name).thenAccept(rows -> {
                     reading.rows.put(name, rows.stream().map(Client::numbers).toList());
-                    audits.reads().scanned(publication, name, reading.rows.get(name));
+                    audits.reads().scanned(publication, pinned.freezeOf(name), name, reading.rows.get(name));
                 }));
             }
         });

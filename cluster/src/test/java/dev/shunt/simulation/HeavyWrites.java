@@ -1,0 +1,74 @@
+package dev.shunt.simulation;
+
+import dev.shunt.dataflow.Store;
+import dev.shunt.engine.guard.EpochGuard;
+import dev.shunt.ledger.Step;
+import dev.shunt.simulation.world.Observer;
+import dev.shunt.simulation.world.World;
+import java.time.Duration;
+import java.util.List;
+
+/** Now and then makes the next write to some live store too much for an epoch, until the cluster has reacted. */
+final class HeavyWrites implements Observer {
+    private static final Duration LONGEST_GAP = Duration.ofSeconds(8);
+    private static final long FAR_TOO_MANY_ENTRIES = 1L << 40;
+    private static final int NONE = -1;
+
+    private final SimulatedCluster cluster;
+    private final World world;
+    private int overwhelmedSpace = NONE;
+    private boolean over;
+
+    HeavyWrites(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        world = cluster.world;
+        cluster.audits.migrations().expectSetAside();
+        world.watch(this);
+        world.after(world.upTo(LONGEST_GAP), this::chooseStore);
+    }
+
+    void end() {
+        over = true;
+        overwhelmedSpace = NONE;
+    }
+
+    /** A rebuild that was refused while a disk was full is tried again only after a write. */
+    void awaitReturnOfAllViews() {
+        Duration deadline = world.now().plus(Calm.PATIENCE.multipliedBy(6));
+        while (!cluster.log.witness().setAside().all().isEmpty()) {
+            world.check(
+                    world.now().compareTo(deadline) < 0,
+                    "still set aside: %s",
+                    cluster.log.witness().setAside());
+            world.await("a write", Calm.PATIENCE, cluster.operator.writeSome(cluster.rows));
+            world.runFor(Duration.ofSeconds(5));
+        }
+    }
+
+    @Override
+    public void writing(int space) {
+        if (space == overwhelmedSpace) {
+            EpochGuard.countEntries(FAR_TOO_MANY_ENTRIES, 0);
+        }
+    }
+
+    @Override
+    public void committed(Commit commit) {
+        if (commit.verdict().applied() && commit.entry().step() instanceof Step.SetAsideStores) {
+            world.count("set aside");
+            // If it stays, even the replay up to the freeze may fail.
+            overwhelmedSpace = world.chance(0.9) ? NONE : overwhelmedSpace;
+        }
+    }
+
+    private void chooseStore() {
+        if (over) {
+            return;
+        }
+        List<Store> derived = cluster.state().journal().live().dataflow().stores().stream()
+                .filter(Store.Derived.class::isInstance)
+                .toList();
+        overwhelmedSpace = derived.isEmpty() ? NONE : world.pick(derived).id().number();
+        world.after(world.upTo(LONGEST_GAP), this::chooseStore);
+    }
+}
