@@ -1,5 +1,6 @@
 package dev.shunt.planner;
 
+import java.util.stream.Stream;
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Graph;
 import dev.shunt.algebra.SourceFile;
@@ -105,7 +106,7 @@ final class Planning {
     }
 
     private List<NormalView> normalize(Graph graph, GraphNormalizer normalizer) {
-        Set<Identity> stored = live.labels().stream().map(Label::id).collect(Collectors.toCollection(HashSet::new));
+        Set<Identity> stored = live.labels().stream().flatMap(label -> Stream.of(label.id(), label.id().outlineAlone())).collect(Collectors.toCollection(HashSet::new));
         var sharing = new SharedGroups(stored::contains);
         List<NormalView> normal = normalizer.normalize(base.tables(), graph.views(), sharing, precautions.asWritten());
         Set<String> changed = withOtherRows(normal);

@@ -1,5 +1,6 @@
 package dev.shunt.planner.explain;
 
+import dev.shunt.planner.normalize.IdleRankings;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.normalize.NormalView;
@@ -16,7 +17,7 @@ public record ViewDigest(Identity text, Identity rows, Identity columns, List<St
     }
 
     public static Identity rowsOf(NormalView view) {
-        return view.block().rows().supplying(List.of()).id();
+        return IdleRankings.beneath(view.block().rows()).id();
     }
 
     public boolean isOf(ViewDefinition view) {

@@ -80,6 +80,11 @@ public record Identity(long high, long low, long shape, long fringe, long outlin
         return and(parts.size()).and(sum);
     }
 
+    /** Equal for all that differ only in filters, and in joins to a key. */
+    public Identity outlineAlone() {
+        return of("outline").and(outline);
+    }
+
     /** This identity with the shape of another. */
     Identity shapedAs(Identity other) {
         return new Identity(high, low, other.shape, other.fringe, other.outline);

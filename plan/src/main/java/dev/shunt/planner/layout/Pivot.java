@@ -15,12 +15,17 @@ import java.util.Optional;
  *
  * @param filter conjuncts over the groups
  */
-record Pivot(List<Term> filter, Cell cell) {
+public record Pivot(List<Term> filter, Cell cell) {
     static Pivot none(Cell cell) {
         return new Pivot(List.of(), cell);
     }
 
     static Pivot of(Cell cell, Atom.Group group) {
+        return of(cell, conjunct -> overKeys(conjunct, group));
+    }
+
+    /** {@code overKeys} restates a conjunct over the groups, if their keys decide it. */
+    public static Pivot of(Cell cell, java.util.function.Function<Term, Optional<Term>> overKeys) {
         if (!cell.isTotal()
                 || !cell.levels().isEmpty()
                 || !(cell.argument() instanceof Term.Call choice)
@@ -32,7 +37,7 @@ record Pivot(List<Term> filter, Cell cell) {
         var onKeys = new ArrayList<Term>();
         var onRows = new ArrayList<Term>();
         for (Term conjunct : Terms.conjuncts(choice.argument(0))) {
-            overKeys(conjunct, group).ifPresentOrElse(onKeys::add, () -> onRows.add(conjunct));
+            overKeys.apply(conjunct).ifPresentOrElse(onKeys::add, () -> onRows.add(conjunct));
         }
         Term value = Terms.when(Terms.and(onRows), choice.argument(1));
         return onKeys.isEmpty() ? none(cell) : new Pivot(onKeys, new Cell(cell.kind(), value, List.of(), cell.route()));

@@ -28,7 +28,11 @@ import java.util.stream.Stream;
 /** Writes each SQL aggregate as a formula over counts, sums and extremes. */
 final class Aggregation {
     /** The argument is NULL for the rows that FILTER leaves out. */
-    record Call(AggregateCall.Kind kind, Term argument, boolean distinct, Type type) {}
+    record Call(AggregateCall.Kind kind, Term argument, boolean distinct, Type type) {
+Call over(Term other) {
+return new Call(kind, other, distinct, type);
+}
+}
 
     /** Gives one measure of each group. */
     interface Measurer {
@@ -48,6 +52,12 @@ final class Aggregation {
     private Aggregation() {}
 
     static NormalRelation of(Rows rows, List<Term> keys, List<Call> calls) {
+        for (int i = 0; i < keys.size(); i++) {
+            Optional<CarriedConstant> constant = CarriedConstant.of(keys.get(i));
+            if (constant.isPresent() && !(keys.get(i) instanceof Term.Literal)) {
+                return withConstantKey(rows, keys, calls, i, constant.get());
+            }
+        }
         if (!keys.isEmpty() && Dependencies.of(rows, keys).fixesRow()) {
             var columns = new ArrayList<>(keys);
             calls.forEach(call -> columns.add(formula(call, call.argument(), Aggregation::ofOneRow)));
@@ -60,6 +70,15 @@ final class Aggregation {
             return filteredAfter(rows, keys, calls, lifted);
         }
         return EarlyRollUp.of(rows, keys, calls).orElseGet(() -> grouped(rows, keys, calls));
+    }
+
+    private static NormalRelation withConstantKey(Rows rows, List<Term> keys, List<Call> calls, int key, CarriedConstant constant) {
+        var others = new ArrayList<>(keys);
+        others.set(key, constant.isPresent());
+        NormalRelation groups = of(rows, others, calls);
+        var columns = new ArrayList<>(groups.columns());
+        columns.set(key, Terms.when(columns.get(key), constant.value()));
+        return groups.with(columns);
     }
 
     /** A sum of doubles or intervals is exact while it is stored, and may not fit its type when it is read. */

@@ -146,7 +146,7 @@ public final class GraphNormalizer {
         return new NormalRelation(
                 Rows.of(atom),
                 block.columns().stream()
-                        .<Term>map(column -> instance.leaf(new Attribute.Passed(column)))
+                        .map(column -> column instanceof Term.Literal ? column : instance.leaf(new Attribute.Passed(column)))
                         .toList());
     }
 }

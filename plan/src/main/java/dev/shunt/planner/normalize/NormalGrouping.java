@@ -137,6 +137,11 @@ final class NormalGrouping {
         if (kind == Kind.COUNT && (argument.equals(Terms.FALSE) || isNullTestThatNonePass(argument))) {
             return Terms.ZERO;
         }
+        Optional<CarriedConstant> constant = kind == Kind.MIN || kind == Kind.MAX ? CarriedConstant.of(argument) : Optional.empty();
+        if (constant.isPresent()) {
+            Term rows = measure(Kind.COUNT, TermLogic.normalize(Terms.present(argument)));
+            return Terms.when(Aggregation.positive(rows), constant.get().value());
+        }
         if (kind != Kind.COUNT && kind != Kind.TOTAL && !uncast(argument).equals(argument)) {
             return Terms.cast(measure(kind, uncast(argument)), Type.NUMERIC);
         }
@@ -243,6 +248,9 @@ final class NormalGrouping {
         if (!(argument instanceof Term.Call call)) {
             return Optional.empty();
         }
+        if (call.function() == Function.MULTIPLY && call.type().kind() == Type.Kind.NUMERIC) {
+            return scaledSum(call.argument(0), call.argument(1)).or(() -> scaledSum(call.argument(1), call.argument(0)));
+        }
         Term first = call.argument(0);
         if (call.function() == Function.CAST
                 && first.type().kind() == Type.Kind.BOOLEAN
@@ -263,6 +271,13 @@ final class NormalGrouping {
                             : orZero(measure(Kind.SUM, Terms.when(first, call.argument(1))))));
         }
         return Optional.empty();
+    }
+
+    /** NUMERICs multiply exactly, so a constant factor can be applied to their sum. Integers are left, as their sum has a limit. */
+    private Optional<Term> scaledSum(Term factor, Term value) {
+        return factor instanceof Term.Literal && !Terms.isNull(factor) && uncast(value).type().kind() == Type.Kind.NUMERIC
+                ? Optional.of(Terms.call(Function.MULTIPLY, Type.NUMERIC, factor, measure(Kind.SUM, value)))
+                : Optional.empty();
     }
 
     /** An integer groups, orders and adds up as its NUMERIC does. A count is the one and a sum of counts the other. */

@@ -1,5 +1,11 @@
 package dev.shunt.planner.normalize;
 
+import dev.shunt.planner.form.Canonical;
+import java.util.HashMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import dev.shunt.planner.form.Substitution;
+import dev.shunt.planner.form.TermLogic;
 import dev.shunt.algebra.RankKind;
 import dev.shunt.expression.Function;
 import dev.shunt.planner.form.Atom;
@@ -23,9 +29,65 @@ final class Rankings {
     private Rankings() {}
 
     /** Gives the input's columns, then the rank. */
-    static NormalRelation rank(NormalRelation input, RankKind kind, List<Term> partition, List<Order> order) {
+    static NormalRelation rank(NormalRelation input, RankKind kind, List<Term> partition, List<Order> order, Predicate<Identity> isStored) {
+        List<Term> parts = partition.stream().filter(key -> !(key instanceof Term.Literal)).toList();
+        List<Order> keys = significant(input.rows(), order);
+        NormalRelation written = ranked(input, kind, parts, keys);
+        return isStored.test(atomOf(written).id()) ? written : beforeLookups(input, kind, parts, keys, isStored).orElse(written);
+    }
+
+    private static NormalRelation ranked(NormalRelation input, RankKind kind, List<Term> partition, List<Order> order) {
         List<Order> complete = kind == RankKind.ROW_NUMBER ? withoutTies(input, partition, order) : order;
         return extended(input, Atom.Ranked.of(input.rows(), kind, partition, complete), List.of(new Attribute.Rank()));
+    }
+
+    private static Atom atomOf(NormalRelation ranked) {
+        return ranked.rows().soleAtom().orElseThrow();
+    }
+
+    /** A constant orders nothing, and where no value is NULL, it does not matter where NULLs would go. */
+    private static List<Order> significant(Rows rows, List<Order> order) {
+        return order.stream()
+                .filter(key -> !(key.value() instanceof Term.Literal))
+                .map(key -> key.nullsFirst() != key.descending() && isNeverNull(key.value(), rows)
+                        ? new Order(key.value(), key.descending(), key.descending())
+                        : key)
+                .toList();
+    }
+
+    private static boolean isNeverNull(Term value, Rows rows) {
+        return TermLogic.neverNull(value) || TermLogic.implies(Terms.and(rows.conjuncts()), Terms.present(value));
+    }
+
+    /**
+     * The same, with the lookups that only bring in columns made after the ranking, if that ranking is stored.
+     *
+     * <p>Safety: a lookup neither drops nor repeats a row, and the order does not use it, so it changes no rank.
+     */
+    private static Optional<NormalRelation> beforeLookups(
+            NormalRelation input, RankKind kind, List<Term> partition, List<Order> order, Predicate<Identity> isStored) {
+        Rows core = input.rows().supplying(Lists.concatenate(partition, order.stream().map(Order::value).toList()));
+        List<Instance> lookups = input.rows().instances().stream().filter(each -> !core.instances().contains(each)).toList();
+        if (lookups.isEmpty()) {
+            return Optional.empty();
+        }
+        List<Term> carried = Stream.concat(Terms.leaves(input.columns()).stream(), lookups.stream().flatMap(lookup -> lookup.anchors().stream()))
+                .filter(leaf -> core.instances().contains(leaf.instance()))
+                .distinct()
+                .map(Term.class::cast)
+                .toList();
+        NormalRelation ranked = ranked(new NormalRelation(core, carried), kind, partition, order);
+        if (!isStored.test(atomOf(ranked).id())) {
+            return Optional.empty();
+        }
+        var leaves = new HashMap<Term.Leaf, Term.Leaf>();
+        for (int i = 0; i < carried.size(); i++) {
+            leaves.put((Term.Leaf) carried.get(i), (Term.Leaf) ranked.columns().get(i));
+        }
+        Substitution above = Substitution.exchanging(leaves);
+        var canonical = new Canonical(Lists.concatenate(ranked.rows().instances(), lookups.stream().map(above::apply).toList()), List.of());
+        List<Term> columns = Lists.concatenate(above.apply(input.columns()), List.of(ranked.columns().getLast()));
+        return Optional.of(new NormalRelation(canonical.rows(), canonical.restate(columns)));
     }
 
     /** Gives the input's columns, then the calls. */
@@ -84,8 +146,7 @@ final class Rankings {
         return new NormalRelation(Rows.of(atom), columns);
     }
 
-    static NormalRelation slice(NormalRelation input, List<Order> order, long offset, OptionalLong limit) {
-        NormalRelation ranked = rank(input, RankKind.ROW_NUMBER, List.of(), order);
+    static NormalRelation slice(NormalRelation input, List<Order> order, long offset, OptionalLong limit, Predicate<Identity> isStored) { NormalRelation ranked = rank(input, RankKind.ROW_NUMBER, List.of(), order, isStored);
         Term rank = ranked.columns().getLast();
         var bounds = new ArrayList<Term>();
         if (offset > 0) {
@@ -100,7 +161,8 @@ final class Rankings {
 
     /**
      * Two stores with one identity must number their rows alike, whichever other columns they hold. So ties are broken
-     * by a key, or failing that by every value that the store could come to hold. Those are the leaves beneath the columns, not their formulas: two rows of one day still differ in the time that is stored for it.
+     * by a key, or failing that by every value that the store could come to hold. Those are the leaves beneath the
+     * columns, not their formulas: two rows of one day still differ in the time that is stored for it.
      */
     private static List<Order> withoutTies(NormalRelation input, List<Term> partition, List<Order> order) {
         List<Term> given =

@@ -1,5 +1,8 @@
 package dev.shunt.planner.normalize;
 
+import dev.shunt.planner.form.Instance;
+import dev.shunt.value.Lists;
+import java.util.function.UnaryOperator;
 import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Canonical;
 import dev.shunt.planner.form.Derivation;
@@ -85,7 +88,10 @@ public final class SharedGroups {
         }
         return noted(
                 view,
-                mirrored(rows, keys, calls).filter(this::readsStoredGroups).orElse(written),
+                mirrored(rows, keys, calls)
+                        .filter(this::readsStoredGroups)
+                        .or(() -> withoutIdleJoins(rows, keys, calls).filter(this::readsStoredGroups))
+                        .orElse(written),
                 false);
     }
 
@@ -97,16 +103,30 @@ public final class SharedGroups {
         Substitution mirror = Substitution.mirroring(rows.instances());
         var canonical =
                 new Canonical(rows.instances().stream().map(mirror::apply).toList(), mirror.apply(rows.conjuncts()));
-        return Optional.of(Aggregation.of(
+        return Optional.of(over(canonical, keys, calls, mirror::apply)); }
+
+    /**
+     * The same, without the joins that give each row exactly one partner and that nothing here reads: lookups, and groups
+     * without GROUP BY. That is how an input's new {@code SUM(x) OVER (...)} leaves these groups as they are.
+     */
+    private static Optional<NormalRelation> withoutIdleJoins(Rows rows, List<Term> keys, List<Aggregation.Call> calls) {
+        List<Term> used = Lists.concatenate(keys, calls.stream().map(Aggregation.Call::argument).toList());
+        Rows needed = rows.supplying(used);
+        var read = new HashSet<>(Terms.leaves(Lists.concatenate(used, needed.conjuncts())));
+        needed.instances().forEach(instance -> read.addAll(instance.anchors()));
+        List<Instance> kept = needed.instances().stream()
+                .filter(instance -> !(instance.atom() instanceof Atom.Group group && group.global())
+                        || read.stream().anyMatch(leaf -> leaf.instance().equals(instance)))
+                .toList();
+        return kept.size() == rows.instances().size() ? Optional.empty() : Optional.of(over(new Canonical(kept, needed.conjuncts()), keys, calls, term -> term));
+    }
+
+    private static NormalRelation over(Canonical canonical, List<Term> keys, List<Aggregation.Call> calls, UnaryOperator<Term> moved) {
+        UnaryOperator<Term> restated = term -> canonical.restate(moved.apply(term));
+        return Aggregation.of(
                 canonical.rows(),
-                canonical.restate(mirror.apply(keys)),
-                calls.stream()
-                        .map(call -> new Aggregation.Call(
-                                call.kind(),
-                                canonical.restate(mirror.apply(call.argument())),
-                                call.distinct(),
-                                call.type()))
-                        .toList()));
+                keys.stream().map(restated).toList(),
+                calls.stream().map(call -> call.over(restated.apply(call.argument()))).toList());
     }
 
     private NormalRelation noted(String view, NormalRelation block, boolean isPart) {
@@ -116,10 +136,18 @@ public final class SharedGroups {
         return block;
     }
 
-    private boolean readsStoredGroups(NormalRelation block) {
-        return groupOf(block)
-                .filter(group -> answers.computeIfAbsent(group, isStored::test))
-                .isPresent();
+    boolean readsStoredGroups(NormalRelation block) {
+        return groupOf(block).filter(this::isStored).isPresent();
+    }
+
+    /** Whether groups are stored that differ from these only in filters or joins to a key, and so can be patched. */
+    boolean resemblesStoredGroups(NormalRelation block) {
+        return groupOf(block).map(Identity::outlineAlone).filter(this::isStored).isPresent();
+    }
+
+    /** The answer is noted, since the view's normal form holds only as long as it does. */
+    boolean isStored(Identity id) {
+        return answers.computeIfAbsent(id, isStored::test);
     }
 
     private static Optional<Identity> groupOf(NormalRelation block) {

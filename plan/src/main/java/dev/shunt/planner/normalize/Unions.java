@@ -170,7 +170,9 @@ final class Unions {
             List<Term> terms = branches.stream()
                     .map(branch -> branch.columns().get(columns.size()))
                     .toList();
-            columns.add(Instance.of(union).leaf(new Attribute.Choice(terms, type)));
+            // A constant that every branch carries, such as the time of a build, stays out of all state below.
+            boolean isConstant = terms.stream().distinct().count() == 1 && terms.getFirst() instanceof Term.Literal;
+            columns.add(isConstant ? terms.getFirst() : Instance.of(union).leaf(new Attribute.Choice(terms, type)));
         }
         return new NormalRelation(Rows.of(union), columns);
     }

@@ -1,5 +1,8 @@
 package dev.shunt.planner.normalize;
 
+import java.util.Optional;
+import java.util.BitSet;
+import java.util.stream.IntStream;
 import static dev.shunt.value.Lists.concatenate;
 
 import dev.shunt.algebra.AggregateCall;
@@ -147,7 +150,30 @@ final class ViewNormalizer {
         return new Draft(joined, join.kind().keepsRightColumns() ? risky : left.risky());
     }
 
+    /** As it is written, unless nothing like that is stored and the groups of one side of its join are. */
     private Draft aggregate(Relation.Aggregate aggregate) {
+        int before = hazards.size();
+        Draft written = grouped(aggregate);
+        if (literal || sharedGroups.readsStoredGroups(written.block())) {
+            return written;
+        }
+        int asWritten = hazards.size();
+        Optional<Draft> early = GroupsBeforeJoin.of(aggregate)
+                .filter(split -> isStoredAsGroups(split.groups()))
+                .map(split -> draft(split.whole()))
+                .filter(draft -> sharedGroups.readsStoredGroups(draft.block()) || !sharedGroups.resemblesStoredGroups(written.block()));
+        (early.isPresent() ? hazards.subList(before, asWritten) : hazards.subList(asWritten, hazards.size())).clear();
+        return early.orElse(written);
+    }
+
+    /** An input that has one row for each key already is not grouped again, and saves nothing. */
+    private boolean isStoredAsGroups(Relation.Aggregate aggregate) {
+        NormalRelation groups = grouped(aggregate).block();
+        return sharedGroups.readsStoredGroups(groups)
+                && !groups.rows().instances().equals(draft(aggregate.input()).block().rows().instances());
+    }
+
+    private Draft grouped(Relation.Aggregate aggregate) {
         Draft input = inputOf(aggregate);
         List<Term> keys =
                 aggregate.keys().stream().map(key -> evaluate(key, input)).toList();
@@ -174,14 +200,21 @@ final class ViewNormalizer {
         aggregate.calls().forEach(call -> used.addAll(List.of(call.argument(), call.filter())));
         List<Term> terms =
                 used.stream().map(part -> Terms.from(part, input.columns())).toList();
-        return new Draft(antiJoins.recognize(input.block(), terms), input.risky());
+        NormalRelation block = antiJoins.recognize(input.block(), terms);
+        // The columns that are not used must not keep a ranking.
+        var read = new BitSet();
+        used.forEach(part -> read.or(Expressions.columns(part)));
+        List<Term> columns = IntStream.range(0, block.columns().size())
+                .mapToObj(i -> read.get(i) ? block.columns().get(i) : Terms.literal(null, block.columns().get(i).type()))
+                .toList();
+        return new Draft(withoutIdleRankings(block.with(columns)), input.risky());
     }
 
     private Draft rank(Relation.Rank rank) {
         Draft input = Draft.safe(evaluated(rank.input()));
         List<Term> partition =
                 rank.partition().stream().map(key -> evaluate(key, input)).toList();
-        return Draft.safe(Rankings.rank(input.block(), rank.kind(), partition, order(rank.order(), input)));
+        return Draft.safe(Rankings.rank(input.block(), rank.kind(), partition, order(rank.order(), input), sharedGroups::isStored));
     }
 
     private Draft window(Relation.Window window) {
@@ -199,7 +232,7 @@ final class ViewNormalizer {
             return draft(sort.input());
         }
         Draft input = Draft.safe(evaluated(sort.input()));
-        return Draft.safe(Rankings.slice(input.block(), order(sort.order(), input), sort.offset(), sort.limit()));
+        return Draft.safe(Rankings.slice(input.block(), order(sort.order(), input), sort.offset(), sort.limit(), sharedGroups::isStored));
     }
 
     private List<Atom.Ranked.Order> order(List<SortKey> keys, Draft input) {
@@ -231,8 +264,11 @@ final class ViewNormalizer {
                 note(block.rows(), block.columns().get(i));
             }
         }
-        return block.trimmed();
-    }
+        return withoutIdleRankings(block.trimmed()).trimmed(); }
+
+private NormalRelation withoutIdleRankings(NormalRelation relation) {
+return literal ? relation : new IdleRankings(sharedGroups::isStored).removedFrom(relation);
+}
 
     private Term evaluate(Expression expression, Draft input) {
         Term term = term(expression, input);

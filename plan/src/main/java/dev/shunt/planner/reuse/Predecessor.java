@@ -60,11 +60,13 @@ record Predecessor(Store.Derived store, Label label) {
         if (design instanceof GroupDesign groups) {
             return alike.stream().anyMatch(each -> each.hasKeysOf(groups))
                     ? "its joins change in the same edit as an aggregate is redefined"
-                    : "it is grouped by other keys than its live groups";
+                    : "its live groups have other keys, or take them from other inputs";
         }
         if (design.shape() instanceof Store.Ranking) {
-            return alike.isEmpty()
-                    ? "it is ranked in another order, or by another function"
+            if (live.labelsBehind(design.view()).stream().noneMatch(label -> live.store(label) instanceof Store.Ranking)) {
+    return "it had no ranking before";
+}
+return alike.isEmpty() ? "it is ranked in another order, or by another function"
                     : "the values that it ranks are computed differently";
         }
         return "its join needs other keys or columns than its live indexes have";

@@ -1,5 +1,7 @@
 package dev.shunt.planner.reuse;
 
+import dev.shunt.value.Lists;
+import dev.shunt.planner.layout.Pivot;
 import dev.shunt.dataflow.Store;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.logic.Normalizer;
@@ -51,7 +53,7 @@ final class RollUp {
                         .filter(label -> isNearer(label, cell, usual, live))
                         .flatMap(label -> new RollUp(
                                         label, live.store(label).keyColumns().size())
-                                .candidate(design, cell, filter).stream()))
+                                .candidateOrPivot(design, cell, filter).stream()))
                 .min(Comparator.comparingInt(Candidate::keyWidth).thenComparingInt(Candidate::formulaSize))
                 .map(nearest ->
                         design.countsUnit(cell) ? List.of(nearest.edge, usual.getLast()) : List.of(nearest.edge));
@@ -132,6 +134,14 @@ final class RollUp {
         var filters = new ArrayList<List<Term>>(List.of(List.of()));
         filters.addAll(rows.filters());
         return filters;
+    }
+
+    /** A total of the rows that pass a test of the finer keys, as in a pivot, is a plainer total of the groups that pass it. */
+    private Optional<Candidate> candidateOrPivot(GroupDesign design, Cell cell, List<Term> filter) {
+        return candidate(design, cell, filter).or(() -> {
+            Pivot pivot = Pivot.of(cell, conjunct -> derive(conjunct).map(_ -> conjunct));
+            return pivot.filter().isEmpty() ? Optional.empty() : candidate(design, pivot.cell(), Lists.concatenate(filter, pivot.filter()));
+        });
     }
 
     private Optional<Candidate> candidate(GroupDesign design, Cell cell, List<Term> filter) {

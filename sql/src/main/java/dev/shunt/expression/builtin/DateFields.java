@@ -69,6 +69,11 @@ public final class DateFields {
                 : ofDay(days -> calendarField(days, unit));
     }
 
+    /** Whether it is one of the fields, such as the day of the week, that are no unit but the same all day. */
+    public static boolean followsFromTheDay(String name) {
+        return weekOrYearField(name.toLowerCase(Locale.ROOT)).isPresent();
+    }
+
     /** Whether the field never has decimals. */
     public static boolean isWhole(String name) {
         String field = name.toLowerCase(Locale.ROOT);

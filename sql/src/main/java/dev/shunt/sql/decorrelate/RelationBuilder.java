@@ -63,7 +63,8 @@ public final class RelationBuilder {
         List<Expression> samePartition = IntStream.range(0, partition.size())
                 .mapToObj(index -> TypedCalls.test(Function.NOT_DISTINCT, partition.get(index), added.get(index)))
                 .toList();
-        addColumns(JoinKind.INNER, totals, Expressions.and(samePartition));
+        // Every row finds its partition. As a left join it is known to drop none, so readers that ignore it lose it.
+        addColumns(partition.isEmpty() ? JoinKind.INNER : JoinKind.LEFT, totals, Expressions.and(samePartition));
         return added.getLast();
     }
 
