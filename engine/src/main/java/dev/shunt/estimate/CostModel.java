@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Turns the count of a plan's work into seconds and bytes. */
 public final class CostModel {
@@ -85,6 +86,20 @@ public final class CostModel {
 
     static double upperSeconds(double seconds, Speed speed) {
         return seconds * speed.doubt() + FAILOVER_SECONDS;
+    }
+
+    /** Whether forks take most of the work, and change most of their rows. A second copy may then write far fewer. */
+    public boolean patchesMostRows() {
+        List<WorkCount.StoreWork> forks = plan.transition().stores().stream()
+                .filter(store -> store instanceof Store.Derived derived
+                        && derived.forkOf().isPresent())
+                .flatMap(store -> Stream.ofNullable(count.stores().get(store.id())))
+                .toList();
+        double patched =
+                forks.stream().mapToDouble(work -> work.rowsWrittenIn(0)).sum();
+        return 3 * patched
+                        > 2 * forks.stream().mapToDouble(work -> work.entries).sum()
+                && 2 * patched > count.total(work -> work.rowsWrittenIn(0));
     }
 
     public Forecast forecast() {

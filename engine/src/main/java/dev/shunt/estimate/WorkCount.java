@@ -270,7 +270,9 @@ final class WorkCount {
         return store instanceof Store.Groups
                 ? inputs.stream()
                         .filter(other ->
-                                other.flow().source().equals(input.flow().source()))
+                                other.flow().source().equals(input.flow().source())
+                                        && other.fill().isPresent()
+                                                == input.fill().isPresent())
                         .count()
                 : 1;
     }

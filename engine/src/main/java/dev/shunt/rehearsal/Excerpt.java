@@ -16,7 +16,6 @@ import dev.shunt.planner.wiring.Stores;
 import dev.shunt.value.Lists;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +29,7 @@ import java.util.stream.Stream;
  * The part of a plan that is rehearsed: the views whose answers it could alter, and the stores that those need.
  *
  * @param views the edited ones first
- * @param before the live dataflow, with a fill on every input so that it can be built from the tables
+ * @param before the live dataflow, to be started on empty tables. Only its constant rows are owed, and so have a fill
  */
 record Excerpt(List<ViewDefinition> views, Dataflow before, Dataflow transition, Dataflow after) {
     static Excerpt of(GraphVersion live, Plan plan, Graph desired, int mostViews) {
@@ -49,12 +48,6 @@ record Excerpt(List<ViewDefinition> views, Dataflow before, Dataflow transition,
                 withFills(only(needed, live.dataflow()), plan.nextFreeNumber()),
                 only(needed, plan.transition()),
                 only(needed, next.dataflow()));
-    }
-
-    /** The live tables alone. */
-    Dataflow tables() {
-        return new Dataflow(
-                before.stores().stream().filter(Store.Table.class::isInstance).toList());
     }
 
     /** A view can go wrong though the plan does not list it: when an input changes, or a store above it is fed anew. */
@@ -109,12 +102,10 @@ record Excerpt(List<ViewDefinition> views, Dataflow before, Dataflow transition,
                 .toList());
     }
 
-    private static Dataflow withFills(Dataflow dataflow, int firstFreeNumber) {
-        var fills = new HashMap<Source, Integer>();
-        UnaryOperator<StoreInput> filled = input -> new StoreInput(
-                input.flow(),
-                input.accumulators(),
-                OptionalInt.of(fills.computeIfAbsent(input.flow().source(), _ -> firstFreeNumber + fills.size())));
+    private static Dataflow withFills(Dataflow dataflow, int fill) {
+        UnaryOperator<StoreInput> filled = input -> input.flow().source() instanceof Source.Unit
+                ? new StoreInput(input.flow(), input.accumulators(), OptionalInt.of(fill))
+                : input;
         return new Dataflow(dataflow.stores().stream()
                 .map(store -> store instanceof Store.Derived derived
                         ? Stores.like(

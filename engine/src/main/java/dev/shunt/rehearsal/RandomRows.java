@@ -28,13 +28,25 @@ final class RandomRows {
     private final Map<Type, List<Object>> numbered = new HashMap<>();
     private final Map<Type, List<Object>> oddities = new HashMap<>();
     private final Map<StoreId, Set<ByteBuffer>> present = new HashMap<>();
+    private boolean extreme;
 
     /** A table whose key is one column gets about {@code keys} rows. */
-    RandomRows(ValueMix mix, int keys, Map<StoredColumn, TestedValues.Tests> tested) {
-        this.random = new Random(mix.name().hashCode());
+    RandomRows(ValueMix mix, int keys, Map<StoredColumn, TestedValues.Tests> tested, int seed) {
+        this.random = new Random(mix.name().hashCode() + seed);
         this.mix = mix;
         this.keys = keys;
         this.tested = tested;
+    }
+
+    /** From now on, doubles and intervals are as large as they can be. False if no table has any. */
+    boolean turnToExtremes() {
+        extreme = numbered.keySet().stream()
+                .anyMatch(type -> ValueMix.greatest(type).isPresent());
+        return extreme;
+    }
+
+    boolean areExtreme() {
+        return extreme;
     }
 
     /** Writes about this share of the table's keys, whether or not they have a row. */
@@ -79,6 +91,9 @@ final class RandomRows {
             slots[slot.position()] = isNumbered
                     ? numbered(column.type()).get(number)
                     : values.draw(random, !column.notNull() && !key.contains(position));
+            if (extreme) {
+                ValueMix.greatest(column.type()).ifPresent(value -> slots[slot.position()] = value);
+            }
         }
         return slots;
     }

@@ -9,6 +9,7 @@ import dev.shunt.planner.GraphVersion;
 import dev.shunt.query.operator.Interrupts;
 import dev.shunt.value.Lists;
 import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -32,26 +33,26 @@ final class RehearsalRun {
     private final Set<String> compared;
 
     /** The views that it compares while they have rows are added to {@code compared}. */
-    RehearsalRun(GraphVersion live, GraphVersion next, Excerpt excerpt, ValueMix mix, int keys, Set<String> compared) {
+    RehearsalRun(GraphVersion live, GraphVersion next, Excerpt excerpt, RandomRows rows, Set<String> compared) {
         this.live = live;
         this.next = next;
         this.excerpt = excerpt;
         this.compared = compared;
-        rows = new RandomRows(mix, keys, TestedValues.of(excerpt, live, next));
+        this.rows = rows;
         reproduction = new Reproduction(live, next);
     }
 
     /** Throws whatever the engine does on the live version, as that says nothing of the plan. */
     Optional<RehearsalOutcome.Failed> run() {
         try (var sandbox = new Sandbox()) {
-            sandbox.write(excerpt.tables(), writes(live, 1, 0));
             sandbox.fill(excerpt.before(), List.of());
+            sandbox.write(excerpt.before(), writes(live, 1, 0));
             try {
                 sandbox.fill(excerpt.transition(), writes(live, 0.15, 0.05));
                 reproduction.swap();
-                return writeAndCompare(sandbox, 0.3, 0.05)
-                        .or(() -> writeAndCompare(sandbox, 0.1, 0.4))
-                        .or(() -> writeAndCompare(sandbox, 0, 1));
+                return writeAndCompare(sandbox, 0.2, 0.3)
+                        .or(() -> writeAndCompare(sandbox, 0, 1))
+                        .or(() -> overflow(sandbox));
             } catch (CompletionException failure) {
                 if (failure.getCause() instanceof StoreFailure stores && !isThePlansFault(stores)) {
                     throw failure;
@@ -66,6 +67,11 @@ final class RehearsalRun {
     private boolean isThePlansFault(StoreFailure failure) {
         return failure.getCause() != null
                 && !live.dataflow().storesById().keySet().containsAll(failure.stores());
+    }
+
+    /** A total that does not fit its type must make its view fail, and not show NULL. */
+    private Optional<RehearsalOutcome.Failed> overflow(Sandbox sandbox) {
+        return rows.turnToExtremes() ? writeAndCompare(sandbox, 0.5, 0) : Optional.empty();
     }
 
     private Optional<RehearsalOutcome.Failed> writeAndCompare(Sandbox sandbox, double written, double deleted) {
@@ -104,7 +110,13 @@ final class RehearsalRun {
             }
         } catch (SqlException failure) {
             // SQL does not say on which rows an expression is evaluated, so one of the two may fail alone.
-            return Optional.empty();
+            boolean isUnwatched =
+                    next.catalog().relations().get(view.name()).checks().isEmpty();
+            boolean overflows = failure.state() == SqlState.NUMERIC_OUT_OF_RANGE
+                    || failure.state() == SqlState.DATETIME_OUT_OF_RANGE;
+            return isUnwatched && overflows && rows.areExtreme()
+                    ? Optional.of("it cannot fail, but should with: " + failure.getMessage())
+                    : Optional.empty();
         }
         if (!actual.get().isEmpty()) {
             compared.add(view.name());

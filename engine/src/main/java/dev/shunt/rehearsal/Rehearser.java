@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +25,8 @@ public final class Rehearser {
     private static final int KEYS = 28;
     /** For graphs whose joins make too much of that many. */
     private static final int FEW_KEYS = 5;
+
+    private static final int DRAWS_TO_CONFIRM = 20;
     /** The first build of a larger graph is rehearsed as far as this. */
     private static final int MOST_VIEWS = 300;
 
@@ -43,22 +46,28 @@ public final class Rehearser {
     public RehearsalOutcome rehearse(Duration limit) {
         return within(
                 limit,
-                () -> run(ValueMix.AWKWARD).or(() -> hasComparedMost() ? Optional.empty() : run(ValueMix.PLAIN)));
+                () -> run(ValueMix.AWKWARD, 0).or(() -> hasComparedMost() ? Optional.empty() : run(ValueMix.PLAIN, 1)));
     }
 
     /** With only such values as leave no doubt about the right answer. */
     RehearsalOutcome rehearsePlainly(Duration limit) {
-        return within(limit, () -> run(ValueMix.PLAIN));
+        return within(
+                limit,
+                () -> IntStream.range(0, DRAWS_TO_CONFIRM)
+                        .mapToObj(seed -> run(ValueMix.PLAIN, seed))
+                        .flatMap(Optional::stream)
+                        .findFirst());
     }
 
     private boolean hasComparedMost() {
         return 4 * compared.size() >= 3 * excerpt.views().size();
     }
 
-    private Optional<RehearsalOutcome.Failed> run(ValueMix mix) {
+    private Optional<RehearsalOutcome.Failed> run(ValueMix mix, int seed) {
         for (int keys : List.of(KEYS, FEW_KEYS)) {
             try {
-                return new RehearsalRun(live, plan.next(), excerpt, mix, keys, compared).run();
+                var rows = new RandomRows(mix, keys, TestedValues.of(excerpt, live, plan.next()), seed);
+                return new RehearsalRun(live, plan.next(), excerpt, rows, compared).run();
             } catch (CompletionException failure) {
                 LOG.debug("could not rehearse with {} rows in each table", keys, failure);
             }

@@ -1,6 +1,7 @@
 package dev.shunt.rehearsal;
 
 import dev.shunt.expression.Expression;
+import dev.shunt.value.Interval;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.Type;
 import dev.shunt.value.ValueText;
@@ -62,6 +63,16 @@ enum ValueMix {
                 .flatMap(text -> parse(text, type).stream())
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("No value of " + type.sqlName() + " can be made up"));
+    }
+
+    /** For the types whose sums are no wider than they are. */
+    static Optional<Object> greatest(Type type) {
+        if (type.kind() == Type.Kind.DOUBLE) {
+            return Optional.of(Double.MAX_VALUE);
+        }
+        return type.kind() == Type.Kind.INTERVAL
+                ? Optional.of(new Interval(0, Integer.MAX_VALUE, 0))
+                : Optional.empty();
     }
 
     /** The constant and its neighbours, as far as they are values of the type. */

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,20 @@ class CostModelTest {
             })
     void rowsAreWithinAFactorOfTwo(String query) {
         assertFits(rig.plan(with(query)));
+    }
+
+    @Test
+    void aPatchThatDropsMostRowsIsToldFromOneThatDropsFew() {
+        String query = "SELECT region, amount, count(*) FROM orders WHERE amount < %d GROUP BY region, amount";
+        rig.migrate(rig.plan(with(query.formatted(10_000))));
+
+        assertThat(Stream.of(500, 9_000)
+                        .map(bound -> rig.model(
+                                        rig.plan(with(query.formatted(bound))),
+                                        Observations.Traffic.NONE,
+                                        Budget.UNLIMITED)
+                                .patchesMostRows()))
+                .containsExactly(true, false);
     }
 
     @Test

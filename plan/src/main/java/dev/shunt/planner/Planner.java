@@ -2,9 +2,13 @@ package dev.shunt.planner;
 
 import dev.shunt.algebra.Graph;
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.planner.normalize.GraphNormalizer;
+import dev.shunt.planner.normalize.NormalView;
+import dev.shunt.planner.normalize.SharedGroups;
 import dev.shunt.sql.GraphReader;
+import dev.shunt.value.SqlException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,9 +49,16 @@ public final class Planner {
     public Plan plan(GraphVersion live, List<SourceFile> desired, PlanOptions options, int firstFreeNumber) {
         if (!desired.equals(live.sources())) {
             Graph graph = reader.read(desired);
-            Function<Set<String>, Plan> planning =
-                    stopping -> new Planning(live, graph, normalizer, options, precautions, stopping, firstFreeNumber)
-                            .plan(desired);
+            Function<Set<String>, Plan> planning = stopping -> new Planning(
+                            live,
+                            graph,
+                            normalizer,
+                            sharing -> formsOf(live, sharing),
+                            options,
+                            precautions,
+                            stopping,
+                            firstFreeNumber)
+                    .plan(desired);
             Plan plan = planning.apply(Set.of());
             if (!plan.tables().isEmpty()) {
                 return PlanValidator.validated(
@@ -58,5 +69,15 @@ public final class Planner {
             }
         }
         return new Plan(List.of(), live.dataflow(), live, firstFreeNumber, Map.of());
+    }
+
+    /** Seldom needed, and so not remembered. */
+    private static List<NormalView> formsOf(GraphVersion live, SharedGroups sharing) {
+        try {
+            List<ViewDefinition> views = new GraphReader().read(live.sources()).views();
+            return new GraphNormalizer().normalize(live.catalog().tables(), views, sharing, Set.of());
+        } catch (SqlException noLongerValid) {
+            return List.of();
+        }
     }
 }

@@ -1,6 +1,5 @@
 package dev.shunt.planner;
 
-import java.util.stream.Stream;
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Graph;
 import dev.shunt.algebra.SourceFile;
@@ -14,7 +13,6 @@ import dev.shunt.planner.layout.Blueprint;
 import dev.shunt.planner.normalize.GraphNormalizer;
 import dev.shunt.planner.normalize.NormalView;
 import dev.shunt.planner.normalize.SharedGroups;
-import dev.shunt.planner.reuse.Label;
 import dev.shunt.planner.reuse.LiveState;
 import dev.shunt.planner.reuse.Placer;
 import dev.shunt.planner.reuse.Transition;
@@ -28,8 +26,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One run through the planner's stages. */
 final class Planning {
@@ -40,6 +40,7 @@ final class Planning {
     private final BaseTables base;
     private final List<NormalView> views;
     private final Set<String> refreshed;
+    private final Set<String> settled;
     private final Set<String> stopping;
     private final Precautions precautions;
     private final long retainMillis;
@@ -50,6 +51,7 @@ final class Planning {
             GraphVersion live,
             Graph graph,
             GraphNormalizer normalizer,
+            Function<SharedGroups, List<NormalView>> liveForms,
             PlanOptions options,
             Precautions precautions,
             Set<String> stopping,
@@ -62,6 +64,9 @@ final class Planning {
         this.views = normalize(graph, normalizer);
         this.refreshed = withDescendants(
                 view -> precautions.rebuilt().contains(view.name()) || (options.fullRefresh() && isEdited(view)));
+        this.settled = new HashSet<>(SettledViews.of(
+                live, base.tables(), views, () -> liveForms.apply(new SharedGroups(stored()::contains))));
+        settled.removeAll(refreshed);
         // A rebuild stops the old stores, and a table that lost something cannot be gone back to.
         this.retainMillis =
                 !stopping.isEmpty() || !base.keepsAllOf(live.catalog().tables()) ? 0 : options.retainMillis();
@@ -70,10 +75,10 @@ final class Planning {
     Plan plan(List<SourceFile> sources) {
         var state = new LiveState(live.catalog(), live.dataflow(), live.labels());
         var blueprint = new Blueprint(state, withOtherRows(views), /* allowsSpareLookups= */ true);
-        Map<String, Reading> readings = design(blueprint);
+        Map<String, Reading> readings = design(blueprint, state);
         if (blueprint.hasCycle()) {
             blueprint = new Blueprint(state, withOtherRows(views), /* allowsSpareLookups= */ false);
-            readings = design(blueprint);
+            readings = design(blueprint, state);
         }
 
         List<Store.Table> tables =
@@ -105,8 +110,14 @@ final class Planning {
         return nextNumber++;
     }
 
+    private Set<Identity> stored() {
+        return live.labels().stream()
+                .flatMap(label -> Stream.of(label.id(), label.id().outlineAlone()))
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+
     private List<NormalView> normalize(Graph graph, GraphNormalizer normalizer) {
-        Set<Identity> stored = live.labels().stream().flatMap(label -> Stream.of(label.id(), label.id().outlineAlone())).collect(Collectors.toCollection(HashSet::new));
+        Set<Identity> stored = stored();
         var sharing = new SharedGroups(stored::contains);
         List<NormalView> normal = normalizer.normalize(base.tables(), graph.views(), sharing, precautions.asWritten());
         Set<String> changed = withOtherRows(normal);
@@ -144,7 +155,7 @@ final class Planning {
     }
 
     /** Refreshed views come last, so that state which they share with other views is not taken for theirs. */
-    private Map<String, Reading> design(Blueprint blueprint) {
+    private Map<String, Reading> design(Blueprint blueprint, LiveState state) {
         var readings = new LinkedHashMap<String, Reading>();
         base.tables()
                 .forEach((name, table) -> readings.put(
@@ -156,10 +167,18 @@ final class Planning {
         for (NormalView view : views.stream()
                 .sorted(Comparator.comparing(each -> refreshed.contains(each.name())))
                 .toList()) {
-            List<Edge> edges = blueprint.read(view.name(), view.block());
             var checks = new LinkedHashSet<StoreId>();
             view.inputs().forEach(input -> checks.addAll(readings.get(input).checks));
-            view.hazards().forEach(hazard -> checks.add(blueprint.watch(view.name(), hazard)));
+            List<Edge> edges;
+            if (settled.contains(view.name())) {
+                edges = state.edgesOf(view.name());
+                checks.addAll(live.catalog().relations().get(view.name()).checks());
+            } else {
+                edges = blueprint.read(view.name(), view.block());
+                for (NormalView.Hazard hazard : view.hazards()) {
+                    checks.add(blueprint.watch(view.name(), hazard));
+                }
+            }
             readings.put(view.name(), new Reading(view.definition().fields(), edges, List.copyOf(checks)));
         }
         return readings;
@@ -174,7 +193,9 @@ final class Planning {
                         reading.edges.stream().map(transition::flow).toList(),
                         reading.checks)));
         var digests = new LinkedHashMap<String, ViewDigest>();
-        views.forEach(view -> digests.put(view.name(), ViewDigest.of(view)));
+        views.forEach(view -> digests.put(
+                view.name(),
+                settled.contains(view.name()) ? live.views().get(view.name()).rewordedAs(view) : ViewDigest.of(view)));
         return new GraphVersion(
                 live.number() + 1,
                 List.copyOf(sources),

@@ -23,8 +23,10 @@ import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.SetAsides;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
+import dev.shunt.planner.Precautions;
 import dev.shunt.planner.Rebuild;
 import dev.shunt.planner.Refusal;
+import dev.shunt.planner.reuse.Shortcut;
 import dev.shunt.rehearsal.RehearsingPlanner;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -51,6 +53,7 @@ public final class Admissions {
     private static final Duration SECOND_LOOK = Duration.ofSeconds(3);
 
     private static final double SECONDS_WORTH_A_CLOSE_LOOK = 15;
+    private static final long ROWS_WORTH_A_SECOND_PLAN = 200_000;
     private static final Duration PREVIEW_HOLDS_FOR = Duration.ofSeconds(30);
 
     private final LeaderTerm term;
@@ -76,7 +79,8 @@ public final class Admissions {
 
     private record Candidate(Plan plan, Scope scope, Budget budget, Speed speed) {}
 
-    private record Ruling(Forecast forecast, List<Judge.Objection> objections, List<String> remedies) {}
+    private record Ruling(
+            Forecast forecast, List<Judge.Objection> objections, List<String> remedies, boolean patchesMostRows) {}
 
     public Admissions(LeaderTerm term, Surveyor surveyor, Planner planner, Executor background) {
         this.term = term;
@@ -199,9 +203,41 @@ public final class Admissions {
         Candidate candidate = candidate(journal, plan, budgetOf(request));
         return rule(candidate, look, Duration.ZERO)
                 .thenCompose(first -> confirm(candidate, look, first))
-                .thenCompose(ruling -> ruling.objections.isEmpty()
-                        ? CompletableFuture.completedFuture(new Admission.Admitted(planned, ruling.forecast))
-                        : rebuildRemedy(journal, request, plan).thenApply(rebuild -> refused(ruling, rebuild)));
+                .thenCompose(ruling -> secondCopy(journal, request, planned, ruling)
+                        .thenCompose(cheaper -> cheaper.filter(
+                                        copy -> blockers.apply(copy.planned()).isEmpty())
+                                .map(CompletableFuture::<Admission>completedFuture)
+                                .orElseGet(() -> conclude(journal, request, planned, ruling))));
+    }
+
+    private CompletableFuture<Admission> conclude(
+            Journal journal, PlanRequest request, PlannedChange planned, Ruling ruling) {
+        return ruling.objections.isEmpty()
+                ? CompletableFuture.completedFuture(new Admission.Admitted(planned, ruling.forecast))
+                : rebuildRemedy(journal, request, planned.plan()).thenApply(rebuild -> refused(ruling, rebuild));
+    }
+
+    /**
+     * Present if the change is much cheaper without patches, as when a new filter drops nearly all rows. Finding out takes
+     * another plan and another survey, so it is tried only where there is time to gain.
+     */
+    private CompletableFuture<Optional<Admission.Admitted>> secondCopy(
+            Journal journal, PlanRequest request, PlannedChange planned, Ruling patching) {
+        Estimate patches = patching.forecast.estimate();
+        if (!patching.patchesMostRows || patches.rowsWritten() < ROWS_WORTH_A_SECOND_PLAN) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        Planner unpatched = planner.taking(Precautions.avoiding(Shortcut.PATCH, Shortcut.RECOMPUTE));
+        Plan plan = term.ledger()
+                .setAside()
+                .plan(unpatched, journal, planned.plan().next().sources(), request.options());
+        return rule(candidate(journal, plan, budgetOf(request)), Look.CLOSE, Duration.ZERO)
+                .thenApply(ruling -> Optional.of(ruling.forecast)
+                        .filter(copy -> ruling.objections.isEmpty()
+                                && copy.estimate().seconds() < patches.seconds()
+                                && 2 * copy.estimate().rowsWritten() < patches.rowsWritten()
+                                && saferThan(plan, journal, request).isEmpty())
+                        .map(copy -> new Admission.Admitted(planned.carriedOutBy(plan, journal.live()), copy)));
     }
 
     private Plan plan(Journal journal, List<SourceFile> sources, PlanOptions options) {
@@ -285,14 +321,17 @@ public final class Admissions {
             Forecast forecast = model.forecast();
             List<Judge.Objection> objections = Judge.objections(forecast, candidate.budget, observed.freeDiskBytes());
             return new Ruling(
-                    forecast, objections, objections.isEmpty() ? List.of() : Remedies.of(model, candidate.budget));
+                    forecast,
+                    objections,
+                    objections.isEmpty() ? List.of() : Remedies.of(model, candidate.budget),
+                    model.patchesMostRows());
         } catch (RuntimeException failure) {
             // Expressions are run on made-up rows here. If that fails, it must not bar a change that has no budget.
             if (!candidate.budget.isUnlimited()) {
                 throw failure;
             }
             LOG.warn("could not estimate a migration", failure);
-            return new Ruling(Forecast.blind(candidate.speed), List.of(), List.of());
+            return new Ruling(Forecast.blind(candidate.speed), List.of(), List.of(), false);
         }
     }
 

@@ -1,8 +1,8 @@
 package dev.shunt.planner.explain;
 
-import dev.shunt.planner.normalize.IdleRankings;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.planner.form.Identity;
+import dev.shunt.planner.normalize.IdleRankings;
 import dev.shunt.planner.normalize.NormalView;
 import java.util.List;
 
@@ -18,6 +18,16 @@ public record ViewDigest(Identity text, Identity rows, Identity columns, List<St
 
     public static Identity rowsOf(NormalView view) {
         return IdleRankings.beneath(view.block().rows()).id();
+    }
+
+    /** Whether the view has the normal form that it had when this was made. */
+    public boolean hasFormOf(NormalView view) {
+        return columns.equals(Identity.of("columns").andInOrder(view.block().columns())) && rows.equals(rowsOf(view));
+    }
+
+    /** For a view that goes on being read under the form that this one had. */
+    public ViewDigest rewordedAs(NormalView view) {
+        return new ViewDigest(textOf(view.definition()), rows, columns, view.inputs());
     }
 
     public boolean isOf(ViewDefinition view) {

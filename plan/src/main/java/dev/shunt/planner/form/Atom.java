@@ -166,7 +166,10 @@ public sealed interface Atom extends Identity.Bearer {
     record Sealed(Rows input, List<Term> storedBy, Optional<List<Attribute>> key, Identity id) implements Atom {
         public static Sealed of(Rows input, List<Term> columns) {
             Optional<List<Term>> key = Dependencies.keyOf(input);
-            List<Term> storedBy = key.orElseGet(() -> columns.stream().filter(column -> !(column instanceof Term.Literal)).limit(1).toList());
+            List<Term> storedBy = key.orElseGet(() -> columns.stream()
+                    .filter(column -> !(column instanceof Term.Literal))
+                    .limit(1)
+                    .toList());
             Identity id = Identity.of("sealed").and(input.id()).andInOrder(storedBy);
             return new Sealed(input, storedBy, key.map(Atom::passed), id);
         }

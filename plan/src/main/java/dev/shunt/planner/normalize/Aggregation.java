@@ -29,10 +29,10 @@ import java.util.stream.Stream;
 final class Aggregation {
     /** The argument is NULL for the rows that FILTER leaves out. */
     record Call(AggregateCall.Kind kind, Term argument, boolean distinct, Type type) {
-Call over(Term other) {
-return new Call(kind, other, distinct, type);
-}
-}
+        Call over(Term other) {
+            return new Call(kind, other, distinct, type);
+        }
+    }
 
     /** Gives one measure of each group. */
     interface Measurer {
@@ -72,7 +72,8 @@ return new Call(kind, other, distinct, type);
         return EarlyRollUp.of(rows, keys, calls).orElseGet(() -> grouped(rows, keys, calls));
     }
 
-    private static NormalRelation withConstantKey(Rows rows, List<Term> keys, List<Call> calls, int key, CarriedConstant constant) {
+    private static NormalRelation withConstantKey(
+            Rows rows, List<Term> keys, List<Call> calls, int key, CarriedConstant constant) {
         var others = new ArrayList<>(keys);
         others.set(key, constant.isPresent());
         NormalRelation groups = of(rows, others, calls);

@@ -146,7 +146,8 @@ public final class GraphNormalizer {
         return new NormalRelation(
                 Rows.of(atom),
                 block.columns().stream()
-                        .map(column -> column instanceof Term.Literal ? column : instance.leaf(new Attribute.Passed(column)))
+                        .map(column ->
+                                column instanceof Term.Literal ? column : instance.leaf(new Attribute.Passed(column)))
                         .toList());
     }
 }

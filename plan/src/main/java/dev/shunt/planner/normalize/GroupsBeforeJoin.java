@@ -1,22 +1,22 @@
 package dev.shunt.planner.normalize;
 
 import dev.shunt.algebra.AggregateCall;
-import java.util.ArrayList;
-import java.util.EnumSet;
+import dev.shunt.algebra.AggregateCall.Kind;
+import dev.shunt.algebra.JoinKind;
+import dev.shunt.algebra.Relation;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
-import dev.shunt.algebra.JoinKind;
+import dev.shunt.expression.Function;
+import dev.shunt.expression.logic.Facts;
+import dev.shunt.sql.decorrelate.Relations;
+import dev.shunt.value.Type;
+import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
-import dev.shunt.algebra.Relation;
 import java.util.Set;
-import java.util.stream.Stream;
-import dev.shunt.value.Type;
 import java.util.function.UnaryOperator;
-import dev.shunt.algebra.AggregateCall.Kind;
-import dev.shunt.expression.Function;
-import dev.shunt.sql.decorrelate.Relations;
-import dev.shunt.expression.logic.Facts;
+import java.util.stream.Stream;
 
 /**
  * An aggregation over a join, restated so that the side which it measures is grouped first. Totals by customer that are
@@ -39,17 +39,22 @@ record GroupsBeforeJoin(Relation.Aggregate groups, Relation whole) {
                 || (join.kind() != JoinKind.INNER && join.kind() != JoinKind.LEFT)
                 || aggregate.calls().isEmpty()
                 || !aggregate.calls().stream().allMatch(GroupsBeforeJoin::addsUp)
-                || Stream.concat(aggregate.keys().stream(), Stream.of(where, join.condition())).anyMatch(Facts::canFail)) {
+                || Stream.concat(aggregate.keys().stream(), Stream.of(where, join.condition()))
+                        .anyMatch(Facts::canFail)) {
             return Optional.empty();
         }
-        return new Side(aggregate, join, where, true).groupedFirst().or(() -> new Side(aggregate, join, where, false).groupedFirst());
+        return new Side(aggregate, join, where, true)
+                .groupedFirst()
+                .or(() -> new Side(aggregate, join, where, false).groupedFirst());
     }
 
     /** A sum of doubles is rounded when it is read, so sums of sums could differ. */
     private static boolean addsUp(AggregateCall call) {
         return ADDING_UP.contains(call.kind())
                 && !call.distinct()
-                && (call.kind() != Kind.SUM || call.type().kind().integral() || call.type().kind() == Type.Kind.NUMERIC)
+                && (call.kind() != Kind.SUM
+                        || call.type().kind().integral()
+                        || call.type().kind() == Type.Kind.NUMERIC)
                 && Relations.operands(call).noneMatch(Facts::canFail);
     }
 
@@ -93,22 +98,27 @@ record GroupsBeforeJoin(Relation.Aggregate groups, Relation whole) {
             var groups = new Relation.Aggregate(
                     Relations.filter(rows, Relations.shift(own, -start)),
                     Relations.shift(keys, -start),
-                    aggregate.calls().stream().map(call -> Relations.rewrite(call, operand -> Expressions.shift(operand, -start))).toList());
+                    aggregate.calls().stream()
+                            .map(call -> Relations.rewrite(call, operand -> Expressions.shift(operand, -start)))
+                            .toList());
             return Optional.of(new GroupsBeforeJoin(groups, over(groups)));
         }
 
         /** Anything more would be normalized once for each way of writing each aggregation above it. */
         private static boolean isScan(Relation relation) {
             return relation instanceof Relation.Scan
-                    || ((relation instanceof Relation.Filter || relation instanceof Relation.Project) && isScan(Relations.inputs(relation).getFirst()));
+                    || ((relation instanceof Relation.Filter || relation instanceof Relation.Project)
+                            && isScan(Relations.inputs(relation).getFirst()));
         }
 
         private boolean isMeasuredHere(AggregateCall call, boolean isPadded) {
-            return Relations.operands(call).allMatch(this::readsOnlyThis) && (!isPadded || call.argument() instanceof Expression.Column);
+            return Relations.operands(call).allMatch(this::readsOnlyThis)
+                    && (!isPadded || call.argument() instanceof Expression.Column);
         }
 
         private boolean readsOnlyThis(Expression expression) {
-            return Expressions.columns(expression).stream().allMatch(column -> column >= start && column < start + Relations.width(rows));
+            return Expressions.columns(expression).stream()
+                    .allMatch(column -> column >= start && column < start + Relations.width(rows));
         }
 
         private void takeOwn(List<Expression> conjuncts, List<Expression> own) {
@@ -127,16 +137,26 @@ record GroupsBeforeJoin(Relation.Aggregate groups, Relation whole) {
 
         private Relation over(Relation.Aggregate groups) {
             int growth = Relations.width(groups) - Relations.width(rows);
-            UnaryOperator<List<Expression>> restated = all -> all.stream().map(each -> restate(each, growth)).toList();
+            UnaryOperator<List<Expression>> restated =
+                    all -> all.stream().map(each -> restate(each, growth)).toList();
             var joined = new Relation.Join(
-                    join.kind(), isLeft ? groups : join.left(), isLeft ? join.right() : groups, Expressions.and(restated.apply(on)));
+                    join.kind(),
+                    isLeft ? groups : join.left(),
+                    isLeft ? join.right() : groups,
+                    Expressions.and(restated.apply(on)));
             var totals = new ArrayList<AggregateCall>();
             for (AggregateCall call : aggregate.calls()) {
                 var partial = new Expression.Column(start + keys.size() + totals.size(), call.type());
                 boolean isExtreme = call.kind() == Kind.MIN || call.kind() == Kind.MAX;
-                totals.add(new AggregateCall(isExtreme ? call.kind() : Kind.SUM, partial, false, Expression.TRUE, isExtreme ? call.type() : Type.NUMERIC));
+                totals.add(new AggregateCall(
+                        isExtreme ? call.kind() : Kind.SUM,
+                        partial,
+                        false,
+                        Expression.TRUE,
+                        isExtreme ? call.type() : Type.NUMERIC));
             }
-            var outer = new Relation.Aggregate(Relations.filter(joined, restated.apply(where)), restated.apply(aggregate.keys()), totals);
+            var outer = new Relation.Aggregate(
+                    Relations.filter(joined, restated.apply(where)), restated.apply(aggregate.keys()), totals);
             var columns = new ArrayList<>(Relations.columns(outer));
             for (int i = 0; i < totals.size(); i++) {
                 int column = aggregate.keys().size() + i;
@@ -150,16 +170,24 @@ record GroupsBeforeJoin(Relation.Aggregate groups, Relation whole) {
                 return new Expression.Column(start + keys.indexOf(expression), expression.type());
             }
             if (expression instanceof Expression.Call call) {
-                return new Expression.Call(call.function(), call.arguments().stream().map(argument -> restate(argument, growth)).toList(), call.type());
+                return new Expression.Call(
+                        call.function(),
+                        call.arguments().stream()
+                                .map(argument -> restate(argument, growth))
+                                .toList(),
+                        call.type());
             }
             return isLeft ? Expressions.shift(expression, growth) : expression;
         }
 
         /** A sum of counts is a NUMERIC, and NULL where a count is 0. */
         private static Expression as(AggregateCall call, Expression total) {
-            Expression typed = total.type().equals(call.type()) ? total : new Expression.Call(Function.CAST, List.of(total), call.type());
+            Expression typed = total.type().equals(call.type())
+                    ? total
+                    : new Expression.Call(Function.CAST, List.of(total), call.type());
             return call.kind() == Kind.COUNT
-                    ? new Expression.Call(Function.COALESCE, List.of(typed, new Expression.Constant(0L, Type.BIGINT)), Type.BIGINT)
+                    ? new Expression.Call(
+                            Function.COALESCE, List.of(typed, new Expression.Constant(0L, Type.BIGINT)), Type.BIGINT)
                     : typed;
         }
     }

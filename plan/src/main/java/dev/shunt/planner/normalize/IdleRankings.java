@@ -1,23 +1,24 @@
 package dev.shunt.planner.normalize;
 
-import java.util.ArrayList;
 import dev.shunt.planner.form.Atom;
+import dev.shunt.planner.form.Attribute.Passed;
 import dev.shunt.planner.form.Canonical;
-import java.util.HashMap;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.form.Instance;
-import java.util.LinkedHashSet;
-import java.util.List;
-import dev.shunt.value.Lists;
-import java.util.Optional;
-import java.util.function.Predicate;
 import dev.shunt.planner.form.Rows;
-import java.util.stream.Stream;
 import dev.shunt.planner.form.Substitution;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
+import dev.shunt.value.Lists;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import dev.shunt.planner.form.Attribute.Passed;
+import java.util.stream.Stream;
+
 /**
  * Takes out the rankings and windows whose own column nothing reads. So a view can gain a window column, and the readers
  * that ignore it keep their state.
@@ -45,10 +46,13 @@ public final class IdleRankings {
             if (instance.atom() instanceof Atom.Ranked ranked) {
                 List<Term.Leaf> read = readOf(instance, relation);
                 Optional<NormalRelation> plainer = read.stream().allMatch(leaf -> leaf.attribute() instanceof Passed)
-                        ? Optional.of(new NormalRelation(ranked.input(), read.stream().map(IdleRankings::passed).toList()))
+                        ? Optional.of(new NormalRelation(
+                                ranked.input(),
+                                read.stream().map(IdleRankings::passed).toList()))
                         : overPlainerInput(ranked, read);
                 if (plainer.isPresent() && plainer.get().columns().stream().allMatch(Term.Leaf.class::isInstance)) {
-                    return removedFrom(replace(relation, instance, read, plainer.get().trimmed()));
+                    return removedFrom(
+                            replace(relation, instance, read, plainer.get().trimmed()));
                 }
             }
         }
@@ -56,7 +60,8 @@ public final class IdleRankings {
     }
 
     private static List<Term.Leaf> readOf(Instance instance, NormalRelation relation) {
-        var leaves = new LinkedHashSet<>(Terms.leaves(Lists.concatenate(relation.columns(), relation.rows().conjuncts())));
+        var leaves = new LinkedHashSet<>(Terms.leaves(
+                Lists.concatenate(relation.columns(), relation.rows().conjuncts())));
         relation.rows().instances().forEach(other -> leaves.addAll(other.anchors()));
         return leaves.stream().filter(leaf -> leaf.instance().equals(instance)).toList();
     }
@@ -67,7 +72,8 @@ public final class IdleRankings {
 
     /** The same ranking, with a column for each of the leaves that are read. */
     private Optional<NormalRelation> overPlainerInput(Atom.Ranked ranked, List<Term.Leaf> read) {
-        if (ranked.window().isPresent() || ranked.input().instances().stream().noneMatch(each -> each.atom() instanceof Atom.Ranked)) {
+        if (ranked.window().isPresent()
+                || ranked.input().instances().stream().noneMatch(each -> each.atom() instanceof Atom.Ranked)) {
             return Optional.empty();
         }
         var used = new ArrayList<>(ranked.partition());
@@ -79,20 +85,30 @@ public final class IdleRankings {
                 input.rows(),
                 ranked.kind(),
                 ranked.partition().stream().map(restated).toList(),
-                ranked.order().stream().map(key -> new Atom.Ranked.Order(restated.apply(key.value()), key.descending(), key.nullsFirst())).toList());
+                ranked.order().stream()
+                        .map(key ->
+                                new Atom.Ranked.Order(restated.apply(key.value()), key.descending(), key.nullsFirst()))
+                        .toList());
         if (moved.id().equals(ranked.id()) || !isStored.test(moved.id())) {
             return Optional.empty();
         }
         return Optional.of(new NormalRelation(
                 Rows.of(moved),
                 read.stream()
-                        .<Term>map(leaf -> Instance.of(moved).leaf(leaf.attribute() instanceof Passed ? new Passed(restated.apply(passed(leaf))) : leaf.attribute()))
+                        .<Term>map(leaf -> Instance.of(moved)
+                                .leaf(
+                                        leaf.attribute() instanceof Passed
+                                                ? new Passed(restated.apply(passed(leaf)))
+                                                : leaf.attribute()))
                         .toList()));
     }
 
     /** {@code other} has a column, which is a leaf, for each of those that are read. */
-    private static NormalRelation replace(NormalRelation relation, Instance instance, List<Term.Leaf> read, NormalRelation other) {
-        List<Instance> rest = relation.rows().instances().stream().filter(each -> !each.equals(instance)).toList();
+    private static NormalRelation replace(
+            NormalRelation relation, Instance instance, List<Term.Leaf> read, NormalRelation other) {
+        List<Instance> rest = relation.rows().instances().stream()
+                .filter(each -> !each.equals(instance))
+                .toList();
         Substitution apart = Substitution.separating(other.rows().instances(), rest);
         var leaves = new HashMap<Term.Leaf, Term.Leaf>();
         for (int i = 0; i < read.size(); i++) {
@@ -100,8 +116,14 @@ public final class IdleRankings {
         }
         Substitution exchange = Substitution.exchanging(leaves);
         var canonical = new Canonical(
-                Stream.concat(rest.stream().map(exchange::apply), other.rows().instances().stream().map(apart::apply)).distinct().toList(),
-                Lists.concatenate(exchange.apply(relation.rows().conjuncts()), apart.apply(other.rows().conjuncts())));
+                Stream.concat(
+                                rest.stream().map(exchange::apply),
+                                other.rows().instances().stream().map(apart::apply))
+                        .distinct()
+                        .toList(),
+                Lists.concatenate(
+                        exchange.apply(relation.rows().conjuncts()),
+                        apart.apply(other.rows().conjuncts())));
         return new NormalRelation(canonical.rows(), canonical.restate(exchange.apply(relation.columns())));
     }
 }

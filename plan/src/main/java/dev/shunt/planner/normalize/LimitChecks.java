@@ -107,7 +107,8 @@ final class LimitChecks {
         Term total = TotalLimits.clamped(Instance.of(group).leaf(measure.total()), least);
         Term reached = Terms.test(
                 Function.EQUAL, Terms.call(Function.ABS, Type.BIGINT, total), Terms.literal(least, Type.BIGINT));
-        String message = (measure.kind() == Measure.Kind.COUNT ? "a count" : "a sum of integers") + " has reached 10^%d, the limit in a view";
+        String message = (measure.kind() == Measure.Kind.COUNT ? "a count" : "a sum of integers")
+                + " has reached 10^%d, the limit in a view";
         Term failure = Terms.literal(SqlState.NUMERIC_OUT_OF_RANGE.name() + ":" + message.formatted(digits), Type.TEXT);
         return new Hazard(Rows.of(group), Terms.when(reached, failure));
     }

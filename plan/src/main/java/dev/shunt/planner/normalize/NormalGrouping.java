@@ -137,7 +137,8 @@ final class NormalGrouping {
         if (kind == Kind.COUNT && (argument.equals(Terms.FALSE) || isNullTestThatNonePass(argument))) {
             return Terms.ZERO;
         }
-        Optional<CarriedConstant> constant = kind == Kind.MIN || kind == Kind.MAX ? CarriedConstant.of(argument) : Optional.empty();
+        Optional<CarriedConstant> constant =
+                kind == Kind.MIN || kind == Kind.MAX ? CarriedConstant.of(argument) : Optional.empty();
         if (constant.isPresent()) {
             Term rows = measure(Kind.COUNT, TermLogic.normalize(Terms.present(argument)));
             return Terms.when(Aggregation.positive(rows), constant.get().value());
@@ -249,7 +250,8 @@ final class NormalGrouping {
             return Optional.empty();
         }
         if (call.function() == Function.MULTIPLY && call.type().kind() == Type.Kind.NUMERIC) {
-            return scaledSum(call.argument(0), call.argument(1)).or(() -> scaledSum(call.argument(1), call.argument(0)));
+            return scaledSum(call.argument(0), call.argument(1))
+                    .or(() -> scaledSum(call.argument(1), call.argument(0)));
         }
         Term first = call.argument(0);
         if (call.function() == Function.CAST
@@ -275,7 +277,9 @@ final class NormalGrouping {
 
     /** NUMERICs multiply exactly, so a constant factor can be applied to their sum. Integers are left, as their sum has a limit. */
     private Optional<Term> scaledSum(Term factor, Term value) {
-        return factor instanceof Term.Literal && !Terms.isNull(factor) && uncast(value).type().kind() == Type.Kind.NUMERIC
+        return factor instanceof Term.Literal
+                        && !Terms.isNull(factor)
+                        && uncast(value).type().kind() == Type.Kind.NUMERIC
                 ? Optional.of(Terms.call(Function.MULTIPLY, Type.NUMERIC, factor, measure(Kind.SUM, value)))
                 : Optional.empty();
     }

@@ -1,39 +1,47 @@
 package dev.shunt.planner.normalize;
 
-import dev.shunt.planner.form.Canonical;
-import java.util.HashMap;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import dev.shunt.planner.form.Substitution;
-import dev.shunt.planner.form.TermLogic;
 import dev.shunt.algebra.RankKind;
 import dev.shunt.expression.Function;
 import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Atom.Ranked.Order;
 import dev.shunt.planner.form.Attribute;
+import dev.shunt.planner.form.Canonical;
 import dev.shunt.planner.form.Dependencies;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.form.Instance;
 import dev.shunt.planner.form.Rows;
+import dev.shunt.planner.form.Substitution;
 import dev.shunt.planner.form.Term;
+import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.Terms;
 import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The normal form of ranks, windows, LIMIT and repeated rows. */
 final class Rankings {
     private Rankings() {}
 
     /** Gives the input's columns, then the rank. */
-    static NormalRelation rank(NormalRelation input, RankKind kind, List<Term> partition, List<Order> order, Predicate<Identity> isStored) {
-        List<Term> parts = partition.stream().filter(key -> !(key instanceof Term.Literal)).toList();
+    static NormalRelation rank(
+            NormalRelation input,
+            RankKind kind,
+            List<Term> partition,
+            List<Order> order,
+            Predicate<Identity> isStored) {
+        List<Term> parts =
+                partition.stream().filter(key -> !(key instanceof Term.Literal)).toList();
         List<Order> keys = significant(input.rows(), order);
         NormalRelation written = ranked(input, kind, parts, keys);
-        return isStored.test(atomOf(written).id()) ? written : beforeLookups(input, kind, parts, keys, isStored).orElse(written);
+        return isStored.test(atomOf(written).id())
+                ? written
+                : beforeLookups(input, kind, parts, keys, isStored).orElse(written);
     }
 
     private static NormalRelation ranked(NormalRelation input, RankKind kind, List<Term> partition, List<Order> order) {
@@ -65,13 +73,23 @@ final class Rankings {
      * <p>Safety: a lookup neither drops nor repeats a row, and the order does not use it, so it changes no rank.
      */
     private static Optional<NormalRelation> beforeLookups(
-            NormalRelation input, RankKind kind, List<Term> partition, List<Order> order, Predicate<Identity> isStored) {
-        Rows core = input.rows().supplying(Lists.concatenate(partition, order.stream().map(Order::value).toList()));
-        List<Instance> lookups = input.rows().instances().stream().filter(each -> !core.instances().contains(each)).toList();
+            NormalRelation input,
+            RankKind kind,
+            List<Term> partition,
+            List<Order> order,
+            Predicate<Identity> isStored) {
+        Rows core = input.rows()
+                .supplying(Lists.concatenate(
+                        partition, order.stream().map(Order::value).toList()));
+        List<Instance> lookups = input.rows().instances().stream()
+                .filter(each -> !core.instances().contains(each))
+                .toList();
         if (lookups.isEmpty()) {
             return Optional.empty();
         }
-        List<Term> carried = Stream.concat(Terms.leaves(input.columns()).stream(), lookups.stream().flatMap(lookup -> lookup.anchors().stream()))
+        List<Term> carried = Stream.concat(
+                        Terms.leaves(input.columns()).stream(),
+                        lookups.stream().flatMap(lookup -> lookup.anchors().stream()))
                 .filter(leaf -> core.instances().contains(leaf.instance()))
                 .distinct()
                 .map(Term.class::cast)
@@ -85,8 +103,13 @@ final class Rankings {
             leaves.put((Term.Leaf) carried.get(i), (Term.Leaf) ranked.columns().get(i));
         }
         Substitution above = Substitution.exchanging(leaves);
-        var canonical = new Canonical(Lists.concatenate(ranked.rows().instances(), lookups.stream().map(above::apply).toList()), List.of());
-        List<Term> columns = Lists.concatenate(above.apply(input.columns()), List.of(ranked.columns().getLast()));
+        var canonical = new Canonical(
+                Lists.concatenate(
+                        ranked.rows().instances(),
+                        lookups.stream().map(above::apply).toList()),
+                List.of());
+        List<Term> columns = Lists.concatenate(
+                above.apply(input.columns()), List.of(ranked.columns().getLast()));
         return Optional.of(new NormalRelation(canonical.rows(), canonical.restate(columns)));
     }
 
@@ -146,7 +169,9 @@ final class Rankings {
         return new NormalRelation(Rows.of(atom), columns);
     }
 
-    static NormalRelation slice(NormalRelation input, List<Order> order, long offset, OptionalLong limit, Predicate<Identity> isStored) { NormalRelation ranked = rank(input, RankKind.ROW_NUMBER, List.of(), order, isStored);
+    static NormalRelation slice(
+            NormalRelation input, List<Order> order, long offset, OptionalLong limit, Predicate<Identity> isStored) {
+        NormalRelation ranked = rank(input, RankKind.ROW_NUMBER, List.of(), order, isStored);
         Term rank = ranked.columns().getLast();
         var bounds = new ArrayList<Term>();
         if (offset > 0) {

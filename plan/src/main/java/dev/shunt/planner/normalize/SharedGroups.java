@@ -1,17 +1,16 @@
 package dev.shunt.planner.normalize;
 
-import dev.shunt.planner.form.Instance;
-import dev.shunt.value.Lists;
-import java.util.function.UnaryOperator;
 import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Canonical;
 import dev.shunt.planner.form.Derivation;
 import dev.shunt.planner.form.Identity;
+import dev.shunt.planner.form.Instance;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Substitution;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.Terms;
+import dev.shunt.value.Lists;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -103,14 +103,16 @@ public final class SharedGroups {
         Substitution mirror = Substitution.mirroring(rows.instances());
         var canonical =
                 new Canonical(rows.instances().stream().map(mirror::apply).toList(), mirror.apply(rows.conjuncts()));
-        return Optional.of(over(canonical, keys, calls, mirror::apply)); }
+        return Optional.of(over(canonical, keys, calls, mirror::apply));
+    }
 
     /**
      * The same, without the joins that give each row exactly one partner and that nothing here reads: lookups, and groups
      * without GROUP BY. That is how an input's new {@code SUM(x) OVER (...)} leaves these groups as they are.
      */
     private static Optional<NormalRelation> withoutIdleJoins(Rows rows, List<Term> keys, List<Aggregation.Call> calls) {
-        List<Term> used = Lists.concatenate(keys, calls.stream().map(Aggregation.Call::argument).toList());
+        List<Term> used = Lists.concatenate(
+                keys, calls.stream().map(Aggregation.Call::argument).toList());
         Rows needed = rows.supplying(used);
         var read = new HashSet<>(Terms.leaves(Lists.concatenate(used, needed.conjuncts())));
         needed.instances().forEach(instance -> read.addAll(instance.anchors()));
@@ -118,15 +120,20 @@ public final class SharedGroups {
                 .filter(instance -> !(instance.atom() instanceof Atom.Group group && group.global())
                         || read.stream().anyMatch(leaf -> leaf.instance().equals(instance)))
                 .toList();
-        return kept.size() == rows.instances().size() ? Optional.empty() : Optional.of(over(new Canonical(kept, needed.conjuncts()), keys, calls, term -> term));
+        return kept.size() == rows.instances().size()
+                ? Optional.empty()
+                : Optional.of(over(new Canonical(kept, needed.conjuncts()), keys, calls, term -> term));
     }
 
-    private static NormalRelation over(Canonical canonical, List<Term> keys, List<Aggregation.Call> calls, UnaryOperator<Term> moved) {
+    private static NormalRelation over(
+            Canonical canonical, List<Term> keys, List<Aggregation.Call> calls, UnaryOperator<Term> moved) {
         UnaryOperator<Term> restated = term -> canonical.restate(moved.apply(term));
         return Aggregation.of(
                 canonical.rows(),
                 keys.stream().map(restated).toList(),
-                calls.stream().map(call -> call.over(restated.apply(call.argument()))).toList());
+                calls.stream()
+                        .map(call -> call.over(restated.apply(call.argument())))
+                        .toList());
     }
 
     private NormalRelation noted(String view, NormalRelation block, boolean isPart) {

@@ -1,8 +1,5 @@
 package dev.shunt.planner.normalize;
 
-import java.util.Optional;
-import java.util.BitSet;
-import java.util.stream.IntStream;
 import static dev.shunt.value.Lists.concatenate;
 
 import dev.shunt.algebra.AggregateCall;
@@ -21,10 +18,13 @@ import dev.shunt.planner.form.Terms;
 import dev.shunt.planner.normalize.NormalView.Hazard;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Walks one view's query from the bottom up. */
 final class ViewNormalizer {
@@ -161,7 +161,8 @@ final class ViewNormalizer {
         Optional<Draft> early = GroupsBeforeJoin.of(aggregate)
                 .filter(split -> isStoredAsGroups(split.groups()))
                 .map(split -> draft(split.whole()))
-                .filter(draft -> sharedGroups.readsStoredGroups(draft.block()) || !sharedGroups.resemblesStoredGroups(written.block()));
+                .filter(draft -> sharedGroups.readsStoredGroups(draft.block())
+                        || !sharedGroups.resemblesStoredGroups(written.block()));
         (early.isPresent() ? hazards.subList(before, asWritten) : hazards.subList(asWritten, hazards.size())).clear();
         return early.orElse(written);
     }
@@ -170,7 +171,9 @@ final class ViewNormalizer {
     private boolean isStoredAsGroups(Relation.Aggregate aggregate) {
         NormalRelation groups = grouped(aggregate).block();
         return sharedGroups.readsStoredGroups(groups)
-                && !groups.rows().instances().equals(draft(aggregate.input()).block().rows().instances());
+                && !groups.rows()
+                        .instances()
+                        .equals(draft(aggregate.input()).block().rows().instances());
     }
 
     private Draft grouped(Relation.Aggregate aggregate) {
@@ -200,12 +203,14 @@ final class ViewNormalizer {
         aggregate.calls().forEach(call -> used.addAll(List.of(call.argument(), call.filter())));
         List<Term> terms =
                 used.stream().map(part -> Terms.from(part, input.columns())).toList();
-        NormalRelation block = antiJoins.recognize(input.block(), terms);
+        NormalRelation block = literal ? input.block() : antiJoins.recognize(input.block(), terms);
         // The columns that are not used must not keep a ranking.
         var read = new BitSet();
         used.forEach(part -> read.or(Expressions.columns(part)));
         List<Term> columns = IntStream.range(0, block.columns().size())
-                .mapToObj(i -> read.get(i) ? block.columns().get(i) : Terms.literal(null, block.columns().get(i).type()))
+                .mapToObj(i -> read.get(i)
+                        ? block.columns().get(i)
+                        : Terms.literal(null, block.columns().get(i).type()))
                 .toList();
         return new Draft(withoutIdleRankings(block.with(columns)), input.risky());
     }
@@ -214,7 +219,8 @@ final class ViewNormalizer {
         Draft input = Draft.safe(evaluated(rank.input()));
         List<Term> partition =
                 rank.partition().stream().map(key -> evaluate(key, input)).toList();
-        return Draft.safe(Rankings.rank(input.block(), rank.kind(), partition, order(rank.order(), input), sharedGroups::isStored));
+        return Draft.safe(Rankings.rank(
+                input.block(), rank.kind(), partition, order(rank.order(), input), sharedGroups::isStored));
     }
 
     private Draft window(Relation.Window window) {
@@ -232,7 +238,8 @@ final class ViewNormalizer {
             return draft(sort.input());
         }
         Draft input = Draft.safe(evaluated(sort.input()));
-        return Draft.safe(Rankings.slice(input.block(), order(sort.order(), input), sort.offset(), sort.limit(), sharedGroups::isStored));
+        return Draft.safe(Rankings.slice(
+                input.block(), order(sort.order(), input), sort.offset(), sort.limit(), sharedGroups::isStored));
     }
 
     private List<Atom.Ranked.Order> order(List<SortKey> keys, Draft input) {
@@ -258,17 +265,18 @@ final class ViewNormalizer {
 
     private NormalRelation evaluated(Draft draft) {
         NormalRelation written = filtered(draft).block();
-        NormalRelation block = antiJoins.recognize(written, written.columns());
+        NormalRelation block = literal ? written : antiJoins.recognize(written, written.columns());
         for (int i = 0; i < block.columns().size(); i++) {
             if (draft.risky().get(i)) {
                 note(block.rows(), block.columns().get(i));
             }
         }
-        return withoutIdleRankings(block.trimmed()).trimmed(); }
+        return withoutIdleRankings(block.trimmed()).trimmed();
+    }
 
-private NormalRelation withoutIdleRankings(NormalRelation relation) {
-return literal ? relation : new IdleRankings(sharedGroups::isStored).removedFrom(relation);
-}
+    private NormalRelation withoutIdleRankings(NormalRelation relation) {
+        return literal ? relation : new IdleRankings(sharedGroups::isStored).removedFrom(relation);
+    }
 
     private Term evaluate(Expression expression, Draft input) {
         Term term = term(expression, input);

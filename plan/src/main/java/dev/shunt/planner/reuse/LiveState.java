@@ -118,6 +118,11 @@ public final class LiveState implements Precedent {
                 .toList();
     }
 
+    /** How the live view of that name is read. */
+    public List<Edge> edgesOf(String view) {
+        return Lifting.lift(catalog.relations().get(view).flows(), circuit);
+    }
+
     Set<Part> inUse() {
         return inUse;
     }

@@ -63,10 +63,12 @@ record Predecessor(Store.Derived store, Label label) {
                     : "its live groups have other keys, or take them from other inputs";
         }
         if (design.shape() instanceof Store.Ranking) {
-            if (live.labelsBehind(design.view()).stream().noneMatch(label -> live.store(label) instanceof Store.Ranking)) {
-    return "it had no ranking before";
-}
-return alike.isEmpty() ? "it is ranked in another order, or by another function"
+            if (live.labelsBehind(design.view()).stream()
+                    .noneMatch(label -> live.store(label) instanceof Store.Ranking)) {
+                return "it had no ranking before";
+            }
+            return alike.isEmpty()
+                    ? "it is ranked in another order, or by another function"
                     : "the values that it ranks are computed differently";
         }
         return "its join needs other keys or columns than its live indexes have";

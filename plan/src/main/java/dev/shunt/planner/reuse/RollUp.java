@@ -1,7 +1,5 @@
 package dev.shunt.planner.reuse;
 
-import dev.shunt.value.Lists;
-import dev.shunt.planner.layout.Pivot;
 import dev.shunt.dataflow.Store;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.logic.Normalizer;
@@ -13,12 +11,14 @@ import dev.shunt.planner.form.Terms;
 import dev.shunt.planner.layout.Cell;
 import dev.shunt.planner.layout.GroupDesign;
 import dev.shunt.planner.layout.GroupKey;
+import dev.shunt.planner.layout.Pivot;
 import dev.shunt.planner.layout.StoredColumns;
 import dev.shunt.planner.wiring.Circuit;
 import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Port;
+import dev.shunt.value.Lists;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -140,7 +140,9 @@ final class RollUp {
     private Optional<Candidate> candidateOrPivot(GroupDesign design, Cell cell, List<Term> filter) {
         return candidate(design, cell, filter).or(() -> {
             Pivot pivot = Pivot.of(cell, conjunct -> derive(conjunct).map(_ -> conjunct));
-            return pivot.filter().isEmpty() ? Optional.empty() : candidate(design, pivot.cell(), Lists.concatenate(filter, pivot.filter()));
+            return pivot.filter().isEmpty()
+                    ? Optional.empty()
+                    : candidate(design, pivot.cell(), Lists.concatenate(filter, pivot.filter()));
         });
     }
 

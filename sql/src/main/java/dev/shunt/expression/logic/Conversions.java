@@ -1,10 +1,10 @@
 package dev.shunt.expression.logic;
 
-import dev.shunt.expression.builtin.DateFields;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Call;
 import dev.shunt.expression.Expression.Constant;
 import dev.shunt.expression.Function;
+import dev.shunt.expression.builtin.DateFields;
 import dev.shunt.expression.builtin.DatePattern;
 import dev.shunt.value.CalendarUnit;
 import dev.shunt.value.Type;
@@ -58,8 +58,11 @@ final class Conversions {
 
     /** A calendar field is the same for all moments within a unit that divides its own. */
     static Expression extract(Call call) {
-        boolean ofTheDay = call.argument(0) instanceof Constant(String name, Type _) && DateFields.followsFromTheDay(name);
-        Optional<CalendarUnit> field = ofTheDay ? Optional.of(CalendarUnit.DAY) : unitNamed(call.argument(0)).filter(unit -> unit.micros() == 0);
+        boolean ofTheDay =
+                call.argument(0) instanceof Constant(String name, Type _) && DateFields.followsFromTheDay(name);
+        Optional<CalendarUnit> field = ofTheDay
+                ? Optional.of(CalendarUnit.DAY)
+                : unitNamed(call.argument(0)).filter(unit -> unit.micros() == 0);
         if (field.isEmpty() || call.arguments().size() > 2) {
             return call;
         }
@@ -73,7 +76,8 @@ final class Conversions {
                 break;
             }
         }
-        return new Call(Function.EXTRACT, List.of(ofTheDay ? call.argument(0) : name(field.get()), source), call.type());
+        return new Call(
+                Function.EXTRACT, List.of(ofTheDay ? call.argument(0) : name(field.get()), source), call.type());
     }
 
     /** A pattern that shows only the date gives the same text for a moment and for its hour or day. */

@@ -1,0 +1,76 @@
+package dev.shunt.planner;
+
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.planner.explain.ViewDigest;
+import dev.shunt.planner.form.Identity;
+import dev.shunt.planner.normalize.NormalView;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * Finds the views that must go on being read as they are, though their normal form is no longer the one under which their
+ * state was built. That happens when an upgrade changes a rewrite, or after a plan that took {@link Precautions}.
+ *
+ * <p>Safety: the live flows give the live definition. If this planner brings that and the desired definition to one normal
+ * form, they give the desired one too, whatever an earlier planner made of it.
+ */
+final class SettledViews {
+    private SettledViews() {}
+
+    /** {@code liveForms} normalizes the live sources as the desired ones were. It is asked only if some form has drifted. */
+    static Set<String> of(
+            GraphVersion live,
+            Map<String, Catalog.Writable> tables,
+            List<NormalView> desired,
+            Supplier<List<NormalView>> liveForms) {
+        if (!hasDrifted(live, tables, desired)) {
+            return Set.of();
+        }
+        Map<String, NormalView> before =
+                liveForms.get().stream().collect(Collectors.toMap(NormalView::name, view -> view));
+        return desired.stream()
+                .filter(view -> before.containsKey(view.name()) && hasOneForm(before.get(view.name()), view))
+                .filter(view -> !live.views().get(view.name()).hasFormOf(view))
+                .map(NormalView::name)
+                .collect(Collectors.toSet());
+    }
+
+    /** Whether a view has another form than it was built under, though neither its text nor the form of an input has changed. */
+    private static boolean hasDrifted(
+            GraphVersion live, Map<String, Catalog.Writable> tables, List<NormalView> desired) {
+        var untouched = new HashSet<>(tables.keySet());
+        untouched.removeIf(
+                name -> !tables.get(name).equals(live.catalog().tables().get(name)));
+        for (NormalView view : desired) {
+            ViewDigest digest = live.views().get(view.name());
+            if (digest != null && untouched.containsAll(view.inputs())) {
+                if (digest.hasFormOf(view)) {
+                    untouched.add(view.name());
+                } else if (digest.isOf(view.definition())) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static boolean hasOneForm(NormalView before, NormalView after) {
+        return before.block().rows().id().equals(after.block().rows().id())
+                && before.block().columns().equals(after.block().columns())
+                && before.definition()
+                        .query()
+                        .types()
+                        .equals(after.definition().query().types())
+                && hazardsOf(before).containsAll(hazardsOf(after));
+    }
+
+    private static List<Identity> hazardsOf(NormalView view) {
+        return view.hazards().stream()
+                .map(hazard -> hazard.rows().id().and(hazard.failure().id()))
+                .toList();
+    }
+}
