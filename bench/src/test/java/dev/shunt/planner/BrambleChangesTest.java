@@ -33,7 +33,7 @@ class BrambleChangesTest {
         assertThat(dearer).isEmpty();
     }
 
-    private static boolean exceeds(Plan plan, Path file) throws IOException {
+    static boolean exceeds(Plan plan, Path file) throws IOException {
         JsonNode limits = new ObjectMapper().readTree(file.toFile());
         var dearest = ChangeClass.valueOf(limits.get("class").asText().toUpperCase(Locale.ROOT));
         List<TableChange> worked = plan.tables().stream()

@@ -10,6 +10,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.explain.ViewDigest;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.layout.Blueprint;
+import dev.shunt.planner.layout.ViewChange;
 import dev.shunt.planner.normalize.GraphNormalizer;
 import dev.shunt.planner.normalize.NormalView;
 import dev.shunt.planner.normalize.SharedGroups;
@@ -20,6 +21,7 @@ import dev.shunt.planner.tables.BaseTables;
 import dev.shunt.planner.wiring.Edge;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -74,10 +76,10 @@ final class Planning {
 
     Plan plan(List<SourceFile> sources) {
         var state = new LiveState(live.catalog(), live.dataflow(), live.labels());
-        var blueprint = new Blueprint(state, withOtherRows(views), /* allowsSpareLookups= */ true);
+        var blueprint = new Blueprint(state, changes(), /* allowsSpareLookups= */ true);
         Map<String, Reading> readings = design(blueprint, state);
         if (blueprint.hasCycle()) {
-            blueprint = new Blueprint(state, withOtherRows(views), /* allowsSpareLookups= */ false);
+            blueprint = new Blueprint(state, changes(), /* allowsSpareLookups= */ false);
             readings = design(blueprint, state);
         }
 
@@ -152,6 +154,18 @@ final class Planning {
             }
         }
         return names;
+    }
+
+    private Map<String, ViewChange> changes() {
+        var changes = new HashMap<String, ViewChange>();
+        for (NormalView view : views) {
+            ViewDigest before = live.views().get(view.name());
+            if (before != null && !before.columns().equals(ViewDigest.columnsOf(view))) {
+                changes.put(view.name(), ViewChange.COLUMNS);
+            }
+        }
+        withOtherRows(views).forEach(view -> changes.put(view, ViewChange.ROWS));
+        return changes;
     }
 
     /** Refreshed views come last, so that state which they share with other views is not taken for theirs. */

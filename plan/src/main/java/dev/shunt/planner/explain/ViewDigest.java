@@ -9,11 +9,7 @@ import java.util.List;
 /** Enough of a view to tell how a later one differs: in its text, its rows or its columns; and what it reads. */
 public record ViewDigest(Identity text, Identity rows, Identity columns, List<String> inputs) {
     public static ViewDigest of(NormalView view) {
-        return new ViewDigest(
-                textOf(view.definition()),
-                rowsOf(view),
-                Identity.of("columns").andInOrder(view.block().columns()),
-                view.inputs());
+        return new ViewDigest(textOf(view.definition()), rowsOf(view), columnsOf(view), view.inputs());
     }
 
     public static Identity rowsOf(NormalView view) {
@@ -28,6 +24,10 @@ public record ViewDigest(Identity text, Identity rows, Identity columns, List<St
     /** For a view that goes on being read under the form that this one had. */
     public ViewDigest rewordedAs(NormalView view) {
         return new ViewDigest(textOf(view.definition()), rows, columns, view.inputs());
+    }
+
+    public static Identity columnsOf(NormalView view) {
+        return Identity.of("columns").andInOrder(view.block().columns());
     }
 
     public boolean isOf(ViewDefinition view) {

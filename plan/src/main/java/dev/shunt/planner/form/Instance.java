@@ -33,6 +33,7 @@ public record Instance(Atom atom, int occurrence, Identity id) implements Identi
     Optional<List<Term.Leaf>> place() {
         if (!(atom instanceof Atom.Ranked ranked)
                 || ranked.kind() != RankKind.ROW_NUMBER
+                || ranked.window().isPresent()
                 || !ranked.partition().stream().allMatch(Term.Leaf.class::isInstance)) {
             return Optional.empty();
         }

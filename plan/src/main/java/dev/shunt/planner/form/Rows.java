@@ -115,6 +115,11 @@ public record Rows(List<Instance> instances, List<List<Term.Leaf>> classes, List
         return of(Lists.concatenate(instances, others.instances), classes, conditions);
     }
 
+    /** Nothing in these rows may read the lookup. */
+    public Rows withoutLookup(Instance lookup) {
+        return of(instances.stream().filter(each -> !each.equals(lookup)).toList(), classes, conditions);
+    }
+
     /** The identity of the joins that decide which rows there are: all but the lookups, and without the conditions. */
     public Identity innerId() {
         return of(instances.stream().filter(instance -> !instance.isLookup()).toList(), classes, List.of())

@@ -37,7 +37,7 @@ import java.util.function.Supplier;
 /** Collects the stores that views need, each once. Edges name base tables by their ids and designs by placeholders. */
 public final class Blueprint {
     private final Precedent precedent;
-    private final Set<String> viewsWithOtherRows;
+    private final Map<String, ViewChange> changes;
     private final JoinLayout joins;
     private final Map<StoreId, Design> designs = new LinkedHashMap<>();
     /** All but the indexes, of which several may have the same rows. */
@@ -48,8 +48,8 @@ public final class Blueprint {
     private String currentView = "";
 
     /** {@code allowsSpareLookups} lets rows be read from a join or an index that has lookups which they do not need. */
-    public Blueprint(Precedent precedent, Set<String> viewsWithOtherRows, boolean allowsSpareLookups) {
-        this.viewsWithOtherRows = viewsWithOtherRows;
+    public Blueprint(Precedent precedent, Map<String, ViewChange> changes, boolean allowsSpareLookups) {
+        this.changes = changes;
         this.precedent = precedent;
         this.joins = new JoinLayout(this, allowsSpareLookups);
     }
@@ -113,8 +113,12 @@ public final class Blueprint {
         return currentView;
     }
 
+    JoinLayout joins() {
+        return joins;
+    }
+
     LiveIndexes liveIndexes() {
-        return new LiveIndexes(precedent, currentView, viewsWithOtherRows.contains(currentView));
+        return new LiveIndexes(precedent, currentView, changes.getOrDefault(currentView, ViewChange.NONE));
     }
 
     /**

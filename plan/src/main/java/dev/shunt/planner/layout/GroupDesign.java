@@ -199,7 +199,8 @@ public final class GroupDesign implements Design {
         Rows rows =
                 cell.levels().isEmpty() ? group.input() : Rows.of(cell.levels().getLast());
         List<Term> filter = cell.levels().size() == 1 ? filterOver(cell.levels().getFirst()) : List.of();
-        return blueprint.taps(rows.including(terms), Lists.concatenate(terms, filter)).stream()
+        List<Term> read = Lists.concatenate(terms, filter);
+        return blueprint.taps(blueprint.joins().asBefore(rows.including(terms), read), read).stream()
                 .map(tap -> tap.where(filter).edge(terms))
                 .toList();
     }

@@ -1,6 +1,7 @@
 package dev.shunt.planner.layout;
 
 import dev.shunt.planner.form.Identity;
+import dev.shunt.planner.form.Instance;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.layout.LayoutSearch.IndexChoice;
@@ -33,6 +34,34 @@ final class JoinLayout {
                 yield join;
             }
         };
+    }
+
+    /**
+     * The rows, or the same without a lookup that is new and gives none of the columns. An accumulator that does not use
+     * the lookup is then fed as before, and can stay as it is.
+     */
+    Rows asBefore(Rows rows, List<Term> columns) {
+        if (blueprint.liveIndexes().change() == ViewChange.NONE || !JoinOrder.isJoin(rows)) {
+            return rows;
+        }
+        List<Instance> needed = rows.supplying(columns).instances();
+        return order(rows)
+                .freeLookups()
+                .filter(lookup -> !needed.contains(lookup)
+                        && !blueprint
+                                .liveIndexes()
+                                .wasJoined(order(rows).endingWith(lookup).join().likeness(Port.RIGHT)))
+                .map(rows::withoutLookup)
+                .filter(fewer -> JoinOrder.isJoin(fewer) && isAsBefore(fewer, columns))
+                .findFirst()
+                .orElse(rows);
+    }
+
+    private boolean isAsBefore(Rows rows, List<Term> columns) {
+        return blueprint
+                        .liveIndexes()
+                        .costOfDeparting(search().join(rows, columns).split().join())
+                == 0;
     }
 
     /** For a join that is not shared, though its indexes may be. */

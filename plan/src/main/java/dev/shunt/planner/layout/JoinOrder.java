@@ -16,12 +16,14 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -51,7 +53,12 @@ final class JoinOrder {
     /** A guess at the size of a side that is looked up, as a share of the rows that look it up. */
     private static final double LOOKED_UP_SHARE = 0.125;
 
+    /** Merged lookups have about as many rows as what looks them up, but far fewer columns. */
+    private static final double MERGED_SHARE = 0.5;
+
+    private static final int FEWEST_INSTANCES_OF_WIDE_ROWS = 4;
     private static final int MOST_INSTANCES_TO_CUT = 12;
+    private static final int MOST_LOOKUPS_TO_COMBINE = 4;
     private static final int MOST_CUTS = 64;
 
     private final Rows rows;
@@ -66,6 +73,8 @@ final class JoinOrder {
 
     private final Map<Identity, Set<Atom>> tables = new HashMap<>();
     private final Map<List<Set<Instance>>, Split> lastJoins = new HashMap<>();
+
+    private List<Split> mergedLookups;
 
     JoinOrder(Rows rows, java.util.function.Function<Atom.Group, GroupKey> groupKeys) {
         this.rows = rows;
@@ -112,16 +121,86 @@ final class JoinOrder {
         });
     }
 
+    /** The last joins that are one lookup. They leave the rows as many as they are, so none can be huge. */
+    List<Split> lastLookups() {
+        return freeLookups().map(this::endingWith).toList();
+    }
+
+    Split endingWith(Instance lookup) {
+        return split(attach(allBut(List.of(lookup)), lookup));
+    }
+
+    /** The last joins that are {@link MergedLookups}. These have at most a row for each of the rows' keys. */
+    List<Split> mergedLookups() {
+        if (mergedLookups == null) {
+            mergedLookups = freeLookups()
+                    .collect(Collectors.groupingBy(MergedLookups::anchorsOf, LinkedHashMap::new, Collectors.toList()))
+                    .entrySet()
+                    .stream()
+                    .filter(alike -> alike.getValue().size() > 1
+                            && !alike.getKey().isEmpty()
+                            && Dependencies.of(rows, alike.getKey()).fixesRow())
+                    .flatMap(alike -> subsets(alike.getValue()).stream())
+                    .flatMap(lookups -> merging(lookups).stream())
+                    .toList();
+        }
+        return mergedLookups;
+    }
+
+    /** The lookups on which nothing else hangs. */
+    Stream<Instance> freeLookups() {
+        return attachments.stream().filter(each -> each.isLookup() && canComeLast(each));
+    }
+
+    /** Those of two or more, the largest first. */
+    private static List<List<Instance>> subsets(List<Instance> all) {
+        if (all.size() > MOST_LOOKUPS_TO_COMBINE) {
+            return List.of(all);
+        }
+        return IntStream.range(0, 1 << all.size())
+                .mapToObj(set -> IntStream.range(0, all.size())
+                        .filter(i -> (set & 1 << i) != 0)
+                        .mapToObj(all::get)
+                        .toList())
+                .filter(subset -> subset.size() > 1)
+                .sorted(Comparator.comparingInt(subset -> -subset.size()))
+                .toList();
+    }
+
+    /** Empty if what looks them up is hardly wider than they are. */
+    private Optional<Split> merging(List<Instance> lookups) {
+        Operand left = Operand.part(rows, allBut(lookups));
+        if (left.rows().instances().size() < FEWEST_INSTANCES_OF_WIDE_ROWS) {
+            return Optional.empty();
+        }
+        MergedLookups merged = MergedLookups.of(lookups);
+        var conjuncts = new BinaryJoin.Conjuncts(List.of(), merged.condition(), conditionsBeyond(left));
+        var join = new BinaryJoin(JoinKind.LEFT, left, merged.operand(), conjuncts, groupKeys);
+        return Optional.of(new Split(join, 1, MERGED_SHARE * (lookups.size() - 1)));
+    }
+
+    private boolean canComeLast(Instance attachment) {
+        return attachments.stream()
+                .flatMap(other -> other.anchors().stream())
+                .noneMatch(anchor -> anchor.instance().equals(attachment));
+    }
+
+    private Set<Instance> allBut(List<Instance> last) {
+        var host = new HashSet<>(rows.instances());
+        last.forEach(host::remove);
+        return host;
+    }
+
+    private List<Term> conditionsBeyond(Operand left) {
+        return rows.conditions().stream().filter(term -> !left.covers(term)).toList();
+    }
+
     /** The last joins that other orders could have, good or bad. */
     List<Split> otherSplits() {
         var steps = new LinkedHashSet<Step>();
-        for (Instance last : attachments) {
-            var host = new HashSet<>(rows.instances());
-            host.remove(last);
-            if (attachments.stream().allMatch(each -> supplies(host, each.anchors()))) {
-                steps.add(attach(host, last));
-            }
-        }
+        attachments.stream()
+                .filter(last -> !last.isLookup() && canComeLast(last))
+                .forEach(last -> steps.add(attach(allBut(List.of(last)), last)));
         for (Set<Instance> part : cuts()) {
             var first = new HashSet<>(part);
             var second = new HashSet<>(inner);
@@ -157,8 +236,7 @@ final class JoinOrder {
 
     private Split split(Step step) {
         Operand left = Operand.part(rows, step.left);
-        List<Term> rest =
-                rows.conditions().stream().filter(term -> !left.covers(term)).toList();
+        List<Term> rest = conditionsBeyond(left);
         if (step.attached.isPresent()) {
             Atom.Attachment attachment = attachment(step.attached.get());
             Operand right = Operand.within(attachment.right(), Attribute.Passed.Side.RIGHT, step.attached.get());

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
@@ -31,7 +30,14 @@ final class LayoutSearch {
     sealed interface JoinChoice {
         double cost();
 
-        record Shared(double cost, JoinDesign join) implements JoinChoice {}
+        Split split();
+
+        record Shared(double cost, JoinDesign join) implements JoinChoice {
+            @Override
+            public Split split() {
+                return join.split();
+            }
+        }
 
         record Own(double cost, Split split) implements JoinChoice {}
     }
@@ -60,11 +66,24 @@ final class LayoutSearch {
     /** What is live may have been laid out for another graph, in an order that nothing would now suggest. */
     JoinChoice join(Rows rows, List<Term> columns) {
         JoinChoice best = sharedOrSuggested(rows, columns);
-        if (best.cost() == 0 || !live.precedent().hasIndexes()) {
-            return best;
+        if (best.cost() > 0) {
+            best = better(
+                    best,
+                    orders.apply(rows).lastLookups(),
+                    columns,
+                    request -> index(request).cost());
         }
-        for (Split split : orders.apply(rows).otherSplits()) {
-            double cost = cost(split, columns, this::costUnlessNew);
+        if (best.cost() > 0 && live.precedent().hasIndexes()) {
+            best = better(best, orders.apply(rows).otherSplits(), columns, this::costUnlessNew);
+        }
+        return best;
+    }
+
+    private JoinChoice better(
+            JoinChoice choice, List<Split> others, List<Term> columns, ToDoubleFunction<IndexRequest> costOfIndex) {
+        JoinChoice best = choice;
+        for (Split split : others) {
+            double cost = cost(split, columns, costOfIndex);
             if (cost < best.cost()) {
                 best = new JoinChoice.Own(cost, split);
             }
@@ -73,7 +92,7 @@ final class LayoutSearch {
     }
 
     IndexChoice index(IndexRequest request) {
-        return index(request, () -> Price.NEW.share + costOfJoining(request));
+        return index(request, price -> price.share + costOfJoining(request));
     }
 
     private JoinChoice sharedOrSuggested(Rows rows, List<Term> columns) {
@@ -98,10 +117,14 @@ final class LayoutSearch {
                 return choices.getLast();
             }
         }
-        return Collections.min(choices, Comparator.comparingDouble(JoinChoice::cost));
+        JoinChoice best = Collections.min(choices, Comparator.comparingDouble(JoinChoice::cost));
+        List<Split> merged = orders.apply(rows).mergedLookups().stream()
+                .filter(split -> live.allowsMerging(split.join()))
+                .toList();
+        return better(best, merged, columns, request -> index(request).cost());
     }
 
-    private IndexChoice index(IndexRequest request, DoubleSupplier costIfNew) {
+    private IndexChoice index(IndexRequest request, ToDoubleFunction<Price> costUnlessLive) {
         var choices = new ArrayList<IndexChoice>();
         for (IndexDesign index : shared.indexesCovering(request)) {
             choices.add(new IndexChoice.Shared(costOfWidening(index, request.columnsWithin(index.rows())), index));
@@ -115,13 +138,16 @@ final class LayoutSearch {
                 wider.isPresent()
                         ? new IndexChoice.Own(0, wider.get())
                         : new IndexChoice.Own(
-                                price == Price.NEW ? costIfNew.getAsDouble() : price.share, request.rows()));
+                                price == Price.LIVE ? 0 : costUnlessLive.applyAsDouble(price), request.rows()));
         return Collections.min(choices, Comparator.comparingDouble(IndexChoice::cost));
     }
 
     /** Any order of joins is right, but only one that was chosen before is known not to be huge. */
     private double costUnlessNew(IndexRequest request) {
-        return index(request, () -> Double.POSITIVE_INFINITY).cost();
+        return index(
+                        request,
+                        price -> price == Price.NEW ? Double.POSITIVE_INFINITY : price.share + costOfJoining(request))
+                .cost();
     }
 
     private double cost(Split split, List<Term> columns, ToDoubleFunction<IndexRequest> costOfIndex) {

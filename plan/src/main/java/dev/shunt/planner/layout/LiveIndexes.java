@@ -11,12 +11,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/**
- * What the live indexes would save one view.
- *
- * @param hasOtherRows whether the view is live, and the edit changes which rows it has
- */
-record LiveIndexes(Precedent precedent, String view, boolean hasOtherRows) {
+/** What the live indexes would save one view. */
+record LiveIndexes(Precedent precedent, String view, ViewChange change) {
     /** What it takes to get an index, as a share of building it. */
     enum Price {
         LIVE(0),
@@ -53,7 +49,7 @@ record LiveIndexes(Precedent precedent, String view, boolean hasOtherRows) {
      * smaller index instead, as nothing may need the other rows any more.
      */
     Optional<Rows> widerThan(IndexRequest request) {
-        if (hasOtherRows) {
+        if (change == ViewChange.ROWS) {
             return Optional.empty();
         }
         return precedent.indexesLike(request.indexed()).stream()
@@ -64,11 +60,11 @@ record LiveIndexes(Precedent precedent, String view, boolean hasOtherRows) {
     }
 
     /**
-     * What it costs a view whose rows change to join other stores than it did. A patch compares the old join with the
+     * What it costs a view that changes to join other stores than it did. A patch compares the old join with the
      * new one row by row, so what the join feeds could then only be built anew.
      */
     double costOfDeparting(BinaryJoin join) {
-        if (!hasOtherRows) {
+        if (change == ViewChange.NONE) {
             return 0;
         }
         var sides = new LiveJoin(join.likeness(Port.LEFT), join.likeness(Port.RIGHT));
@@ -81,6 +77,18 @@ record LiveIndexes(Precedent precedent, String view, boolean hasOtherRows) {
                                 && live.right().outline() == sides.right().outline())
                 ? COST_OF_ANOTHER_FRINGE
                 : Price.NEW.share;
+    }
+
+    /** A patch can look beneath a lookup that comes last, but not into merged ones. So those stay as they are. */
+    boolean allowsMerging(BinaryJoin merged) {
+        return change != ViewChange.ROWS || costOfDeparting(merged) < Price.NEW.share;
+    }
+
+    /** Whether the view depends on a live join that has such a side. */
+    boolean wasJoined(Likeness side) {
+        return precedent.joinsBehind(view).stream()
+                .anyMatch(live ->
+                        live.left().outline() == side.outline() || live.right().outline() == side.outline());
     }
 
     static List<Identity> ids(List<Term> terms) {

@@ -38,9 +38,29 @@ final class Alignment {
     static Sides of(List<Edge> before, List<Edge> after, ReuseState reuse, String view) {
         var alignment = new Alignment(reuse, view);
         Sides sides = alignment.towards(before, before, after);
-        boolean meet = sides.after.main().stream().anyMatch(edge -> alignment.matchesAny(sides.before.main(), edge));
+        if (alignment.meet(sides)) {
+            return sides;
+        }
+        if (isFullJoin(before) && isFullJoin(after)) {
+            // Only the halves of a full join can have a side exchanged.
+            List<Edge> halves = inHalves(before);
+            return alignment.towards(halves, halves, inHalves(after));
+        }
         // One join may have taken the place of another, and then both have to go.
-        return meet ? sides : alignment.towards(alignment.beneathJoins(before, after), before, after);
+        return alignment.towards(alignment.beneathJoins(before, after), before, after);
+    }
+
+    private boolean meet(Sides sides) {
+        return sides.after.main().stream().anyMatch(edge -> matchesAny(sides.before.main(), edge));
+    }
+
+    private static boolean isFullJoin(List<Edge> edges) {
+        return edges.size() == 1 && edges.getFirst().input() instanceof Input.Join join && join.kind() == JoinKind.FULL;
+    }
+
+    private static List<Edge> inHalves(List<Edge> full) {
+        return JoinLaws.inHalves(full.getFirst(), (Input.Join) full.getFirst().input())
+                .main();
     }
 
     private Sides towards(List<Edge> models, List<Edge> before, List<Edge> after) {
@@ -135,10 +155,16 @@ final class Alignment {
             steps.add(() -> Optional.of(JoinLaws.inHalves(edge, join)));
             return steps;
         }
+        // Going beneath the join can use up all the steps, so a model that differs in one side alone comes first.
+        for (Edge model : models) {
+            if (model.input() instanceof Input.Join other && differsInOneSide(other, join)) {
+                steps.add(() -> withSideOf(other, edge, join));
+            }
+        }
         steps.add(() -> JoinLaws.withoutJoin(edge, join, reuse));
         for (Edge model : models) {
             if (model.input() instanceof Input.Join other && other.keyWidth() == join.keyWidth()) {
-                if (other.kind() == join.kind()) {
+                if (other.kind() == join.kind() && !differsInOneSide(other, join)) {
                     steps.add(() -> withSideOf(other, edge, join));
                 } else if (other.kind() == JoinKind.INNER && join.kind() == JoinKind.LEFT) {
                     steps.add(() -> Optional.of(JoinLaws.asInner(edge, join)));
@@ -146,6 +172,13 @@ final class Alignment {
             }
         }
         return steps;
+    }
+
+    private boolean differsInOneSide(Input.Join model, Input.Join join) {
+        return model.kind() == join.kind()
+                && model.keyWidth() == join.keyWidth()
+                && (reuse.original(model.left()).equals(reuse.original(join.left()))
+                        || reuse.original(model.right()).equals(reuse.original(join.right())));
     }
 
     /** Exchanges the first side that is not the model's. */

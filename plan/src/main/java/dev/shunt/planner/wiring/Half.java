@@ -22,6 +22,22 @@ public record Half(Input.Join join, Expression filter, UnaryOperator<Expression>
                 new Half(
                         full.as(JoinKind.ANTI, leftMatches).mirrored(),
                         Port.mirror(rightFilter),
-                        each -> Port.mirror(Port.settle(Port.settle(each, Port.LEFT, false), Port.RIGHT, true))));
+                        each -> Port.mirror(
+                                withNullsFolded(Port.settle(Port.settle(each, Port.LEFT, false), Port.RIGHT, true)))));
+    }
+
+    /** So that a column of the missing side is spelt alike whether it is stored or computed on read. */
+    private static Expression withNullsFolded(Expression expression) {
+        if (!(expression instanceof Expression.Call call)) {
+            return expression;
+        }
+        List<Expression> arguments =
+                call.arguments().stream().map(Half::withNullsFolded).toList();
+        return call.function().propagatesNull()
+                        && arguments.stream()
+                                .anyMatch(argument ->
+                                        argument instanceof Expression.Constant constant && constant.value() == null)
+                ? new Expression.Constant(null, call.type())
+                : new Expression.Call(call.function(), arguments, call.type());
     }
 }

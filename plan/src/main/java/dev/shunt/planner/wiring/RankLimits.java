@@ -23,13 +23,17 @@ public final class RankLimits {
     public void admit(List<Edge> readers) {
         for (Edge edge : readers) {
             if (edge.input() instanceof Input.Scan scan) {
-                long limit = Expressions.conjuncts(edge.filter()).stream()
-                        .mapToLong(RankLimits::bound)
-                        .min()
-                        .orElse(ALL);
-                limits.merge(scan.store(), limit, Math::max);
+                limits.merge(scan.store(), lastRank(edge), Math::max);
             }
         }
+    }
+
+    /** The greatest rank that a scan of a ranking can pass. */
+    static long lastRank(Edge scan) {
+        return Expressions.conjuncts(scan.filter()).stream()
+                .mapToLong(RankLimits::bound)
+                .min()
+                .orElse(ALL);
     }
 
     /** Makes room for all that the store shows now. */

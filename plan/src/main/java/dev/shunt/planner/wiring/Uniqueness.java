@@ -1,8 +1,10 @@
 package dev.shunt.planner.wiring;
 
+import dev.shunt.algebra.RankKind;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.Function;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -40,7 +42,7 @@ public record Uniqueness(Circuit circuit) {
         Set<Integer> left = passed(edge, columns, Port.LEFT);
         return switch (edge.input()) {
             case Input.Unit _ -> true;
-            case Input.Scan scan -> holds(scan.store(), left);
+            case Input.Scan scan -> holds(scan.store(), left) || passesFirstOfEach(edge, scan.store(), left);
             case Input.FedValues _ -> false;
             case Input.Join join ->
                 switch (join.kind()) {
@@ -50,9 +52,39 @@ public record Uniqueness(Circuit circuit) {
                         Set<Integer> right = passed(edge, columns, Port.RIGHT);
                         yield holdsFromLeft(join, left, right) || holdsFromLeft(join.mirrored(), right, left);
                     }
-                    case FULL -> false;
+                    case FULL -> givesKeyOfEither(edge, join, columns);
                 };
         };
+    }
+
+    private boolean passesFirstOfEach(Edge scan, StoreId store, Set<Integer> columns) {
+        return circuit.store(store) instanceof Store.Ranking ranking
+                && ranking.kind() == RankKind.ROW_NUMBER
+                && ranking.window().isEmpty()
+                && RankLimits.lastRank(scan) <= 1
+                && columns.containsAll(ranking.keyColumns());
+    }
+
+    /** A full join of two stores by their whole keys, and by nothing else, has one row for each key. */
+    private boolean givesKeyOfEither(Edge edge, Input.Join join, Set<Integer> positions) {
+        Set<Set<Port>> either = positions.stream()
+                .map(edge.columns()::get)
+                .filter(column -> column instanceof Expression.Call call
+                        && call.function() == Function.COALESCE
+                        && call.arguments().stream().allMatch(Expression.Column.class::isInstance))
+                .map(column -> Set.copyOf(Port.within(column)))
+                .collect(Collectors.toSet());
+        return join.condition().equals(Expression.TRUE)
+                && findsOne(join)
+                && findsOne(join.mirrored())
+                && IntStream.range(0, join.keyWidth())
+                        .allMatch(i -> either.contains(Set.of(
+                                new Port(
+                                        Port.LEFT,
+                                        circuit.store(join.left()).keyColumns().get(i)),
+                                new Port(
+                                        Port.RIGHT,
+                                        circuit.store(join.right()).keyColumns().get(i)))));
     }
 
     /** In an inner join, a key column of one side stands for that of the other. */
