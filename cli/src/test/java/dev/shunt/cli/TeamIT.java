@@ -100,7 +100,7 @@ class TeamIT {
     @AfterEach
     void goBack() {
         admin.status().migrations().reversed().forEach(unfinished -> admin.cancel(unfinished.id()));
-        cluster.apply(GRAPH, "--retain", "0", "--allow-mass-drop");
+        cluster.apply(GRAPH, "--retain", "0", "--allow-mass-drop", "--allow-data-loss");
     }
 
     @Test
@@ -167,6 +167,49 @@ class TeamIT {
         assertThat(query("SELECT last FROM big_a")).isEqualTo("2");
         ann.edit("max(id)", "max(b)").applies();
         assertThat(live()).contains("max(b)", "AS first", "SELECT * FROM by_a");
+    }
+
+    @Test
+    void twoVersionsAreHeldAtOnceAndComparedAndPromotedApart() throws Exception {
+        String anns = ann.edit("n > 1", "n > 0").applies("--hold");
+        String bobs = bob.edit("sum(id)", "max(id)").applies("--hold");
+
+        assertThat(query("SELECT count(*) FROM held.big_a, held.by_b WHERE s = 3"))
+                .isEqualTo("2");
+        assertThat(cluster.shunt("diff", "--migration", bobs).out())
+                .contains("by_b")
+                .doesNotContain("big_a");
+        assertThat(cluster.shunt("promote").err()).contains("Say which");
+        assertThat(cluster.shunt("promote", bobs).exit()).isZero();
+        assertThat(cluster.shunt("diff").out())
+                .contains("big_a", "promote " + anns)
+                .doesNotContain("by_b");
+    }
+
+    @Test
+    void shortMigrationsGoLiveDuringALongOne() throws Exception {
+        ann.edit("CREATE TABLE t", "CREATE TABLE large (id INT PRIMARY KEY); CREATE TABLE t")
+                .applies();
+        try (Connection connection = cluster.connect(0)) {
+            Postgres.execute(
+                    connection,
+                    IntStream.range(0, 200_000)
+                            .mapToObj("(%d)"::formatted)
+                            .collect(Collectors.joining(",", "INSERT INTO large VALUES ", "; FLUSH")));
+        }
+        ann.edit(
+                "CREATE TABLE t", "CREATE MATERIALIZED VIEW slow AS SELECT DISTINCT id / 2 FROM large; CREATE TABLE t");
+        CompletableFuture<Result> slow = CompletableFuture.supplyAsync(() -> ann.apply("--cpu-share", "0.1%"));
+        eventually(() -> assertThat(admin.status().migration()).isPresent());
+
+        bob.edit("n > 1", "n > 0").applies();
+        bob.edit("sum(id)", "max(id)").applies();
+        assertThat(query("SELECT s FROM by_b WHERE b = 2")).isEqualTo("3");
+        assertThat(admin.status().migrations())
+                .extracting(MigrationReport::phase)
+                .containsExactly(Phase.FILLING);
+        cluster.shunt("cancel");
+        assertThat(slow.join().exit()).isEqualTo(Exit.ROLLED_BACK);
     }
 
     @Test

@@ -52,7 +52,12 @@ public interface StatusApi {
 
         /** The lag of the views that are catching up, which stopped when their migration began. */
         public double stoppedSeconds() {
-            return migration().map(running -> running.elapsedMillis() / 1000.0).orElse(0.0);
+            List<String> stopped = catchingUp.map(CatchingUp::views).orElse(List.of());
+            return migrations.stream()
+                    .filter(running -> running.tables().stream().anyMatch(table -> stopped.contains(table.name())))
+                    .findFirst()
+                    .map(running -> running.elapsedMillis() / 1000.0)
+                    .orElse(0.0);
         }
 
         /** The sources that a table or view depends on, the one that is furthest behind first. */

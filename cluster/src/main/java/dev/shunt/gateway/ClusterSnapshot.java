@@ -70,12 +70,11 @@ final class ClusterSnapshot implements Snapshot {
         return version.name();
     }
 
-    /** The migration whose version is in the catalog too. One that ended just as the point was taken is not. */
-    Optional<Long> held() {
-        return publication
-                .held()
-                .filter(_ ->
-                        catalog().relations().keySet().stream().anyMatch(name -> name.startsWith(Catalog.held(""))));
+    /** The migrations whose versions are in the catalog too. One that ended just as the point was taken may not be. */
+    List<Long> held() {
+        return catalog().relations().keySet().stream().anyMatch(name -> name.startsWith(Catalog.held("")))
+                ? publication.held()
+                : List.of();
     }
 
     @Override

@@ -19,7 +19,6 @@ import dev.shunt.sql.GraphReader;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
@@ -61,8 +60,8 @@ final class Inspector {
             List<String> views = catalog.relations().keySet().stream()
                     .filter(name -> !catalog.tables().containsKey(name) && !name.startsWith(Catalog.held("")))
                     .toList();
-            Optional<Long> held = snapshot.held();
-            return new Inspection.Subjects(views, held, held.isPresent() ? VersionDiff.changed(catalog) : List.of());
+            List<Long> held = snapshot.held();
+            return new Inspection.Subjects(views, held, held.isEmpty() ? List.of() : VersionDiff.changed(catalog));
         }
     }
 

@@ -9,8 +9,8 @@ import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.FetchLayout;
 import dev.shunt.protocol.VersionLayout;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -47,7 +47,7 @@ final class LayoutCache {
     void prefetch(long number) {
         if (number > newest.name.version() && prefetching.compareAndSet(false, true)) {
             var _ = CompletableFuture.runAsync(
-                            () -> fetch(new FetchLayout(number, Optional.empty())), Thread.ofVirtual()::start)
+                            () -> fetch(new FetchLayout(number, List.of())), Thread.ofVirtual()::start)
                     .whenComplete((_, _) -> prefetching.set(false));
         }
     }

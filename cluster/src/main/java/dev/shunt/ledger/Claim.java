@@ -1,23 +1,34 @@
 package dev.shunt.ledger;
 
+import dev.shunt.planner.Plan;
 import dev.shunt.planner.PlanFootprint;
+import java.util.Map;
 import java.util.Optional;
 
 /**
  * All that decides whether a migration can run beside another.
  *
- * @param builds whether the shards must get its transition, and a checkpoint hold that, before it can swap
+ * @param builds whether it has state to build, and so takes a while
+ * @param stopsViews whether it is a rebuild. Reads know of one point at which views are stopped, so there is one at a time
+ * @param crowdedBy the migrations that admission found no room beside, each with the reason
  */
-public record Claim(PlanFootprint footprint, boolean builds, boolean hold) {
+public record Claim(PlanFootprint footprint, boolean builds, boolean stopsViews, Map<Long, String> crowdedBy) {
+    public static Claim of(Plan plan, PlanFootprint footprint) {
+        return new Claim(footprint, Migration.needsFilling(plan), plan.rebuild().isPresent(), Map.of());
+    }
+
+    public Claim waitingFor(Map<Long, String> migrations) {
+        return new Claim(footprint, builds, stopsViews, migrations);
+    }
+
     /** Why it cannot begin yet. One that has swapped is in nobody's way, as plans are made from the version that it made. */
     Optional<String> blockedBy(Journal.Running running) {
         if (running.swapped()) {
             return Optional.empty();
         }
-        return footprint
-                .overlapWith(running.migration().footprint())
-                .or(() -> when(hold && running.migration().hold(), "one version is held at a time"))
-                .or(() -> when(builds && running.isBuilding(), "one migration builds state at a time"));
+        return conflictWith(running.migration().claim())
+                .or(() -> Optional.ofNullable(crowdedBy.get(running.migration().id()))
+                        .filter(_ -> running.isBuilding()));
     }
 
     /**
@@ -27,15 +38,13 @@ public record Claim(PlanFootprint footprint, boolean builds, boolean hold) {
      * @param stalled whether the earlier one waits for a person to end a hold
      */
     Optional<String> queuesBehind(Claim earlier, boolean stalled) {
-        if (!builds || stalled) {
-            return footprint.sameEditAs(earlier.footprint);
-        }
-        return footprint
-                .overlapWith(earlier.footprint)
-                .or(() -> when(earlier.builds, "one migration builds state at a time"));
+        return builds && !stalled ? conflictWith(earlier) : footprint.sameEditAs(earlier.footprint);
     }
 
-    private static Optional<String> when(boolean condition, String reason) {
-        return condition ? Optional.of(reason) : Optional.empty();
+    private Optional<String> conflictWith(Claim other) {
+        return footprint
+                .overlapWith(other.footprint)
+                .or(() -> Optional.of("only one rebuild stops views at a time")
+                        .filter(_ -> stopsViews && other.stopsViews));
     }
 }

@@ -58,7 +58,10 @@ public record ClusterState(
         if (!step.checkpoint().id().equals(nextCheckpoint())) {
             return Optional.empty();
         }
-        Journal next = step.progress().map(journal::progressed).orElse(journal);
+        Journal next = journal;
+        for (FillProgress progress : step.progress()) {
+            next = next.progressed(progress);
+        }
         return Optional.of(new ClusterState(shape, users, placement, generation, step.checkpoint(), published, next));
     }
 

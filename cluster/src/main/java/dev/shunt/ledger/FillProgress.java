@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * How far a migration's fills have come. It is recorded with the checkpoint that holds their cursors and their output.
@@ -35,8 +36,38 @@ public record FillProgress(
         return new FillProgress(migration, true, false, rowsScannedByFill, rowsWrittenByStore, diskBytesByNode);
     }
 
-    public FillProgress savedIn(Map<NodeId, Long> diskBytes) {
-        return new FillProgress(migration, undoing, finished, rowsScannedByFill, rowsWrittenByStore, diskBytes);
+    /** One for each migration. What a migration did on its way forward is dropped once it has turned back. */
+    public static List<FillProgress> combine(List<FillProgress> earlier, List<FillProgress> later) {
+        var all = new TreeMap<Long, FillProgress>();
+        Stream.concat(earlier.stream(), later.stream())
+                .forEach(more ->
+                        all.merge(more.migration, more, (old, _) -> old.isOfSameFills(more) ? old.then(more) : more));
+        return List.copyOf(all.values());
+    }
+
+    /** A checkpoint's bytes are known only for all migrations together, so they are divided by the rows that each wrote. */
+    public static List<FillProgress> savedIn(List<FillProgress> all, Map<NodeId, Long> diskBytes) {
+        double total = all.stream().mapToLong(FillProgress::weight).sum();
+        return all.stream()
+                .map(each -> {
+                    var own = new TreeMap<>(diskBytes);
+                    own.replaceAll((_, bytes) -> Math.round(bytes * (each.weight() / total)));
+                    return new FillProgress(
+                            each.migration,
+                            each.undoing,
+                            each.finished,
+                            each.rowsScannedByFill,
+                            each.rowsWrittenByStore,
+                            own);
+                })
+                .toList();
+    }
+
+    private long weight() {
+        return 1
+                + rowsWrittenByStore.values().stream()
+                        .mapToLong(Long::longValue)
+                        .sum();
     }
 
     List<TableWork> byTable(Plan plan) {

@@ -137,16 +137,18 @@ public record Journal(
         }
 
         public MigrationReport report(long nowMillis) {
-            return report(nowMillis, Optional.empty());
+            return report(nowMillis, List.of());
         }
 
         /** {@code unsaved} is what only the coordinator knows: how far the fills have come since the last checkpoint. */
-        public MigrationReport report(long nowMillis, Optional<FillProgress> unsaved) {
+        public MigrationReport report(long nowMillis, List<FillProgress> unsaved) {
             return report(
                     phase(),
                     undoneBecause().orElse(""),
                     nowMillis,
-                    unsaved.filter(more -> progress.isOfSameFills(more) && !progress.finished())
+                    unsaved.stream()
+                            .filter(more -> progress.isOfSameFills(more) && !progress.finished())
+                            .findFirst()
                             .map(more -> more.byTable(migration.plan()))
                             .orElse(List.of()));
         }
@@ -180,9 +182,9 @@ public record Journal(
                 .findFirst();
     }
 
-    /** The migration whose hidden state the shards are building, if any. */
-    public Optional<Running> filling() {
-        return running.stream().filter(Running::isBuilding).findFirst();
+    /** Those whose hidden state the shards are building. */
+    public List<Running> filling() {
+        return running.stream().filter(Running::isBuilding).toList();
     }
 
     /** Those whose hidden state the shards are building or holding. */
@@ -195,11 +197,11 @@ public record Journal(
         return running.stream().filter(Running::swapped).findFirst();
     }
 
-    /** The migration whose new version every epoch from now on can serve beside the live one, in a replay too. */
-    public Optional<Running> held() {
+    /** Those whose new versions every epoch from now on can serve beside the live one, in a replay too. */
+    public List<Running> held() {
         return inTransition().stream()
                 .filter(current -> current.migration.hold() && current.progress.finished())
-                .findFirst();
+                .toList();
     }
 
     /** What a migration with this number and claim would have to wait for. */
@@ -222,15 +224,15 @@ public record Journal(
         return past;
     }
 
-    /** The disk that the running migration was promised on a node, and has not used yet. */
+    /** The disk that the running migrations were promised on a node, and have not used yet. */
     public long reservedDiskBytes(NodeId node) {
-        return filling()
+        return filling().stream()
                 .filter(current -> !current.progress.finished())
-                .map(current -> Math.max(
+                .mapToLong(current -> Math.max(
                         0,
                         current.migration.reservedDiskBytes()
                                 - current.progress.diskBytesByNode().getOrDefault(node, 0L)))
-                .orElse(0L);
+                .sum();
     }
 
     /** A revert whose outcome was unknown is run again, so a second one must stay where the first has led. */
@@ -258,8 +260,8 @@ public record Journal(
     boolean isReadableAt(Publication publication, long migration, GraphVersion next) {
         Running current = running(migration).orElseThrow();
         boolean complete = !current.isInTransition()
-                || publication.filled().equals(Optional.of(migration))
-                || publication.held().equals(Optional.of(migration));
+                || publication.filled().contains(migration)
+                || publication.held().contains(migration);
         return complete
                 && !current.isUndoing()
                 && publication.version() == live.number()
@@ -391,13 +393,14 @@ public record Journal(
     }
 
     Journal published(Publication publication, long atMillis) {
-        return publication
-                .held()
-                .flatMap(this::beforeSwap)
-                .filter(current -> current.heldAtMillis.isEmpty())
-                .map(current -> with(current.heldAt(atMillis)))
-                .orElse(this)
-                .readable(publication.version(), atMillis);
+        List<Running> served = running.stream()
+                .map(current -> publication.held().contains(current.migration.id())
+                                && !current.swapped
+                                && current.heldAtMillis.isEmpty()
+                        ? current.heldAt(atMillis)
+                        : current)
+                .toList();
+        return with(served, queue, history).readable(publication.version(), atMillis);
     }
 
     Journal readable(long version, long atMillis) {

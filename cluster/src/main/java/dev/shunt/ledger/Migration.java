@@ -16,6 +16,7 @@ import java.util.Optional;
  * @param edits of the live definitions
  * @param undoes a sentence for each earlier migration that it undoes, perhaps without its author knowing
  * @param reservedDiskBytes what admission found room for on every node, and writers must leave to it
+ * @param windowMillis its budget's, which later migrations must leave it room to keep
  */
 public record Migration(
         long id,
@@ -27,6 +28,7 @@ public record Migration(
         Estimate estimate,
         Pacing pacing,
         long reservedDiskBytes,
+        Optional<Long> windowMillis,
         long startedAtMillis) {
     public String author() {
         return submission.author();
@@ -38,7 +40,7 @@ public record Migration(
     }
 
     public Claim claim() {
-        return new Claim(footprint, hold() || needsFilling(), hold());
+        return Claim.of(plan, footprint);
     }
 
     public boolean needsFilling() {

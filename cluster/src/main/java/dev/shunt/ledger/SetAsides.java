@@ -81,8 +81,12 @@ public record SetAsides(List<SetAside> all) {
 
     /** As reads see them: due when the migration that is building their views again is expected to end. */
     public List<SetAside> published(Journal journal) {
-        return journal.filling()
+        return journal.filling().stream()
                 .map(Journal.Running::migration)
+                .filter(migration -> all.stream()
+                        .flatMap(group -> group.stores().stream())
+                        .anyMatch(migration.footprint().readStores()::contains))
+                .findFirst()
                 .map(migration -> migration.startedAtMillis()
                         + (long) (1000 * migration.estimate().seconds()))
                 .map(due -> all.stream()

@@ -11,7 +11,6 @@ import dev.shunt.security.Users;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.ClusterShape;
 import java.util.List;
-import java.util.Optional;
 
 /** A record in the log. Each names the state that it was decided on, and is void if that has moved on. */
 public sealed interface Step {
@@ -49,7 +48,7 @@ public sealed interface Step {
 
     record StartGeneration(Generation generation, CheckpointId from) implements Step {}
 
-    record RecordCheckpoint(Checkpoint checkpoint, Optional<FillProgress> progress, long atMillis) implements Step {}
+    record RecordCheckpoint(Checkpoint checkpoint, List<FillProgress> progress, long atMillis) implements Step {}
 
     record Publish(Publication publication, long atMillis) implements Step {}
 

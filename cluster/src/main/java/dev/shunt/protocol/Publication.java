@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 /**
  * An epoch that all shards have finished, and that reads may use: the frontier.
  *
- * @param held the migration whose new version can be read in this epoch too
- * @param filled the migration whose fills had all finished by this epoch, though perhaps no checkpoint holds that yet
+ * @param held the migrations whose new versions can be read in this epoch too
+ * @param filled those whose fills had all finished by this epoch, though perhaps no checkpoint holds that yet
  */
 public record Publication(
         EpochId epoch,
@@ -22,8 +22,8 @@ public record Publication(
         long version,
         List<RowFailure> failures,
         Optional<Freeze> freeze,
-        Optional<Long> held,
-        Optional<Long> filled,
+        List<Long> held,
+        List<Long> filled,
         List<SetAside> setAside) {
     /** One in which nothing is set aside. */
     public Publication(
@@ -32,20 +32,13 @@ public record Publication(
             long version,
             List<RowFailure> failures,
             Optional<Freeze> freeze,
-            Optional<Long> held,
-            Optional<Long> filled) {
+            List<Long> held,
+            List<Long> filled) {
         this(epoch, point, version, failures, freeze, held, filled, List.of());
     }
 
     public static final Publication NONE = new Publication(
-            EpochId.NONE,
-            CommitPoint.START,
-            0,
-            List.of(),
-            Optional.empty(),
-            Optional.empty(),
-            Optional.empty(),
-            List.of());
+            EpochId.NONE, CommitPoint.START, 0, List.of(), Optional.empty(), List.of(), List.of(), List.of());
 
     /** The same state, read as a later version whose stores it has too. The tests say what is still going on. */
     public Publication readAs(long laterVersion, Predicate<Long> isRunning, Predicate<Freeze> isInForce) {
@@ -55,8 +48,8 @@ public record Publication(
                 laterVersion,
                 failures,
                 freeze.filter(isInForce),
-                held.filter(isRunning),
-                filled.filter(isRunning),
+                held.stream().filter(isRunning).toList(),
+                filled.stream().filter(isRunning).toList(),
                 setAside);
     }
 

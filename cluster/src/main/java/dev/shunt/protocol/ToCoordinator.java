@@ -65,7 +65,7 @@ public interface ToCoordinator {
     }
 
     /** With {@code held}, the layout also has that migration's new version, unless it is held no more. */
-    record FetchLayout(long version, Optional<Long> held) {
+    record FetchLayout(long version, List<Long> held) {
         public static FetchLayout of(Publication publication) {
             return new FetchLayout(publication.version(), publication.held());
         }

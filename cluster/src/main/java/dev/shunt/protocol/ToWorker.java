@@ -8,6 +8,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.build.BuildStatus;
+import dev.shunt.engine.build.ScanGrant;
 import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.estimate.sample.Depth;
 import dev.shunt.estimate.sample.EntryRun;
@@ -164,7 +165,7 @@ public interface ToWorker {
             Map<ShardId, Followers> followers) {}
 
     /** Lets each shard scan so many more rows for its backfills. */
-    record PollBuilds(Fence fence, long generation, long scanRows) {}
+    record PollBuilds(Fence fence, long generation, ScanGrant scans) {}
 
     record AwaitCheckpoint(Fence fence, CheckpointId checkpoint) {}
 

@@ -8,6 +8,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.Engine;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.engine.build.BuildStatus;
+import dev.shunt.engine.build.ScanGrant;
 import dev.shunt.load.LoadFiles;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ChangeBlock;
@@ -139,8 +140,8 @@ final class GenerationRun {
         }
     }
 
-    BuildStatus pollBuilds(long scanRows) {
-        return engine == null ? BuildStatus.UNKNOWN : engine.poll(scanRows);
+    BuildStatus pollBuilds(ScanGrant scans) {
+        return engine == null ? BuildStatus.UNKNOWN : engine.poll(scans);
     }
 
     CompletableFuture<EpochReport> run(ToWorker.RunEpoch order) {

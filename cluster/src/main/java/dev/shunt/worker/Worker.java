@@ -95,7 +95,7 @@ public final class Worker {
         transport.serve(
                 ToWorker.POLL_BUILDS,
                 (_, order) -> loop.submit(() -> CompletableFuture.completedFuture(
-                        run(order.fence(), order.generation()).pollBuilds(order.scanRows()))));
+                        run(order.fence(), order.generation()).pollBuilds(order.scans()))));
         transport.serve(ToWorker.SHUFFLE, (from, rows) -> {
             run.filter(current -> current.generation() == rows.generation())
                     .ifPresent(current -> current.receiveBuilt(from, rows.message()));

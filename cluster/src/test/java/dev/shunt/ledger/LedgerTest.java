@@ -150,8 +150,8 @@ class LedgerTest {
                                 1,
                                 List.of(),
                                 Optional.empty(),
-                                Optional.empty(),
-                                Optional.empty()),
+                                List.of(),
+                                List.of()),
                         0));
         begin(ORDERS + TOTALS);
         assertThat(apply(TERM, new Step.Swap(2, 0)).applied()).isFalse();
@@ -216,7 +216,7 @@ class LedgerTest {
                 TERM,
                 new Step.RecordCheckpoint(
                         new Checkpoint(ledger.state().nextCheckpoint(), CommitPoint.START),
-                        Optional.of(new FillProgress(2, true, true, Map.of(), Map.of(), Map.of())),
+                        List.of(new FillProgress(2, true, true, Map.of(), Map.of(), Map.of())),
                         0));
         assertThat(apply(TERM, new Step.Swap(2, 0)).applied()).isTrue();
         assertThat(ledger.state().journal().live().sources())
@@ -247,11 +247,11 @@ class LedgerTest {
         startGeneration();
         migrate(ORDERS, 1);
         begin(ORDERS + TOTALS);
-        var saved = FillProgress.none(2).savedIn(Map.of(new NodeId(0), 300L));
+        var saved = new FillProgress(2, false, false, Map.of(), Map.of(), Map.of(new NodeId(0), 300L));
         apply(
                 TERM,
                 new Step.RecordCheckpoint(
-                        new Checkpoint(ledger.state().nextCheckpoint(), CommitPoint.START), Optional.of(saved), 0));
+                        new Checkpoint(ledger.state().nextCheckpoint(), CommitPoint.START), List.of(saved), 0));
 
         assertThat(ledger.state().journal().reservedDiskBytes(new NodeId(0))).isEqualTo(RESERVED_BYTES - 300);
         assertThat(ledger.state().journal().reservedDiskBytes(new NodeId(1))).isEqualTo(RESERVED_BYTES);
@@ -268,9 +268,9 @@ class LedgerTest {
         migrate(ORDERS, 1);
         begin(ORDERS + TOTALS);
         for (long rows : List.of(10L, 20L)) {
-            var saved = FillProgress.none(2).savedIn(Map.of(new NodeId(0), rows));
+            var saved = new FillProgress(2, false, false, Map.of(), Map.of(), Map.of(new NodeId(0), rows));
             var checkpoint = new Checkpoint(ledger.state().nextCheckpoint(), CommitPoint.START);
-            apply(TERM, new Step.RecordCheckpoint(checkpoint, Optional.of(saved), rows));
+            apply(TERM, new Step.RecordCheckpoint(checkpoint, List.of(saved), rows));
         }
         apply(TERM, new Step.Swap(2, 25));
         restart();
@@ -285,8 +285,8 @@ class LedgerTest {
                                 replayed.version(),
                                 List.of(),
                                 Optional.empty(),
-                                Optional.empty(),
-                                Optional.empty()),
+                                List.of(),
+                                List.of()),
                         30));
         apply(TERM, new Step.RollBack(2, "it was cancelled", 40));
 
@@ -303,13 +303,7 @@ class LedgerTest {
                 TERM,
                 new Step.Publish(
                         new Publication(
-                                epoch,
-                                new CommitPoint(point),
-                                0,
-                                List.of(),
-                                Optional.empty(),
-                                Optional.empty(),
-                                Optional.empty()),
+                                epoch, new CommitPoint(point), 0, List.of(), Optional.empty(), List.of(), List.of()),
                         0));
     }
 
@@ -318,7 +312,7 @@ class LedgerTest {
                 TERM,
                 new Step.RecordCheckpoint(
                         new Checkpoint(id, CommitPoint.START),
-                        Optional.of(new FillProgress(
+                        List.of(new FillProgress(
                                 ledger.state().journal().lastMigration(), false, filled, Map.of(), Map.of(), Map.of())),
                         0));
     }
@@ -363,6 +357,7 @@ class LedgerTest {
                         Estimate.OF_METADATA,
                         Pacing.FREE,
                         RESERVED_BYTES,
+                        Optional.empty(),
                         0),
                 journal.firstFreeNumber());
     }
@@ -380,8 +375,8 @@ class LedgerTest {
                                 version,
                                 List.of(),
                                 Optional.empty(),
-                                Optional.empty(),
-                                Optional.empty()),
+                                List.of(),
+                                List.of()),
                         0));
     }
 

@@ -38,7 +38,7 @@ enum MigrationStep {
             case SCAN ->
                 action instanceof ToWorker.RunEpoch order && order.builds().advances();
             case CUT ->
-                action instanceof ToWorker.CutCheckpoint && journal.filling().isPresent();
+                action instanceof ToWorker.CutCheckpoint && !journal.filling().isEmpty();
             case RECORD_PROGRESS -> records(action, false);
             case RECORD_FILLED -> records(action, true);
             case SWAP -> action instanceof Step.Swap;
@@ -55,12 +55,11 @@ enum MigrationStep {
     /** A checkpoint that was cut before the first piece was scanned records no progress. */
     private static boolean records(Object action, boolean finished) {
         return action instanceof Step.RecordCheckpoint step
-                && step.progress()
+                && step.progress().stream()
                         .filter(progress -> progress.finished() == finished)
-                        .filter(progress -> finished
+                        .anyMatch(progress -> finished
                                 || progress.rowsScannedByFill().values().stream()
-                                        .anyMatch(rows -> rows > 0))
-                        .isPresent();
+                                        .anyMatch(rows -> rows > 0));
     }
 
     private static boolean bringsDataflow(Object action) {

@@ -130,6 +130,8 @@ class TwoMigrationsTest {
         MigrationReport second = rehearsal.await(operator.edit(pair.second));
         if (pair == Pair.OVERLAPPING) {
             assertThat(second.waitingFor()).extracting(Blocker::migration).containsExactly(first.id());
+        } else {
+            assertThat(second.phase()).isNotEqualTo(Phase.QUEUED);
         }
         assertThat(rehearsal.await(operator.cancel(first.id())).phase()).isEqualTo(Phase.ROLLED_BACK);
         assertThat(rehearsal.await(operator.follow(second)).phase()).isEqualTo(Phase.DONE);

@@ -7,6 +7,7 @@ import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.build.BuildResources;
 import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.engine.build.BulkBuilder;
+import dev.shunt.engine.build.ScanGrant;
 import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.engine.program.Program;
@@ -118,7 +119,12 @@ public final class Engine {
 
     /** Lets each shard's backfills scan so many more rows, and says how far they are. Call it at any time after the first epoch. */
     public BuildStatus poll(long scanRows) {
-        builder.allow(scanRows);
+        return poll(ScanGrant.of(scanRows));
+    }
+
+    /** The same, for each of several migrations. */
+    public BuildStatus poll(ScanGrant grant) {
+        builder.allow(grant);
         return backfills.status();
     }
 

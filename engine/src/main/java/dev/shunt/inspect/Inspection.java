@@ -10,10 +10,10 @@ import java.util.Optional;
 public interface Inspection {
     /**
      * @param views the live ones
-     * @param held the migration that holds a version, if any
+     * @param holds the migrations that are held
      * @param changed the tables and views, of either version, whose rows or columns may differ between the two
      */
-    record Subjects(List<String> views, Optional<Long> held, List<String> changed) {}
+    record Subjects(List<String> views, List<Long> holds, List<String> changed) {}
 
     /**
      * @param share how much of the rows to compare, up to 1; {@code seed} decides which

@@ -2,8 +2,10 @@ package dev.shunt.dataflow;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Every store that the shards must keep, each after those that feed it. It is declarative: a shard that is handed a
@@ -17,6 +19,13 @@ public record Dataflow(List<Store> stores) {
     public static Dataflow readBy(Source source, Function<StoreId, Store> stores) {
         return new Dataflow(
                 source.stores().map(id -> stores.apply(id).shapeFor(id)).toList());
+    }
+
+    public Set<Integer> fills() {
+        return stores.stream()
+                .flatMap(store -> store instanceof Store.Derived derived ? derived.inputs().stream() : Stream.empty())
+                .flatMap(input -> input.fill().stream().boxed())
+                .collect(Collectors.toSet());
     }
 
     public Map<StoreId, Store> storesById() {

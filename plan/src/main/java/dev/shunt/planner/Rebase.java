@@ -24,15 +24,16 @@ import java.util.Set;
  * @param edits of the definitions' text
  */
 public record Rebase(Plan plan, PlanFootprint footprint, List<DefinitionEdit> edits) {
-    /** The same plan from that version. Its next version may have state that nothing needs. */
-    public Plan onto(GraphVersion live) {
+    /** One plan from that version for all these, only to be read from or shown. It may keep state that nothing needs. */
+    public static Plan together(List<Rebase> all, GraphVersion live) {
+        Dataflow transition = live.dataflow();
+        GraphVersion next = live;
+        for (Rebase each : all) {
+            transition = each.transitionOver(transition);
+            next = each.next(next);
+        }
         return new Plan(
-                plan.tables(),
-                transitionOver(live.dataflow()),
-                next(live),
-                plan.nextFreeNumber(),
-                plan.work(),
-                plan.rebuild());
+                all.stream().flatMap(each -> each.plan.tables().stream()).toList(), transition, next, 0, Map.of());
     }
 
     /** A dataflow, which may have other transitions in it, with this one too. */

@@ -3,6 +3,7 @@ package dev.shunt.cli.change;
 import dev.shunt.admin.MigrationApi;
 import dev.shunt.admin.Problem;
 import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.cli.common.Exit;
 import dev.shunt.cli.show.Reports;
@@ -29,7 +30,15 @@ public final class PromoteCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         try (AdminClient client = cluster.connect()) {
-            Optional<Long> chosen = migration.or(() -> lastHold(client));
+            List<MigrationReport> meant = migration.isPresent() ? List.of() : holds(client);
+            if (meant.size() > 1) {
+                return cluster.fail(new Problem(
+                        Problem.Kind.REFUSED,
+                        "Nothing was changed. Say which to promote, as in shunt promote %d:\n%s"
+                                .formatted(meant.getLast().id(), Reports.history(meant))));
+            }
+            Optional<Long> chosen =
+                    migration.or(() -> meant.stream().findFirst().map(MigrationReport::id));
             if (chosen.isEmpty()) {
                 return cluster.fail(
                         new Problem(Problem.Kind.REFUSED, "No version is held. Build one with shunt apply --hold."));
@@ -45,14 +54,13 @@ public final class PromoteCommand implements Callable<Integer> {
     }
 
     /** If an earlier run of this command was cut short, the hold has ended, and its outcome is the answer. */
-    private static Optional<Long> lastHold(AdminClient client) {
-        List<MigrationReport> holds = client.history().migrations().stream()
+    private static List<MigrationReport> holds(AdminClient client) {
+        List<MigrationReport> all = client.history().migrations().stream()
                 .filter(MigrationReport::hold)
                 .toList();
-        return holds.stream()
-                .filter(report -> !report.phase().hasEnded())
-                .findFirst()
-                .or(() -> holds.reversed().stream().findFirst())
-                .map(MigrationReport::id);
+        List<MigrationReport> begun = all.stream()
+                .filter(report -> !report.phase().hasEnded() && report.phase() != Phase.QUEUED)
+                .toList();
+        return begun.isEmpty() ? all.reversed().stream().limit(1).toList() : begun;
     }
 }

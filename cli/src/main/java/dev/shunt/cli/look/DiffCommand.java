@@ -8,14 +8,20 @@ import dev.shunt.client.AdminClient;
 import dev.shunt.inspect.Inspection;
 import dev.shunt.inspect.Inspection.Finding;
 import dev.shunt.inspect.Inspection.Verdict;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
-@Command(name = "diff", description = "Show the rows that promoting the held version would change.")
+@Command(name = "diff", description = "Show the rows that promoting a held version would change.")
 public final class DiffCommand implements Callable<Integer> {
+    @Option(names = "--migration", paramLabel = "N", description = "Which one, if several are held.")
+    private Optional<Long> migration = Optional.empty();
+
     @Mixin
     private InspectionOptions options;
 
@@ -26,23 +32,37 @@ public final class DiffCommand implements Callable<Integer> {
     public Integer call() {
         try (AdminClient client = cluster.connect()) {
             Inspection.Subjects subjects = client.subjects();
-            if (subjects.held().isEmpty()) {
+            if (subjects.holds().isEmpty()) {
                 return refuse("No version is held yet. Build one with shunt apply --hold.");
             }
-            List<Finding> findings = options.run(client, InspectionApi.DIFF, subjects.changed(), this::show);
-            if (!client.subjects().held().equals(subjects.held())) {
-                return refuse("Migration " + subjects.held().get() + " was promoted or cancelled meanwhile.");
+            long held = migration.orElse(subjects.holds().getFirst());
+            if (!subjects.holds().contains(held)
+                    || (migration.isEmpty() && subjects.holds().size() > 1)) {
+                return refuse("The migrations that are held are %s. Name one of them with --migration."
+                        .formatted(subjects.holds()));
+            }
+            List<Finding> findings =
+                    options.run(client, InspectionApi.DIFF, changedBy(held, subjects, client), this::show);
+            if (!client.subjects().holds().contains(held)) {
+                return refuse("Migration " + held + " was promoted or cancelled meanwhile.");
             }
             long undecided = InspectionOptions.count(findings, Verdict.UNDECIDED);
             cluster.result(
-                    Map.of("migration", subjects.held().get(), "tables", findings),
-                    () -> "%d would change, and %d could not be compared. Run shunt promote %d, or shunt cancel."
-                            .formatted(
-                                    InspectionOptions.count(findings, Verdict.DIFFERENT),
-                                    undecided,
-                                    subjects.held().get()));
+                    Map.of("migration", held, "tables", findings),
+                    () -> "%d would change, and %d could not be compared. Run shunt promote %d, or shunt cancel %<d."
+                            .formatted(InspectionOptions.count(findings, Verdict.DIFFERENT), undecided, held));
             return undecided > 0 ? Exit.UNDECIDED : Exit.DONE;
         }
+    }
+
+    /** The schema "held" has all that are held. They do not overlap, so each name is changed by at most one. */
+    private static List<String> changedBy(long held, Inspection.Subjects subjects, AdminClient client) {
+        var names = new ArrayList<>(subjects.changed());
+        client.status().migrations().stream()
+                .filter(other -> other.id() != held && subjects.holds().contains(other.id()))
+                .flatMap(other -> other.tables().stream())
+                .forEach(table -> names.remove(table.name()));
+        return names;
     }
 
     private void show(Finding finding) {

@@ -3,6 +3,7 @@ package dev.shunt.coordinator.epoch;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.build.BuildStatus;
+import dev.shunt.engine.build.ScanGrant;
 import dev.shunt.engine.program.BackfillId;
 import dev.shunt.protocol.ToWorker;
 import java.time.Duration;
@@ -92,11 +93,11 @@ final class BuildDriver {
                 polling = false;
                 return;
             }
-            long scanRows = pace.grantScans(term.loop().now());
+            ScanGrant scans = pace.grantScans(term.loop().now());
             workers.order(
                     ToWorker.POLL_BUILDS,
                     (_, fence) ->
-                            new ToWorker.PollBuilds(fence, workers.generation().number(), scanRows),
+                            new ToWorker.PollBuilds(fence, workers.generation().number(), scans),
                     statuses -> {
                         polling = false;
                         if (epochEvents == sentAt) {

@@ -3,19 +3,21 @@ package dev.shunt.coordinator.epoch;
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.build.BuildStatus;
+import dev.shunt.engine.build.ScanGrant;
 import dev.shunt.estimate.Pacing;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Shares the cluster between one migration and the writes.
+ * Shares the cluster between the migrations that are being built and the writes.
  *
  * <p>Scans and sorts run in the background, and are held back only if the migration has a share of the processors. What
  * needs an epoch takes turns with the writes: attaching a result, and applying a patch or a buffer. The migration's turn is as
  * long as leaves the writes well within their lag, and its epochs carry no writes. So a small migration waits for no write,
- * and a piece of the wrong size costs little.
+ * and a piece of the wrong size costs little. Each migration scans at its own pace, but they have their turns together.
  */
 final class BuildPace {
     /** A piece for less than this part of a turn would be mostly overhead. */
@@ -43,7 +45,12 @@ final class BuildPace {
         BACKLOG
     }
 
+    /** By first fill, as in a {@link ScanGrant}. */
+    private final SortedMap<Integer, Pacing> migrations;
+
+    /** Present if every migration has a share. */
     private final Optional<Double> allowedRowsPerSecond;
+
     private final Map<Integer, Integer> surcharges;
     private final Limits limits;
     private double rowsPerSecond = Double.MAX_VALUE;
@@ -52,28 +59,39 @@ final class BuildPace {
     private double writeEpoch;
     private double turnStart;
     private double lastPieceAt;
-    private double scansGrantedAt;
+    private final Map<Integer, Double> scansGrantedAt = new TreeMap<>();
     private boolean lastPieceWasFull;
 
     /** {@code writeEpoch} is how long the writes have been taking. */
-    BuildPace(Pacing pacing, Limits limits, Duration writeEpoch, Duration now) {
-        allowedRowsPerSecond = pacing.allowedRowsPerSecond();
-        surcharges = new TreeMap<>(pacing.surcharges());
+    BuildPace(Map<Integer, Pacing> migrations, Limits limits, Duration writeEpoch, Duration now) {
+        this.migrations = new TreeMap<>(migrations);
+        allowedRowsPerSecond = this.migrations.values().stream()
+                .map(Pacing::allowedRowsPerSecond)
+                .reduce((one, other) -> one.flatMap(first -> other.map(second -> first + second)))
+                .orElse(Optional.empty());
+        surcharges = new TreeMap<>();
+        migrations.values().forEach(pacing -> surcharges.putAll(pacing.surcharges()));
         this.limits = limits;
         this.writeEpoch = seconds(writeEpoch);
         turnStart = seconds(now);
         lastPieceAt = turnStart - SECONDS_BETWEEN_PIECES_OF_A_SHARE;
-        scansGrantedAt = turnStart;
+        migrations.keySet().forEach(migration -> scansGrantedAt.put(migration, turnStart));
     }
 
-    /** How many more rows each shard may scan. */
-    long grantScans(Duration now) {
-        if (allowedRowsPerSecond.isEmpty()) {
-            return limits.scanRowsPerGrant();
-        }
-        long earned = (long) (allowedRowsPerSecond.get() * (seconds(now) - scansGrantedAt));
-        scansGrantedAt += earned / allowedRowsPerSecond.get();
-        return Math.min(earned, limits.scanRowsPerGrant());
+    ScanGrant grantScans(Duration now) {
+        var rows = new TreeMap<Integer, Long>();
+        migrations.forEach((migration, pacing) -> rows.put(
+                migration,
+                pacing.allowedRowsPerSecond()
+                        .map(allowed -> Math.min(earnedScans(migration, allowed, now), limits.scanRowsPerGrant()))
+                        .orElse(limits.scanRowsPerGrant())));
+        return new ScanGrant(rows);
+    }
+
+    private long earnedScans(int migration, double rowsPerSecond, Duration now) {
+        long earned = (long) (rowsPerSecond * (seconds(now) - scansGrantedAt.get(migration)));
+        scansGrantedAt.merge(migration, earned / rowsPerSecond, Double::sum);
+        return earned;
     }
 
     /** The order for an epoch without writes that starts now, unless it is the writes' turn. */

@@ -49,10 +49,10 @@ final class Checkpointer {
     private Duration recordedAt;
     private Duration workedAt = Duration.ZERO;
     private double pressureAfterEpoch;
-    private Optional<FillProgress> progress = Optional.empty();
+    private List<FillProgress> progress = List.of();
     private Optional<Cut> lastCut = Optional.empty();
 
-    private record Cut(CheckpointId parent, Optional<FillProgress> progress) {}
+    private record Cut(CheckpointId parent, List<FillProgress> progress) {}
 
     Checkpointer(LeaderTerm term, Roster roster, GenerationWorkers workers) {
         this.term = term;
@@ -72,20 +72,16 @@ final class Checkpointer {
     }
 
     void progressed(FillProgress more) {
-        progress = Optional.of(progress.filter(more::isOfSameFills)
-                .map(earlier -> earlier.then(more))
-                .orElse(more));
+        progress = FillProgress.combine(progress, List.of(more));
     }
 
     /** What the fills have done beyond the checkpoint that is {@code recorded}, in the one being saved and since. */
-    Optional<FillProgress> progressSince(CheckpointId recorded) {
-        Optional<FillProgress> beingSaved =
-                lastCut.filter(cut -> cut.parent.equals(recorded)).flatMap(Cut::progress);
-        return progress.map(since -> beingSaved
-                        .filter(since::isOfSameFills)
-                        .map(earlier -> earlier.then(since))
-                        .orElse(since))
-                .or(() -> beingSaved);
+    List<FillProgress> progressSince(CheckpointId recorded) {
+        return FillProgress.combine(
+                lastCut.filter(cut -> cut.parent.equals(recorded))
+                        .map(Cut::progress)
+                        .orElse(List.of()),
+                progress);
     }
 
     /** The fullest node's share of the memory for unsaved changes. */
@@ -101,7 +97,7 @@ final class Checkpointer {
     /** A swap needs the next checkpoint, which could not be cut during an epoch that started before this one is recorded. */
     boolean isWorthWaitingFor() {
         return saving
-                && progress.filter(FillProgress::finished).isPresent()
+                && progress.stream().anyMatch(FillProgress::finished)
                 && term.loop().since(workedAt).compareTo(SHORT_WAIT) < 0;
     }
 
@@ -109,7 +105,7 @@ final class Checkpointer {
         if (saving || unsavedEpochs == 0) {
             return false;
         }
-        boolean wanted = progress.filter(FillProgress::finished).isPresent()
+        boolean wanted = progress.stream().anyMatch(FillProgress::finished)
                 || unsavedWork >= Math.pow(SECONDS_AT_RISK, CONSOLIDATION)
                 || pressure() >= PRESSURE_THAT_FORCES
                 || 3 * term.ledger().heldBytes() >= term.limits().backlogBytes()
@@ -122,13 +118,13 @@ final class Checkpointer {
         CheckpointId parent = term.state().checkpoint().id();
         // The ledger may already be in a successor's generation, whose files must not be forged.
         var id = new CheckpointId(after.generation(), parent.number() + 1);
-        Optional<FillProgress> filled = progress;
+        List<FillProgress> filled = progress;
         lastCut = Optional.of(new Cut(parent, filled));
         saving = true;
         cutAt = term.loop().now();
         unsavedWork = 0;
         unsavedEpochs = 0;
-        progress = Optional.empty();
+        progress = List.of();
         SortedSet<NodeId> usable = roster.usable();
         workers.order(
                 ToWorker.CUT,
@@ -142,7 +138,7 @@ final class Checkpointer {
                 });
     }
 
-    private void record(Checkpoint checkpoint, Optional<FillProgress> filled, ToWorker.Saved saved) {
+    private void record(Checkpoint checkpoint, List<FillProgress> filled, ToWorker.Saved saved) {
         Map<ShardId, SortedSet<NodeId>> holders = saved.holders();
         // The log is trimmed behind a checkpoint, so from then on these copies are all there is.
         if (holders.size() < term.shape().shardCount()
@@ -152,7 +148,7 @@ final class Checkpointer {
         }
         var step = new Step.RecordCheckpoint(
                 checkpoint,
-                filled.map(fills -> fills.savedIn(saved.migrationBytesByNode())),
+                FillProgress.savedIn(filled, saved.migrationBytesByNode()),
                 term.loop().wallMillis());
         workers.record(step, () -> {
             LOG.debug("{} took {} ms", checkpoint, term.loop().since(cutAt).toMillis());

@@ -15,7 +15,6 @@ import dev.shunt.ledger.Checkpoint;
 import dev.shunt.ledger.FillProgress;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Ledger;
-import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.SetAsides;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Stretch;
@@ -27,7 +26,6 @@ import dev.shunt.protocol.ToWorker.EpochReport;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -53,31 +51,24 @@ final class EpochDriver {
     private CommitPoint point;
     private Optional<Stage> stage = Optional.empty();
     private Optional<BuildDriver> fills = Optional.empty();
-    private Optional<Countdown> countdown = Optional.empty();
+    private List<MigrationBuild> builds = List.of();
     private Optional<Dataflow> unsent = Optional.empty();
     private Duration writesTakenAt;
     private boolean busy = true;
-    private boolean scansEnded;
-    /** The scans have ended, and what they found has been judged. */
-    private boolean filled;
-
-    /** The end of the log when the stage was entered. Rows that were written by then count as old rows. */
-    private CommitPoint judgedFrom = CommitPoint.START;
-
     private boolean caughtUp;
 
-    /** The held migration that the last epoch could serve. */
-    private Optional<Long> served = Optional.empty();
+    /** The held migrations that the last epoch could serve. */
+    private List<Long> served = List.of();
 
     /** Which dataflow is in force: that of a version, with the transitions of some migrations from it or back to it. */
     private record Stage(
-            long version, Dataflow live, List<Transition> transitions, Optional<Transition> filling, int setAside) {
+            long version, Dataflow live, List<Transition> transitions, List<Transition> filling, int setAside) {
         static Stage of(Journal journal, SetAsides setAside) {
             return new Stage(
                     journal.live().number(),
                     journal.live().dataflow(),
                     journal.inTransition().stream().map(Transition::of).toList(),
-                    journal.filling().map(Transition::of),
+                    journal.filling().stream().map(Transition::of).toList(),
                     setAside.all().size());
         }
     }
@@ -121,7 +112,7 @@ final class EpochDriver {
                 && fills.filter(BuildDriver::isComputing).isEmpty();
     }
 
-    Optional<FillProgress> progressSince(Checkpoint recorded) {
+    List<FillProgress> progressSince(Checkpoint recorded) {
         return checkpoints.progressSince(recorded.id());
     }
 
@@ -153,7 +144,9 @@ final class EpochDriver {
                     ? BuildPace.Waiting.BACKLOG
                     : BuildPace.Waiting.WRITES;
         }
-        return wantsToFill() && !scansEnded ? fills.orElseThrow().nextEpoch(waiting) : Optional.empty();
+        return wantsToFill() && builds.stream().anyMatch(MigrationBuild::hasWorkLeft)
+                ? fills.orElseThrow().nextEpoch(waiting)
+                : Optional.empty();
     }
 
     private void reviewWrites(boolean urgent) {
@@ -164,7 +157,7 @@ final class EpochDriver {
         boolean due = urgent
                 || term.ledger().canAdvanceLoad()
                 || !caughtUp
-                || (wantsToFill() && scansEnded)
+                || (wantsToFill() && builds.stream().anyMatch(build -> !build.hasWorkLeft() && !build.isFilled()))
                 || term.loop().since(writesTakenAt).compareTo(INTERVAL) >= 0
                 || term.ledger().unpublishedRows() >= pace.epochRows();
         if (redefined || (hasWrites() && due)) {
@@ -191,12 +184,14 @@ final class EpochDriver {
 
     /** Migration work waits during recovery, and while memory is short. */
     private boolean wantsToFill() {
-        return fills.isPresent() && !filled && caughtUp && checkpoints.pressure() < PRESSURE_THAT_STOPS_FILLS;
+        return !builds.stream().allMatch(MigrationBuild::isFilled)
+                && caughtUp
+                && checkpoints.pressure() < PRESSURE_THAT_STOPS_FILLS;
     }
 
     private void run(Ledger.Work work, BuildOrder piece, boolean forFills) {
         busy = true;
-        fills.ifPresent(builds -> builds.epochStarted(piece));
+        fills.ifPresent(driver -> driver.epochStarted(piece));
         Duration startedAt = term.loop().now();
         epoch = epoch.next();
         failures.epochStarted(point, work.writes().end());
@@ -240,25 +235,24 @@ final class EpochDriver {
         if (next.equals(stage)) {
             return;
         }
-        boolean sameFills = stage.map(Stage::filling).equals(next.map(Stage::filling));
+        boolean sameBuilds = stage.map(Stage::filling).equals(next.map(Stage::filling));
         stage = next;
         unsent = Optional.of(work.setAside().over(journal));
-        if (sameFills) {
-            // Another migration has swapped, which the one that is being built does not notice.
-            return;
+        if (!sameBuilds) {
+            builds = journal.filling().stream().map(this::buildOf).toList();
+            fills = builds.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(new BuildDriver(
+                            term, workers, pace.begin(builds, term.loop().now())));
         }
-        filled = false;
-        scansEnded = false;
-        boolean judged = journal.filling()
-                .filter(running -> running.migration().addsChecks())
-                .isPresent();
-        judgedFrom = judged ? term.ledger().committed() : CommitPoint.START;
-        fills = journal.filling()
-                .map(running -> new BuildDriver(
-                        term,
-                        workers,
-                        pace.begin(running.migration(), term.loop().now())));
-        countdown = journal.filling().flatMap(Journal.Running::countdown);
+    }
+
+    /** One that is under way does not notice other migrations begin and end. */
+    private MigrationBuild buildOf(Journal.Running running) {
+        return builds.stream()
+                .filter(build -> build.isOf(running))
+                .findFirst()
+                .orElseGet(() -> new MigrationBuild(running, term.ledger().committed()));
     }
 
     private void finish(Ledger.Work work, List<EpochReport> reports) {
@@ -270,10 +264,10 @@ final class EpochDriver {
         List<RowFailure> failures = oneForEachCheck(outcomes);
         boolean publishable = writes.endsTransaction()
                 && reachesFrontier(work.journal(), writes.load().isPresent());
-        work.journal()
-                .filling()
-                .ifPresent(running -> trackFills(
-                        running, reports, publishable && writes.load().isEmpty(), failures));
+        trackBuilds(
+                reports,
+                Optional.of(point).filter(_ -> publishable && writes.load().isEmpty()),
+                failures);
         if (publishable && (writes.load().isEmpty() || !caughtUp || loadFeed.needsInterim())) {
             caughtUp = true;
             var publication = new Publication(
@@ -283,10 +277,10 @@ final class EpochDriver {
                     failures,
                     work.journal().freeze().map(this::revised),
                     served,
-                    work.journal()
-                            .filling()
-                            .filter(running -> filled && !running.isUndoing())
-                            .map(running -> running.migration().id()),
+                    builds.stream()
+                            .filter(MigrationBuild::isComplete)
+                            .map(MigrationBuild::migration)
+                            .toList(),
                     work.setAside().published(work.journal()));
             long now = term.loop().wallMillis();
             workers.record(
@@ -309,7 +303,11 @@ final class EpochDriver {
     }
 
     private Freeze revised(Freeze freeze) {
-        return freeze.dueAt(countdown.orElseThrow().dueAtMillis(term.loop().wallMillis()));
+        Countdown countdown = builds.stream()
+                .flatMap(build -> build.countdown().stream())
+                .findFirst()
+                .orElseThrow();
+        return freeze.dueAt(countdown.dueAtMillis(term.loop().wallMillis()));
     }
 
     private void measure(Duration took, Stretch writes, boolean forFills, List<EpochReport> reports) {
@@ -317,7 +315,7 @@ final class EpochDriver {
                 took,
                 forFills,
                 reports.stream().mapToDouble(EpochReport::unsavedPressure).max().orElse(0));
-        fills.ifPresent(builds -> builds.epochEnded(took, !forFills, reports));
+        fills.ifPresent(driver -> driver.epochEnded(took, !forFills, reports));
         if (!forFills) {
             pace.observe(took, writes.rows());
         }
@@ -332,30 +330,19 @@ final class EpochDriver {
         }
     }
 
-    /** Checks are judged only once all is filled and at the end of a transaction, as rows fail in passing before. */
-    private void trackFills(
-            Journal.Running running, List<EpochReport> reports, boolean publishable, List<RowFailure> failures) {
-        Migration migration = running.migration();
-        scansEnded = reports.stream().map(EpochReport::outcome).allMatch(EpochOutcome::filled);
-        boolean justFilled = !filled && scansEnded && publishable && point.covers(judgedFrom);
-        filled |= justFilled;
-        // What was judged once is not judged again after a failover, or that alone could end a hold.
-        Optional<String> obstacle =
-                justFilled && !running.progress().finished() ? migration.obstacle(failures) : Optional.empty();
-        obstacle.ifPresent(reason -> workers.attempt(
-                new Step.RollBack(migration.id(), reason, term.loop().wallMillis())));
-        for (EpochReport report : reports) {
-            Map<Integer, Long> scanned = report.outcome().rowsScannedByFill();
-            Map<Integer, Long> written = report.rowsWrittenFor(
-                    running.plan().work().values().stream().flatMap(work -> work.stores().stream()));
-            countdown.ifPresent(left -> left.count(scanned, written));
-            checkpoints.progressed(new FillProgress(
-                    migration.id(), running.isUndoing(), justFilled && obstacle.isEmpty(), scanned, written, Map.of()));
+    private void trackBuilds(List<EpochReport> reports, Optional<CommitPoint> wholePoint, List<RowFailure> failures) {
+        for (MigrationBuild build : builds) {
+            checkpoints.progressed(build.after(
+                    reports,
+                    wholePoint,
+                    failures,
+                    reason -> workers.attempt(new Step.RollBack(
+                            build.migration(), reason, term.loop().wallMillis()))));
         }
     }
 
-    private static Optional<Long> heldBy(Journal journal) {
-        return journal.held().map(held -> held.migration().id());
+    private static List<Long> heldBy(Journal journal) {
+        return journal.held().stream().map(held -> held.migration().id()).toList();
     }
 
     private static List<RowFailure> oneForEachCheck(List<EpochOutcome> outcomes) {

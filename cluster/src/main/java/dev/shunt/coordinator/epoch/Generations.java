@@ -59,7 +59,8 @@ public final class Generations {
 
     /** The running migrations, with what this generation has done for them since the last checkpoint, and then the queued. */
     public List<MigrationReport> migrations(ClusterState state) {
-        Optional<FillProgress> unsaved = running.flatMap(driver -> driver.progressSince(state.checkpoint()));
+        List<FillProgress> unsaved =
+                running.map(driver -> driver.progressSince(state.checkpoint())).orElse(List.of());
         long now = term.loop().wallMillis();
         return Stream.concat(
                         state.journal().running().stream().map(current -> current.report(now, unsaved)),

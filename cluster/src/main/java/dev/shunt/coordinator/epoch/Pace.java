@@ -1,8 +1,10 @@
 package dev.shunt.coordinator.epoch;
 
 import dev.shunt.coordinator.term.Limits;
-import dev.shunt.ledger.Migration;
+import dev.shunt.estimate.Pacing;
 import java.time.Duration;
+import java.util.List;
+import java.util.TreeMap;
 
 /** Sizes epochs by how long the last ones took, so that a write appears soon however costly the graph is. */
 public final class Pace {
@@ -31,9 +33,11 @@ public final class Pace {
     }
 
     /** What was learnt of one dataflow says little about the next. */
-    BuildPace begin(Migration migration, Duration now) {
+    BuildPace begin(List<MigrationBuild> builds, Duration now) {
+        var pacings = new TreeMap<Integer, Pacing>();
+        builds.forEach(build -> build.firstFill().ifPresent(fill -> pacings.put(fill, build.pacing())));
         epochRows = Math.min(FIRST_EPOCH_ROWS, epochRows);
-        return new BuildPace(migration.pacing(), limits, plainEpoch, now);
+        return new BuildPace(pacings, limits, plainEpoch, now);
     }
 
     /** What an epoch of writes has been taking. */

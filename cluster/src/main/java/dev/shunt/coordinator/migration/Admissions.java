@@ -103,6 +103,30 @@ public final class Admissions {
 
     /** {@code migration} is the number that it has in the queue, or would get. */
     CompletableFuture<Admission> admit(Journal journal, long migration, PlanRequest request) {
+        return admitAlone(journal, migration, request)
+                .thenApplyAsync(
+                        admission -> admission instanceof Admission.Admitted admitted
+                                ? besideOthers(admitted, journal, migration, request)
+                                : admission,
+                        term.loop());
+    }
+
+    private Admission besideOthers(Admission.Admitted alone, Journal journal, long migration, PlanRequest request) {
+        if (!alone.planned().claim().builds()) {
+            return alone;
+        }
+        var crowding = new Crowding(
+                journal.filling(),
+                alone.forecast(),
+                budgetOf(request),
+                surveyor.freeDiskBytes(),
+                term.loop().wallMillis());
+        PlannedChange planned = alone.planned().waitingFor(crowding.migrationsInTheWay());
+        List<Blocker> blockers = Admission.blockersOf(planned, migration, journal);
+        return blockers.isEmpty() ? alone : new Admission.MustWait(planned, blockers);
+    }
+
+    private CompletableFuture<Admission> admitAlone(Journal journal, long migration, PlanRequest request) {
         Function<PlannedChange, List<Blocker>> blockers = planned -> Admission.blockersOf(planned, migration, journal);
         Optional<Preview> previewed = lastPreview;
         lastPreview = Optional.empty();

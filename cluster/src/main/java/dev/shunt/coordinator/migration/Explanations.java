@@ -7,19 +7,16 @@ import dev.shunt.admin.MigrationApi.PlanReply;
 import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.change.Impact;
 import dev.shunt.change.Lineage;
-import dev.shunt.change.TableChange;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.estimate.Census;
 import dev.shunt.estimate.Sizes;
 import dev.shunt.impact.GraphComparison;
 import dev.shunt.impact.Outline;
 import dev.shunt.ledger.Journal;
-import dev.shunt.ledger.Migration;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Rebase;
-import java.util.ArrayList;
-import java.util.Map;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -83,20 +80,13 @@ public final class Explanations {
                 background);
     }
 
-    /** One plan, only to be shown, for all the migrations that have yet to swap. */
     private static Optional<Plan> allRunning(Journal journal) {
-        var tables = new ArrayList<TableChange>();
-        GraphVersion next = journal.live();
-        for (Journal.Running running : journal.running()) {
-            if (!running.swapped()) {
-                Migration migration = running.migration();
-                tables.addAll(migration.plan().tables());
-                next = new Rebase(migration.plan(), migration.footprint(), migration.edits())
-                        .onto(next)
-                        .next();
-            }
-        }
-        return tables.isEmpty() ? Optional.empty() : Optional.of(new Plan(tables, next.dataflow(), next, 0, Map.of()));
+        List<Rebase> unswapped = journal.running().stream()
+                .filter(running -> !running.swapped())
+                .map(Journal.Running::migration)
+                .map(migration -> new Rebase(migration.plan(), migration.footprint(), migration.edits()))
+                .toList();
+        return unswapped.isEmpty() ? Optional.empty() : Optional.of(Rebase.together(unswapped, journal.live()));
     }
 
     private CompletableFuture<Impact> impact(Journal journal, Plan plan) {

@@ -2,12 +2,12 @@ package dev.shunt.coordinator.migration;
 
 import dev.shunt.change.Edits;
 import dev.shunt.ledger.Claim;
-import dev.shunt.ledger.Migration;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.PlanFootprint;
 import dev.shunt.sql.text.DefinitionEdit;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -20,13 +20,17 @@ import java.util.stream.Collectors;
  */
 record PlannedChange(
         Plan plan, Claim claim, Edits requested, List<DefinitionEdit> edits, List<String> undoes, List<String> keeps) {
-    static Claim claimOf(Plan plan, GraphVersion live, List<DefinitionEdit> edits, boolean hold) {
+    static Claim claimOf(Plan plan, GraphVersion live, List<DefinitionEdit> edits) {
         Set<String> names = edits.stream().map(DefinitionEdit::name).collect(Collectors.toSet());
-        return new Claim(PlanFootprint.of(live, plan, names), hold || Migration.needsFilling(plan), hold);
+        return Claim.of(plan, PlanFootprint.of(live, plan, names));
     }
 
     /** The same change, by another plan. */
     PlannedChange carriedOutBy(Plan other, GraphVersion live) {
-        return new PlannedChange(other, claimOf(other, live, edits, claim.hold()), requested, edits, undoes, keeps);
+        return new PlannedChange(other, claimOf(other, live, edits), requested, edits, undoes, keeps);
+    }
+
+    PlannedChange waitingFor(Map<Long, String> migrations) {
+        return new PlannedChange(plan, claim.waitingFor(migrations), requested, edits, undoes, keeps);
     }
 }

@@ -54,7 +54,7 @@ final class RequestPlanner {
         List<DefinitionEdit> edits = plan.tables().isEmpty() ? List.of() : reversible(merge.edits(), live, plan.next());
         return new PlannedChange(
                 plan,
-                PlannedChange.claimOf(plan, live, edits, request.options().hold()),
+                PlannedChange.claimOf(plan, live, edits),
                 requested,
                 edits,
                 edits.isEmpty() ? List.of() : merge.undone(),

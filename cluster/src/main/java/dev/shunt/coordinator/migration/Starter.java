@@ -86,6 +86,7 @@ public final class Starter {
                 forecast.estimate(),
                 forecast.pacing(),
                 forecast.diskToReserve(Admissions.budgetOf(request)),
+                Admissions.budgetOf(request).windowMillis(),
                 nowMillis);
         return new Step.BeginMigration(migration, journal.firstFreeNumber());
     }

@@ -4,6 +4,7 @@ import dev.shunt.codec.Codec;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.ledger.Journal;
 import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.Rebase;
 import dev.shunt.planner.SideBySide;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.FetchLayout;
@@ -11,6 +12,7 @@ import dev.shunt.protocol.VersionLayout;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -69,28 +71,29 @@ public final class Layouts {
 
     private Issued find(FetchLayout request) {
         Journal journal = term.state().journal();
-        Optional<Journal.Running> held = journal.held()
-                .filter(running ->
-                        request.held().equals(Optional.of(running.migration().id())));
+        List<Journal.Running> held = journal.held().stream()
+                .filter(running -> request.held().contains(running.migration().id()))
+                .toList();
         var name = new FetchLayout(
-                request.version(), held.map(running -> running.migration().id()));
-
+                request.version(),
+                held.stream().map(running -> running.migration().id()).toList());
         if (issued.containsKey(name)) {
             return issued.get(name);
         }
         GraphVersion graph = graph(name.version());
         var stamp = new VersionLayout.Stamp(term.number(), ++lastStamp);
         CompletableFuture<VersionLayout> layout;
-        if (held.isPresent()) {
+        if (!held.isEmpty()) {
+            List<Rebase> holds = held.stream().map(Journal.Running::rebase).toList();
             layout = CompletableFuture.supplyAsync(
-                            () -> SideBySide.of(graph, held.get().rebase().onto(graph)), background)
+                            () -> SideBySide.of(graph, Rebase.together(holds, graph)), background)
                     .thenApply(both -> new VersionLayout(stamp, both.catalog(), both.dataflow()));
         } else {
             layout = CompletableFuture.completedFuture(new VersionLayout(stamp, graph.catalog(), graph.dataflow()));
         }
         issued.keySet()
                 .removeIf(kept -> kept.version() < journal.live().number() - 1
-                        || (held.isPresent() && kept.held().isPresent()));
+                        || (!held.isEmpty() && !kept.held().isEmpty()));
         issued.put(name, new Issued(stamp, layout, new HashMap<>()));
         return issued.get(name);
     }

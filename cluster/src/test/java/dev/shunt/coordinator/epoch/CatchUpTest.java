@@ -118,7 +118,7 @@ class CatchUpTest {
         /** Runs the migration to its end, checks the view, and says how long it took. */
         Duration migrate(Budget budget, int ingest) {
             Duration start = now;
-            var pace = new BuildPace(forecast(budget).pacing(), new Limits(0, 0, 1_000), INTERVAL, now);
+            var pace = new BuildPace(Map.of(0, forecast(budget).pacing()), new Limits(0, 0, 1_000), INTERVAL, now);
             boolean filled = false;
             while (!filled) {
                 assertThat(now.minus(start)).isLessThan(PATIENCE);

@@ -21,8 +21,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
@@ -53,7 +53,7 @@ public final class MigrationAudit implements Observer {
 
     private final Set<Long> awaitingPromotion = new HashSet<>();
     private final Set<Long> holds = new HashSet<>();
-    private long reportedHeld;
+    private final Set<Long> reportedHeld = new TreeSet<>();
     private boolean expectsSetAside;
     private boolean anySetAside;
     private long versionReportedDone;
@@ -89,9 +89,9 @@ public final class MigrationAudit implements Observer {
         awaitingPromotion.remove(migration);
     }
 
-    /** The migration that has been reported as held, if nobody has asked for its end. */
-    Optional<Long> surelyHeld() {
-        return Optional.of(reportedHeld).filter(this::isUndisturbed);
+    /** The migrations that have been reported as held, and whose end nobody has asked for. */
+    List<Long> surelyHeld() {
+        return reportedHeld.stream().filter(this::isUndisturbed).toList();
     }
 
     boolean isUndisturbed(long migration) {
@@ -100,15 +100,18 @@ public final class MigrationAudit implements Observer {
                 && !rolledBack.contains(migration);
     }
 
-    /** Nothing has been written yet to the tables and columns that it adds. */
-    Expected expectedOfHeld(long migration, long version) {
-        Expected live = expected(version);
-        return live.followedBy(madeTo(live.definition(), migration), Long.MAX_VALUE);
+    /** Nothing has been written yet to the tables and columns that they add. */
+    Expected expectedOfHeld(List<Long> migrations, long version) {
+        Definition held = expected(version).definition();
+        for (long migration : migrations) {
+            held = madeTo(held, migration);
+        }
+        return expected(version).followedBy(held, Long.MAX_VALUE);
     }
 
     public void reported(MigrationReport report) {
         if (report.phase() == Phase.HELD) {
-            reportedHeld = isUndisturbed(report.id()) ? report.id() : reportedHeld;
+            reportedHeld.add(report.id());
         }
         boolean swapped = versionByMigration.containsKey(report.id()) && !rolledBack.contains(report.id());
         world.check(report.phase() != Phase.REFUSED, "%s was refused", report);
@@ -192,6 +195,9 @@ public final class MigrationAudit implements Observer {
                 edited.put(migration.id(), live().differencesFrom(madeTo(live(), migration.id())));
                 if (!commit.before().journal().running().isEmpty()) {
                     world.count("migration: began beside another");
+                }
+                if (commit.after().journal().filling().size() > 1) {
+                    world.count("migration: built beside another");
                 }
                 if (migration.hold()) {
                     world.check(migration.plan().rebuild().isEmpty(), "a hold stops views");

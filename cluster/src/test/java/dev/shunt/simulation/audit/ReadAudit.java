@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 /** Every read equals one definition over exactly the writes up to its point, or to its freeze, and no read goes back. */
 public final class ReadAudit {
     /** What a read that starts now must show at least. */
-    public record Floor(CommitPoint point, long version, Optional<Long> held) {}
+    public record Floor(CommitPoint point, long version, List<Long> held) {}
 
     private final World world;
     private final WriteAudit writes;
@@ -45,10 +45,10 @@ public final class ReadAudit {
         point = Collections.max(List.of(point, publication.point()));
         version = Math.max(version, publication.version());
         migrations.frozen(publication);
-        floor.held
+        floor.held.stream()
                 .filter(migrations::isUndisturbed)
-                .ifPresent(held -> world.check(
-                        publication.held().equals(floor.held),
+                .forEach(held -> world.check(
+                        publication.held().contains(held),
                         "%s lacks the version that migration %d holds",
                         publication,
                         held));
@@ -85,7 +85,7 @@ public final class ReadAudit {
         }
         world.count("read: of a held version");
         return migrations
-                .expectedOfHeld(publication.held().orElseThrow(), publication.version())
+                .expectedOfHeld(publication.held(), publication.version())
                 .rows(relation.substring(heldSchema.length()), base);
     }
 

@@ -1,7 +1,6 @@
 package dev.shunt.simulation.audit;
 
 import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.Store;
 import dev.shunt.engine.program.Backfill;
 import dev.shunt.engine.program.Program;
 import dev.shunt.ledger.ClusterState;
@@ -22,11 +21,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * No backfill that a recorded checkpoint holds attached is done again: it stays attached, and nothing more is scanned for it.
@@ -47,7 +45,7 @@ public final class ScanAudit implements Observer {
     private final Map<Long, CheckpointId> startByGeneration = new HashMap<>();
     private Set<Integer> runningFills = Set.of();
     private List<Backfill> runningBackfills = List.of();
-    private Dataflow compiled;
+    private List<Dataflow> compiled = List.of();
 
     /** The fills all of whose backfills were attached in a checkpoint that some generation began at, and the first such generation. */
     private final Map<Integer, Long> finishedBefore = new HashMap<>();
@@ -101,22 +99,26 @@ public final class ScanAudit implements Observer {
         ClusterState state = commit.after();
         startByGeneration.putIfAbsent(
                 state.generation().number(), state.checkpoint().id());
-        Optional<Journal.Running> filling = state.journal().filling();
-        runningFills = filling.map(running -> fillsOf(running.plan())).orElse(Set.of());
-        Dataflow transition =
-                filling.map(running -> running.plan().transition()).orElse(Dataflow.EMPTY);
-        if (!transition.equals(compiled)) {
-            compiled = transition;
-            runningBackfills = Program.compile(transition).backfills();
+        List<Journal.Running> filling = state.journal().filling();
+        List<Dataflow> transitions =
+                filling.stream().map(running -> running.plan().transition()).toList();
+        if (!transitions.equals(compiled)) {
+            compiled = transitions;
+            runningFills = transitions.stream()
+                    .flatMap(transition -> transition.fills().stream())
+                    .collect(Collectors.toSet());
+            runningBackfills = transitions.stream()
+                    .flatMap(transition -> Program.compile(transition).backfills().stream())
+                    .toList();
         }
         generation = state.generation().number();
-        if (!state.generation().equals(commit.before().generation()) && filling.isPresent()) {
+        if (!state.generation().equals(commit.before().generation()) && !filling.isEmpty()) {
             world.count(rowsSaved(runningFills) > 0 ? "fill: resumed from a checkpoint" : "fill: begun again");
         }
         if (!state.checkpoint().equals(commit.before().checkpoint())) {
             EpochId epoch = cutAfter.get(state.checkpoint().id());
             savedByGeneration.put(epoch.generation(), epoch);
-            filling.ifPresent(running -> checkJournal(running.progress()));
+            filling.forEach(running -> checkJournal(running.progress(), fillsOf(running.plan())));
         }
     }
 
@@ -135,13 +137,7 @@ public final class ScanAudit implements Observer {
     }
 
     public static Set<Integer> fillsOf(Plan plan) {
-        var fills = new TreeSet<Integer>();
-        for (Store store : plan.transition().stores()) {
-            if (store instanceof Store.Derived derived) {
-                derived.inputs().forEach(input -> input.fill().ifPresent(fills::add));
-            }
-        }
-        return fills;
+        return plan.transition().fills();
     }
 
     static boolean hasBackfills(StateReader state) {
@@ -150,8 +146,8 @@ public final class ScanAudit implements Observer {
         }
     }
 
-    private void checkJournal(FillProgress progress) {
-        for (int fill : runningFills) {
+    private void checkJournal(FillProgress progress, Set<Integer> fills) {
+        for (int fill : fills) {
             long saved = rowsSaved(Set.of(fill));
             world.check(
                     progress.rowsScannedByFill().getOrDefault(fill, 0L) == saved,

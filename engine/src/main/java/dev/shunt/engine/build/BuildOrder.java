@@ -6,12 +6,16 @@ import java.util.Map;
  * What one epoch does for the backfills. All nodes get the same, so they start and attach the same ones in the same epoch.
  *
  * @param agreed what all nodes last reported. The epoch attaches what is computed, and starts what waits only for what is done
- * @param scanRows how many more rows each shard may scan in the background. A row counts once for each input that takes it
- * @param changeRows how many built or buffered rows each shard may apply as changes. With none, the backfills stand still
+ * @param changeRows how many built or buffered rows each shard may apply as changes. Migrations get equal parts. With none, the backfills stand still
  * @param surcharges for the fills whose rows fan out, how many times more they count as changes
  */
-public record BuildOrder(BuildStatus agreed, long scanRows, long changeRows, Map<Integer, Integer> surcharges) {
+public record BuildOrder(BuildStatus agreed, ScanGrant scans, long changeRows, Map<Integer, Integer> surcharges) {
     public static final BuildOrder NONE = new BuildOrder(BuildStatus.UNKNOWN, 0, 0, Map.of());
+
+    /** For a dataflow with one migration. */
+    public BuildOrder(BuildStatus agreed, long scanRows, long changeRows, Map<Integer, Integer> surcharges) {
+        this(agreed, ScanGrant.of(scanRows), changeRows, surcharges);
+    }
 
     public boolean advances() {
         return changeRows > 0;

@@ -7,6 +7,11 @@ interface BuildTask {
     /** The backfills that it works for. If it throws they fail, and once they have all ended it is dropped. */
     List<RunningBackfill> owners();
 
+    /** As in a {@link ScanGrant}. All its owners have the same. */
+    default int migration() {
+        return owners().getFirst().migration;
+    }
+
     /** Whether a step may start now. Whoever makes this true wakes the scheduler. */
     default boolean isReady() {
         return true;

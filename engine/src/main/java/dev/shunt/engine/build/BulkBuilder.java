@@ -16,6 +16,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -32,8 +33,8 @@ public final class BulkBuilder {
 
     private final Map<BackfillId, RunningBackfill> running = new TreeMap<>();
 
-    /** How many more rows each shard may scan. A scan reads whole batches, so this may be a debt. */
-    private final Map<ShardId, AtomicLong> allowances = new TreeMap<>();
+    /** How many more rows each shard may scan for each migration. A scan reads whole batches, so this may be a debt. */
+    private final Map<Scanner, AtomicLong> allowances = new ConcurrentHashMap<>();
 
     private Map<Integer, Long> rowsScannedByFill = new TreeMap<>();
 
@@ -42,6 +43,8 @@ public final class BulkBuilder {
 
     private long epoch = Long.MIN_VALUE;
 
+    private record Scanner(int migration, ShardId shard) {}
+
     public BulkBuilder(NodeId self, List<NodeId> leaders, Set<ShardId> led, BuildResources resources) {
         this.resources = resources;
         this.leaders = List.copyOf(leaders);
@@ -49,7 +52,6 @@ public final class BulkBuilder {
         this.peers.remove(self);
         this.led = new TreeSet<>(led);
         this.scheduler = new TaskScheduler(resources);
-        led.forEach(shard -> allowances.put(shard, new AtomicLong()));
     }
 
     int shardCount() {
@@ -63,26 +65,34 @@ public final class BulkBuilder {
     public Consumer<ShardSnapshot> begin(long next, Program program, List<Backfill> starting, BuildOrder order) {
         retain(program.backfills().stream().map(Backfill::id).collect(Collectors.toSet()));
         List<RunningBackfill> started = starting.stream()
-                .map(backfill -> new RunningBackfill(this, backfill, next))
+                .map(backfill -> new RunningBackfill(
+                        this, backfill, order.scans().migrationOf(backfill.id().fill()), next))
                 .toList();
         List<Runnable> waiting;
         synchronized (this) {
-            if (running.isEmpty()) {
-                // What an earlier migration left unused is not the next one's.
-                allowances.values().forEach(allowance -> allowance.set(0));
-            }
+            // What an earlier stage or migration left unused is not the next one's.
+            allowances
+                    .keySet()
+                    .removeIf(scanner ->
+                            running.values().stream().noneMatch(backfill -> backfill.migration == scanner.migration));
             started.forEach(backfill -> running.put(backfill.backfill.id(), backfill));
             epoch = next;
             waiting = List.copyOf(early);
             early.clear();
         }
         waiting.forEach(resources.executor()::execute);
-        allow(order.scanRows());
+        allow(order.scans());
         var stores = new HashMap<StoreId, Store>();
         if (!started.isEmpty()) {
             program.stores().forEach(node -> stores.put(node.store().id(), node.store()));
         }
-        List<ScanPlan> plans = ScanPlan.of(started, stores::get);
+        // Migrations share no scan, as each has its own pace and may be cancelled alone.
+        List<ScanPlan> plans = started.stream()
+                .collect(Collectors.groupingBy(backfill -> backfill.migration, TreeMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .flatMap(own -> ScanPlan.of(own, stores::get).stream())
+                .toList();
         return snapshot -> {
             plans.forEach(plan -> scheduler.add(new ScanTask(this, plan, snapshot.retain())));
             snapshot.release();
@@ -111,19 +121,25 @@ public final class BulkBuilder {
     }
 
     /** Lets each shard scan so many more rows. What it left unused before is gone. */
-    public void allow(long rows) {
-        if (rows > 0) {
-            allowances.values().forEach(allowance -> allowance.updateAndGet(left -> Math.min(0, left) + rows));
-            scheduler.wake();
-        }
+    public void allow(ScanGrant grant) {
+        grant.rowsByMigration().forEach((migration, rows) -> {
+            if (rows > 0) {
+                led.forEach(shard -> allowance(migration, shard).updateAndGet(left -> Math.min(0, left) + rows));
+                scheduler.wake();
+            }
+        });
     }
 
-    boolean mayScan(ShardId shard) {
-        return allowances.get(shard).get() > 0 && unacknowledgedBytes.get() < resources.windowBytes();
+    private AtomicLong allowance(int migration, ShardId shard) {
+        return allowances.computeIfAbsent(new Scanner(migration, shard), _ -> new AtomicLong());
     }
 
-    void scanned(ShardId shard, Set<Integer> fills, long rows, long price) {
-        allowances.get(shard).addAndGet(-price);
+    boolean mayScan(int migration, ShardId shard) {
+        return allowance(migration, shard).get() > 0 && unacknowledgedBytes.get() < resources.windowBytes();
+    }
+
+    void scanned(int migration, ShardId shard, Set<Integer> fills, long rows, long price) {
+        allowance(migration, shard).addAndGet(-price);
         synchronized (this) {
             fills.forEach(fill -> rowsScannedByFill.merge(fill, rows, Long::sum));
         }

@@ -25,6 +25,9 @@ final class RunningBackfill {
     }
 
     final Backfill backfill;
+    /** As in a {@link ScanGrant}. */
+    final int migration;
+
     private final BulkBuilder builder;
     private final long epoch;
     private final Chunks chunks;
@@ -35,7 +38,8 @@ final class RunningBackfill {
     private volatile boolean ended;
     private volatile RuntimeException failure;
 
-    RunningBackfill(BulkBuilder builder, Backfill backfill, long epoch) {
+    RunningBackfill(BulkBuilder builder, Backfill backfill, int migration, long epoch) {
+        this.migration = migration;
         this.builder = builder;
         this.backfill = backfill;
         this.epoch = epoch;

@@ -35,7 +35,7 @@ final class ScanTask implements BuildTask {
 
     @Override
     public boolean isReady() {
-        return builder.mayScan(snapshot.shard());
+        return builder.mayScan(migration(), snapshot.shard());
     }
 
     @Override
@@ -64,7 +64,11 @@ final class ScanTask implements BuildTask {
     private void charge() {
         long rows = Math.max(scan.rowsRead(), rowsGiven);
         builder.scanned(
-                snapshot.shard(), plan.fills, scan.rowsRead() - rowsReported, (rows - rowsCharged) * plan.price);
+                migration(),
+                snapshot.shard(),
+                plan.fills,
+                scan.rowsRead() - rowsReported,
+                (rows - rowsCharged) * plan.price);
         rowsReported = scan.rowsRead();
         rowsCharged = rows;
     }

@@ -3,17 +3,23 @@ package dev.shunt.engine.build;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Runs the oldest tasks that are ready, no more at once than there are threads. So tasks end before new ones start, and few
- * hold buffers at a time.
+ * hold buffers at a time. Migrations take turns, a step each, so that a short one does not wait for a long one.
  */
 final class TaskScheduler {
     private final BuildResources resources;
-    private final Set<BuildTask> tasks = new LinkedHashSet<>();
+    /** By migration. The one that was served last comes last. */
+    private final SequencedMap<Integer, Set<BuildTask>> tasks = new LinkedHashMap<>();
+
     private final Set<BuildTask> running = new HashSet<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
     private boolean closed;
@@ -24,7 +30,7 @@ final class TaskScheduler {
 
     void add(BuildTask task) {
         synchronized (this) {
-            tasks.add(task);
+            tasks.computeIfAbsent(task.migration(), _ -> new LinkedHashSet<>()).add(task);
         }
         wake();
     }
@@ -34,8 +40,29 @@ final class TaskScheduler {
         var dropped = new ArrayList<BuildTask>();
         boolean idle;
         synchronized (this) {
-            for (Iterator<BuildTask> each = tasks.iterator();
-                    each.hasNext() && running.size() < resources.threads(); ) {
+            while (running.size() < resources.threads()) {
+                Optional<BuildTask> next = next(dropped);
+                if (next.isEmpty()) {
+                    break;
+                }
+                running.add(next.get());
+                starting.add(next.get());
+                tasks.putLast(next.get().migration(), tasks.get(next.get().migration()));
+            }
+            tasks.values().removeIf(Set::isEmpty);
+            idle = closed && running.isEmpty();
+        }
+        dropped.forEach(BuildTask::close);
+        starting.forEach(task -> resources.executor().execute(() -> step(task)));
+        if (idle) {
+            drained.complete(null);
+        }
+    }
+
+    /** Tasks that it meets on the way and that are no longer wanted go to {@code dropped}. */
+    private Optional<BuildTask> next(List<BuildTask> dropped) {
+        for (Set<BuildTask> own : tasks.values()) {
+            for (Iterator<BuildTask> each = own.iterator(); each.hasNext(); ) {
                 BuildTask task = each.next();
                 if (running.contains(task)) {
                     continue;
@@ -44,17 +71,11 @@ final class TaskScheduler {
                     each.remove();
                     dropped.add(task);
                 } else if (task.isReady()) {
-                    running.add(task);
-                    starting.add(task);
+                    return Optional.of(task);
                 }
             }
-            idle = closed && running.isEmpty();
         }
-        dropped.forEach(BuildTask::close);
-        starting.forEach(task -> resources.executor().execute(() -> step(task)));
-        if (idle) {
-            drained.complete(null);
-        }
+        return Optional.empty();
     }
 
     private void step(BuildTask task) {
@@ -70,7 +91,7 @@ final class TaskScheduler {
         synchronized (this) {
             running.remove(task);
             if (!more) {
-                tasks.remove(task);
+                tasks.get(task.migration()).remove(task);
             }
         }
         wake();

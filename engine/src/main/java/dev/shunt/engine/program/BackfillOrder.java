@@ -16,7 +16,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BiConsumer;
 
@@ -79,10 +78,9 @@ final class BackfillOrder {
             });
             startsEmpty &= !live || !isOwed(store, input.accumulators());
         }
-        OptionalInt fill =
-                owed(store).stream().mapToInt(input -> input.fill().getAsInt()).min();
-        if (fill.isPresent()) {
-            var id = new BackfillId(store.id().number(), fill.getAsInt());
+        Optional<BackfillId> backfill = BackfillId.of(store);
+        if (backfill.isPresent()) {
+            BackfillId id = backfill.get();
             ids.put(store.id(), id);
             awaited.put(id, waits);
             if (!startsEmpty || !store.takesSegments()) {

@@ -53,6 +53,9 @@ public final class ShardEpoch {
     /** How much of the order's {@link BuildOrder#changeRows} is spent. */
     private long rowsApplied;
 
+    /** The same, by the migrations that have changes to apply. */
+    private final Map<Integer, Long> rowsAppliedByMigration = new HashMap<>();
+
     ShardEpoch(Shard shard, Program program, BuildOrder order, EpochGuard guard, Map<Integer, Long> writtenBefore) {
         this.guard = guard;
         this.shard = shard;
@@ -65,6 +68,7 @@ public final class ShardEpoch {
                 closedInlets.set(own.backfill().inlet());
             } else if (own.isApplying()) {
                 applyingLevels.set(own.backfill().target().level());
+                rowsAppliedByMigration.put(migrationOf(own), 0L);
             }
         }
     }
@@ -118,10 +122,20 @@ public final class ShardEpoch {
             long price = own.backfill().asChanges()
                     ? own.backfill().fills().map(order::surchargeOf).max().orElse(1)
                     : 1;
-            long budget = order.advances() ? Math.max(1, (order.changeRows() - rowsApplied) / price) : 0;
-            rowsApplied += price * own.take(inbox.take(own.backfill().inlet()), budget, sums);
+            long left = order.changeRows() / Math.max(1, rowsAppliedByMigration.size())
+                    - rowsAppliedByMigration.getOrDefault(migrationOf(own), 0L);
+            long budget = order.advances() ? Math.max(1, left / price) : 0;
+            long spent = price * own.take(inbox.take(own.backfill().inlet()), budget, sums);
+            if (spent > 0) {
+                rowsApplied += spent;
+                rowsAppliedByMigration.merge(migrationOf(own), spent, Long::sum);
+            }
         }
         return sums.partials();
+    }
+
+    private int migrationOf(ShardBackfill own) {
+        return order.scans().migrationOf(own.backfill().id().fill());
     }
 
     private void apply(StoreNode.Derived node, List<PartialAggregate> partials) {

@@ -28,6 +28,7 @@ class MetricsTest {
                "nodes": [{"node": 0, "up": true, "membership_state": "member"}, {"node": 1, "membership_state": "member"}],
                "catching_up": {"views": ["stopped"]},
                "migrations": [{
+                 "tables": [{"name": "stopped"}],
                  "phase": "filling", "elapsed_millis": 40000, "estimate": {"upper_seconds": 30, "rows_read": 100},
                  "work": [{"name": "stopped", "rows_read": 20}], "unsaved_work": [{"name": "stopped", "rows_written": 5}]}],
                "sources": [{"name": "shop", "kind": "kafka", "state": "retrying", "lag": 7, "feeds": []}], "set_aside": []}}

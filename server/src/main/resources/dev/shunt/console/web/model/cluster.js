@@ -73,7 +73,8 @@ export class Cluster {
   }
 
   lagOf(name) {
-    const { catching_up, migration, lag_seconds } = this.status;
+    const { catching_up, migrations, lag_seconds } = this.status;
+    const migration = migrations.find(({ tables }) => tables.some((table) => table.name === name));
     const stopped = Boolean(catching_up?.views.includes(name));
     const sources = this.status.sources.filter(source => source.feeds.includes(name));
     const sourceLag = Math.max(0, ...sources.map(source => source.lag_seconds));

@@ -1,0 +1,116 @@
+package dev.shunt.coordinator.epoch;
+
+import dev.shunt.database.CommitPoint;
+import dev.shunt.dataflow.RowFailure;
+import dev.shunt.engine.program.BackfillId;
+import dev.shunt.estimate.Countdown;
+import dev.shunt.estimate.Pacing;
+import dev.shunt.ledger.FillProgress;
+import dev.shunt.ledger.Journal;
+import dev.shunt.protocol.ToWorker.EpochReport;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** How far one migration's backfills have come in this generation. Others may be building in the same epochs. */
+final class MigrationBuild {
+    private final Journal.Running atStart;
+    private final List<BackfillId> backfills;
+    private final Set<Integer> fills;
+    private final Optional<Countdown> countdown;
+
+    /** The end of the log when it was taken up. Rows that were written by then count as old rows. */
+    private final CommitPoint judgedFrom;
+
+    private boolean backfillsDone;
+
+    /** The backfills are done, and what they found has been judged. */
+    private boolean filled;
+
+    MigrationBuild(Journal.Running running, CommitPoint committed) {
+        atStart = running;
+        backfills = BackfillId.allIn(running.plan().transition());
+        fills = running.plan().transition().fills();
+        countdown = running.countdown();
+        judgedFrom = running.migration().addsChecks() ? committed : CommitPoint.START;
+    }
+
+    long migration() {
+        return atStart.migration().id();
+    }
+
+    /** The way back from a rebuild is another build of the same migration. */
+    boolean isOf(Journal.Running running) {
+        return running.migration().id() == migration() && running.isUndoing() == atStart.isUndoing();
+    }
+
+    /** Empty for a hold that has nothing to build. */
+    Optional<Integer> firstFill() {
+        return fills.stream().min(Integer::compare);
+    }
+
+    Pacing pacing() {
+        return atStart.migration().pacing();
+    }
+
+    /** Present for a rebuild. */
+    Optional<Countdown> countdown() {
+        return countdown;
+    }
+
+    boolean hasWorkLeft() {
+        return !backfillsDone;
+    }
+
+    boolean isFilled() {
+        return filled;
+    }
+
+    /** Whether its new version can be read from the last epoch. */
+    boolean isComplete() {
+        return filled && !atStart.isUndoing();
+    }
+
+    /**
+     * Takes note of an epoch. Checks are judged only once all is built and at the end of a transaction, as rows fail in
+     * passing before.
+     *
+     * @param wholePoint where the epoch ended, if it can be published
+     * @param rollBack is given the reason, if a row fails one of the migration's checks
+     */
+    FillProgress after(
+            List<EpochReport> reports,
+            Optional<CommitPoint> wholePoint,
+            List<RowFailure> failures,
+            Consumer<String> rollBack) {
+        backfillsDone = reports.stream()
+                .allMatch(report ->
+                        report.outcome().filled() || report.builds().done().containsAll(backfills));
+        boolean justFilled = !filled
+                && backfillsDone
+                && wholePoint.filter(point -> point.covers(judgedFrom)).isPresent();
+        filled |= justFilled;
+        // What was judged once is not judged again after a failover, or that alone could end a hold.
+        Optional<String> obstacle = justFilled && !atStart.progress().finished()
+                ? atStart.migration().obstacle(failures)
+                : Optional.empty();
+        obstacle.ifPresent(rollBack);
+        FillProgress progress = progress(justFilled && obstacle.isEmpty(), Map.of(), Map.of());
+        for (EpochReport report : reports) {
+            var scanned = new TreeMap<>(report.outcome().rowsScannedByFill());
+            scanned.keySet().retainAll(fills);
+            Map<Integer, Long> written = report.rowsWrittenFor(
+                    atStart.plan().work().values().stream().flatMap(work -> work.stores().stream()));
+            countdown.ifPresent(left -> left.count(scanned, written));
+            progress = progress.then(progress(false, scanned, written));
+        }
+        return progress;
+    }
+
+    private FillProgress progress(boolean finished, Map<Integer, Long> scanned, Map<Integer, Long> written) {
+        return new FillProgress(migration(), atStart.isUndoing(), finished, scanned, written, Map.of());
+    }
+}
