@@ -50,6 +50,8 @@ with PostgreSQL's. `shunt bench` plays the same kind of workload. Older entries 
 - [A fill's partial aggregates wait in a spool, and a large MIN or MAX is packed](spooled-fills.md)
 - [Revert without recomputing](retaining-the-prior-version.md)
 - [A held version is the transition, read through a second set of names](holding-a-version.md)
+- [A folder's edits are merged with the live graph, one definition at a time](merging-edits.md)
+- [Migrations that do not overlap are differences laid over the live version](migrations-side-by-side.md)
 - [Base columns are widened and renamed without touching a row](base-columns.md)
 - [Estimates come from samples taken on demand](estimates.md)
 - [Estimates are bounded by what keys prove](estimates-bounded-by-keys.md)
