@@ -16,5 +16,5 @@ took Larkspur's median acknowledgement from 19 to 70 ms on five machines. A node
 
 **When nothing can be read.** At first it gave up after 5 s, counted the keys, and warned. The audit met that warning in a partition, and
 it was right to object: a fault may cost time, but not a right answer. So it now waits for a failover, and fails as a read does after that.
-A writer that deletes by key is therefore held up by a follower's death, for 1.6 to 4.9 s in three runs on a busy machine, where it was
-not before. It still warns where waiting would be for long: behind a large transaction, and when an internal error stops every epoch.
+A writer that deletes by key is therefore held up by any node's death, and not only the coordinator's: for 1.6 to 4.9 s in three runs on a
+busy machine. It still warns where waiting would be for long: behind a large transaction, and when an internal error stops every epoch.

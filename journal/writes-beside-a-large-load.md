@@ -32,3 +32,16 @@ not acknowledged yet. The log notes which tables have been written, and only wha
 | Longest time with no write acknowledged, s | 15.5 | 0.1 |
 | Worst lag of other tables, s | 0.5 | 0.6 |
 | The `COPY` and 3 s after it, s | 30 | 33 |
+
+Under three writers of up to 20,000 rows a second each, 3% of them to old keys, a purge of 10M of 12M rows took 25 s, with one conflict
+and a second try. The worst acknowledgement took 0.9 s, other views lagged by 1.0 s at most, and the purged table's were catching
+up for 17 s. No node of 2 GB passed 1.43 GB. The writers reached only 35,000 a second meanwhile, on a machine with twice as many
+busy threads as cores, so we do not know what holds them back. With a node killed during a purge of 5M, it was whole or absent in all three runs.
+
+**The first second.** The pace that decides what is large is learnt from busy epochs, and is far too low on a quiet cluster. A
+load that took half a second was then reported as catching up. So no interim epoch is published in a load's first second.
+
+**What the audit found,** in its first run with a source. All nodes were killed during that first second. The replay stopped just before
+the load, as it must, and served reads from there for three seconds, without writes that had been acknowledged 20 s before. A generation
+that finds a large load unpublished now serves no point before the end of the log as it found it. The simulation had missed this, as it
+does not judge the age of what a read lacks.

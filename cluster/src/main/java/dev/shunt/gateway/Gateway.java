@@ -121,7 +121,7 @@ public final class Gateway implements Database, Worker.Readers {
     }
 
     @Override
-    public Optional<FoundKeys> findKeys(Store.Table table, List<List<Object>> keys, CommitPoint atLeast) {
+    public Optional<FoundKeys> findKeys(Store.Table table, List<byte[]> keys, CommitPoint atLeast) {
         var lookup = new KeyLookup(transport, () -> pin(FindFrontier.latest(atLeast, false)), atLeast);
         return recentFrontier
                 .get()

@@ -11,8 +11,6 @@ import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Transport;
-import dev.shunt.value.KeyCodec;
-import dev.shunt.value.RowCodec;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.HashMap;
@@ -28,7 +26,7 @@ import java.util.stream.IntStream;
 /** Finds which of many keys have rows, with one request to each node that leads some of them. */
 record KeyLookup(Transport transport, Supplier<ClusterSnapshot> snapshots, CommitPoint atLeast) {
     /** Tries through a failover, and fails as a read does if the cluster cannot be read for longer. */
-    Optional<Database.FoundKeys> find(Store.Table table, List<List<Object>> keys) {
+    Optional<Database.FoundKeys> find(Store.Table table, List<byte[]> keys) {
         long deadline = System.nanoTime() + CoordinatorLink.PATIENCE.toNanos();
         do {
             try (ClusterSnapshot snapshot = snapshots.get()) {
@@ -52,7 +50,7 @@ record KeyLookup(Transport transport, Supplier<ClusterSnapshot> snapshots, Commi
     }
 
     /** The same, but first at a frontier that some read has just been given. It is not pinned, and so may be gone. */
-    Optional<Database.FoundKeys> find(Store.Table table, List<List<Object>> keys, ToCoordinator.Frontier recent) {
+    Optional<Database.FoundKeys> find(Store.Table table, List<byte[]> keys, ToCoordinator.Frontier recent) {
         try {
             return findAt(recent, table, keys).or(() -> find(table, keys));
         } catch (InterruptedException _) {
@@ -62,8 +60,7 @@ record KeyLookup(Transport transport, Supplier<ClusterSnapshot> snapshots, Commi
         }
     }
 
-    private Optional<Database.FoundKeys> findAt(
-            ToCoordinator.Frontier frontier, Store.Table table, List<List<Object>> keys)
+    private Optional<Database.FoundKeys> findAt(ToCoordinator.Frontier frontier, Store.Table table, List<byte[]> keys)
             throws InterruptedException, ExecutionException {
         boolean loading = frontier.interim()
                 .filter(epoch -> epoch.unfinished().contains(table.id()))
@@ -76,11 +73,12 @@ record KeyLookup(Transport transport, Supplier<ClusterSnapshot> snapshots, Commi
                         readable.get().point(), ask(readable.get().epoch(), frontier.leaders(), table, keys)));
     }
 
-    private boolean[] ask(EpochId epoch, List<NodeId> leaders, Store.Table table, List<List<Object>> keys)
+    private boolean[] ask(EpochId epoch, List<NodeId> leaders, Store.Table table, List<byte[]> keys)
             throws InterruptedException, ExecutionException {
 
-        List<ToWorker.Key> located =
-                keys.stream().map(key -> locate(key, leaders.size())).toList();
+        List<ToWorker.Key> located = keys.stream()
+                .map(key -> new ToWorker.Key(new ShardId(Partitioner.shardOf(key, key.length, leaders.size())), key))
+                .toList();
         Map<NodeId, List<Integer>> places = IntStream.range(0, keys.size())
                 .boxed()
                 .collect(Collectors.groupingBy(
@@ -101,11 +99,5 @@ record KeyLookup(Transport transport, Supplier<ClusterSnapshot> snapshots, Commi
             }
         }
         return present;
-    }
-
-    private static ToWorker.Key locate(List<Object> values, int shardCount) {
-        byte[] key = KeyCodec.encode(values);
-        return new ToWorker.Key(
-                new ShardId(Partitioner.shardOf(key, key.length, shardCount)), RowCodec.encode(values.toArray()));
     }
 }

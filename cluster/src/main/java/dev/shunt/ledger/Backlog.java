@@ -117,6 +117,10 @@ final class Backlog {
                 last.load));
     }
 
+    boolean hasLargeLoadAfter(CommitPoint point) {
+        return pieces.stream().skip(Math.max(0, point.position() - start)).anyMatch(piece -> piece.load.isPresent());
+    }
+
     /** In the order in which they are applied. */
     Stream<LoadFile> files() {
         return endingAt(end()).totalFiledRows == beforeStart.totalFiledRows

@@ -93,6 +93,13 @@ public final class Ledger implements LogApplier {
         return transactions.largeLoad().isPresent();
     }
 
+    /** It may have entered the backlog whole. */
+    public synchronized boolean hasUnpublishedLargeLoad() {
+        return hasLargeLoad()
+                || interim.isPresent()
+                || transactions.backlog().hasLargeLoadAfter(state.published().point());
+    }
+
     public synchronized boolean canAdvanceLoad() {
         return transactions.canAdvanceLoad();
     }

@@ -205,8 +205,7 @@ public interface ToWorker {
 
     record FindKeys(EpochId epoch, Store.Table table, List<Key> keys) {}
 
-    /** {@code values} is a row from {@code RowCodec}. */
-    record Key(ShardId shard, byte[] values) {}
+    record Key(ShardId shard, byte[] bytes) {}
 
     record ScanId(EpochId epoch, long number) {}
 

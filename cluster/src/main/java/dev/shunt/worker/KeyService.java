@@ -1,17 +1,13 @@
 package dev.shunt.worker;
 
-import dev.shunt.dataflow.Flow;
-import dev.shunt.dataflow.Source;
-import dev.shunt.engine.FlowReader;
-import dev.shunt.expression.Expression;
+import dev.shunt.engine.table.TableReader;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.transport.Transport;
-import dev.shunt.value.RowCodec;
-import dev.shunt.value.RowCursor;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Tells gateways which keys of a table have rows. */
 record KeyService(EpochStates epochs, Executor threads) {
@@ -22,16 +18,20 @@ record KeyService(EpochStates epochs, Executor threads) {
 
     private boolean[] find(ToWorker.FindKeys request) {
         EpochState state = epochs.get(request.epoch());
-        var noColumns = new Flow(new Source.Stored(request.table().id()), Expression.TRUE, List.of(), Expression.ONE);
-        var present = new boolean[request.keys().size()];
-        for (int i = 0; i < present.length; i++) {
-            ToWorker.Key key = request.keys().get(i);
-            List<Object> values = Arrays.asList(RowCodec.decode(key.values()));
-            try (RowCursor rows =
-                    FlowReader.open(state.of(key.shard()), key.shard(), _ -> request.table(), noColumns, values)) {
-                present[i] = rows.next() != null;
-            }
-        }
+        List<ToWorker.Key> keys = request.keys();
+        var present = new boolean[keys.size()];
+        IntStream.range(0, keys.size())
+                .boxed()
+                .collect(Collectors.groupingBy(place -> keys.get(place).shard()))
+                .forEach((shard, places) -> {
+                    byte[][] rows = new TableReader(request.table(), state.of(shard))
+                            .getAll(places.stream()
+                                    .map(place -> keys.get(place).bytes())
+                                    .toList());
+                    for (int i = 0; i < rows.length; i++) {
+                        present[places.get(i)] = rows[i] != null;
+                    }
+                });
         return present;
     }
 }

@@ -30,9 +30,9 @@ public interface Database {
      * Tells which of these keys have rows, at the newest published point that covers {@code atLeast}. It is empty
      * if there will be no such point for long: behind a large transaction, or while an internal error stops all epochs.
      *
-     * @param keys the values of each key's columns
+     * @param keys from {@code KeyCodec}
      */
-    Optional<FoundKeys> findKeys(Store.Table table, List<List<Object>> keys, CommitPoint atLeast);
+    Optional<FoundKeys> findKeys(Store.Table table, List<byte[]> keys, CommitPoint atLeast);
 
     /** Pins a backup's point again. It has only the tables, and of those only the rows in the part with this handle. */
     Snapshot backupPart(String handle);

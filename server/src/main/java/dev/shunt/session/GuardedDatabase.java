@@ -41,7 +41,7 @@ public record GuardedDatabase(Database database, Login login) implements Databas
     }
 
     @Override
-    public Optional<FoundKeys> findKeys(Store.Table table, List<List<Object>> keys, CommitPoint atLeast) {
+    public Optional<FoundKeys> findKeys(Store.Table table, List<byte[]> keys, CommitPoint atLeast) {
         login.require(Role.READ, "reading");
         return database.findKeys(table, keys, atLeast);
     }

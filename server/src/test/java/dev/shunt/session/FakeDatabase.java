@@ -157,14 +157,14 @@ public final class FakeDatabase implements Database {
     }
 
     @Override
-    public synchronized Optional<FoundKeys> findKeys(Store.Table table, List<List<Object>> keys, CommitPoint atLeast) {
+    public synchronized Optional<FoundKeys> findKeys(Store.Table table, List<byte[]> keys, CommitPoint atLeast) {
         if (atLeast.position() > publishedPosition) {
             published = committed;
             publishedPosition = position;
         }
         var present = new boolean[keys.size()];
         for (int i = 0; i < present.length; i++) {
-            Row row = published.get(new Key(table.id(), ByteBuffer.wrap(KeyCodec.encode(keys.get(i)))));
+            Row row = published.get(new Key(table.id(), ByteBuffer.wrap(keys.get(i))));
             present[i] = row != null && !row.change().deletes();
         }
         return Optional.of(new FoundKeys(new CommitPoint(publishedPosition), present));

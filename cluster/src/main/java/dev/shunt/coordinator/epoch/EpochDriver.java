@@ -101,6 +101,10 @@ final class EpochDriver {
         return workers;
     }
 
+    CommitPoint servesFrom() {
+        return loadFeed.servesFrom();
+    }
+
     void ready() {
         busy = false;
     }

@@ -4,6 +4,7 @@ import dev.shunt.change.MigrationReport;
 import dev.shunt.coordinator.placement.PlacementPolicy;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
+import dev.shunt.database.CommitPoint;
 import dev.shunt.ledger.Checkpoint;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.FillProgress;
@@ -49,6 +50,11 @@ public final class Generations {
         return running.filter(driver -> driver.workers().generation().number()
                         == term.ledger().latest().epoch().generation())
                 .isPresent();
+    }
+
+    /** No read may use an earlier point, though it has been published. */
+    public CommitPoint servesFrom() {
+        return running.map(EpochDriver::servesFrom).orElse(CommitPoint.START);
     }
 
     public boolean isBalanced() {

@@ -18,6 +18,7 @@ final class LargeLoadFeed {
     private final LeaderTerm term;
     private final GenerationWorkers workers;
     private final Pace pace;
+    private final CommitPoint servesFrom;
     private CommitPoint takenUpTo = CommitPoint.START;
     private CommitPoint fedUpTo;
     private boolean feeding;
@@ -28,6 +29,15 @@ final class LargeLoadFeed {
         this.workers = workers;
         this.pace = pace;
         fedUpTo = term.ledger().committed();
+        servesFrom = term.ledger().hasUnpublishedLargeLoad() ? fedUpTo : CommitPoint.START;
+    }
+
+    /**
+     * The first point that reads may use in this generation. A replay stops just before a large load, and publishes that
+     * point, but the writes that were acknowledged after it may be older than ten seconds by now.
+     */
+    CommitPoint servesFrom() {
+        return servesFrom;
     }
 
     /** An epoch has begun with these. */
@@ -41,6 +51,7 @@ final class LargeLoadFeed {
     /** Whether the epoch that was taken last, in the middle of a load, should be published as an interim one. */
     boolean needsInterim() {
         return term.ledger().interim().isPresent()
+                || !start.orElseThrow().from.covers(servesFrom)
                 || term.ledger().reservingLoad().isPresent()
                 || term.loop().since(start.orElseThrow().at).compareTo(UNSEEN_FOR) >= 0;
     }

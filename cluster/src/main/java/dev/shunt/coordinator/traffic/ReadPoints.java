@@ -96,6 +96,7 @@ public final class ReadPoints {
         Optional<Frontier> latest = beyond.isPresent() ? frontierAt(beyond.get(), state) : whole;
         confirmed.removeIf(waiting -> (waiting.question.request.interim() ? latest : whole)
                 .filter(frontier -> frontier.publication().point().covers(waiting.atLeast))
+                .filter(frontier -> frontier.publication().point().covers(generations.servesFrom()))
                 .filter(waiting.question.answer::complete)
                 .isPresent());
     }

@@ -205,11 +205,10 @@ public final class Transaction {
 
     /**
      * Counts the rows that these deletions would find: at the published point, or among this connection's own writes.
-     * It neither waits for those to be computed nor makes the commit depend on anything. Empty if nothing can be read.
-     *
-     * @param keys the values of each deletion's key
+     * It neither waits for those to be computed nor makes the commit depend on anything. Empty if that cannot be known.
      */
-    public OptionalLong countRows(Store.Table table, List<RowChange> deletions, List<List<Object>> keys) {
+    public OptionalLong countRows(Store.Table table, List<RowChange> deletions) {
+        List<byte[]> keys = deletions.stream().map(RowChange::key).toList();
         if (keys.isEmpty()) {
             return OptionalLong.of(0);
         }

@@ -98,18 +98,17 @@ public final class BlindWrites {
         var affected = new Affected(transaction, "DELETE", Optional.empty(), parameters);
         var distinct = new HashSet<ByteBuffer>();
         var deletions = new ArrayList<RowChange>();
-        var keys = new ArrayList<List<Object>>();
+
         for (Object[] row : keyRows) {
             RowChange change = encoder.delete(row);
             if (distinct.add(ByteBuffer.wrap(change.key()))) {
                 deletions.add(change);
-                keys.add(encoder.keyValues(row));
             }
         }
         Store.Table table = catalog.tables().get(delete.table().name()).store();
         transaction
-                .countRows(table, deletions, keys)
-                .ifPresentOrElse(affected::count, () -> affected.countAtMost(keys.size()));
+                .countRows(table, deletions)
+                .ifPresentOrElse(affected::count, () -> affected.countAtMost(deletions.size()));
         deletions.forEach(transaction::write);
         return affected;
     }
