@@ -23,8 +23,8 @@ in the base and not in the folder, and the next apply would drop it.
   never moving it makes the author's next edit conflict with their own. So the base notes the migration as pending, and the next command looks it up.
 - The cluster does not learn of a table that is only reworded, so after "No changes" the base and the live text would differ
   and the next edit would be a false conflict. Such an edit stays an edit.
-- Parsing only the files that differ from the base would be quicker. But a copied file would then enter the base unnoticed as a second
-  definition, and deleting the copy would drop the view. All files are parsed: 4 to 13 ms for Larkspur's 240 views in a warm JVM.
+- The command line parses only the files that differ from the base, as parsing all of Larkspur's in a cold JVM cost about 0.35 s of CPU. A copied
+  file would then enter the base unnoticed as a second definition, and deleting the copy would drop the view. So the coordinator parses the whole folder, and refuses that.
 
 **A queued folder without a base.** Planned again as a whole, it would undo the very migration that it waited for, every time. Refusing it whenever
 the two edit one view would turn the queue back into the old refusal. So it is given the graph that was live when it arrived as its base,

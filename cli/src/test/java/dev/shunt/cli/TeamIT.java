@@ -138,6 +138,15 @@ class TeamIT {
     }
 
     @Test
+    void aCopyOfAFileIsBadInputAndDeletingItDropsNothing() throws IOException {
+        Path copy = Files.copy(ann.folder.resolve("graph.sql"), ann.folder.resolve("copy.sql"));
+        assertThat(ann.apply().err()).contains("is already defined");
+
+        Files.delete(copy);
+        assertThat(ann.apply().out()).isEqualTo("No changes.\n");
+    }
+
+    @Test
     void whatIsNotSelectedStaysAnEdit() throws IOException {
         ann.edit("n > 1", "n > 2").edit("AS s ", "AS total ").applies("--select", "by_a+");
         assertThat(live()).contains("n > 2").doesNotContain("AS total");

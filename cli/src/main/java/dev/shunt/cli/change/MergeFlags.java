@@ -76,23 +76,20 @@ final class MergeFlags {
     }
 
     private Optional<Edits> since(List<SourceFile> old, GraphInput input, List<Long> pending) {
-        var folder = new GraphText(input.sources());
-        return Optional.of(
-                new Edits(pick(new GraphText(old).editsTo(folder), folder, input), true, overwrite, pending));
+        List<DefinitionEdit> edits = GraphText.editsBetween(old, input.sources());
+        return Optional.of(new Edits(pick(edits, input), true, overwrite, pending));
     }
 
     /** What is only live may be a colleague's, so nothing is dropped. */
     private Edits selectedWithoutBase(GraphInput input, AdminClient client) {
-        var folder = new GraphText(input.sources());
-        List<DefinitionEdit> edits = new GraphText(client.liveSources())
-                .editsTo(folder).stream()
-                        .filter(edit -> edit.after().isPresent())
-                        .toList();
-        return new Edits(pick(edits, folder, input), false, overwrite, List.of());
+        List<DefinitionEdit> edits = GraphText.editsBetween(client.liveSources(), input.sources()).stream()
+                .filter(edit -> edit.after().isPresent())
+                .toList();
+        return new Edits(pick(edits, input), false, overwrite, List.of());
     }
 
-    private List<DefinitionEdit> pick(List<DefinitionEdit> edits, GraphText folder, GraphInput input) {
-        return selects() ? new Selector(input, folder, edits).pick(select, exclude) : edits;
+    private List<DefinitionEdit> pick(List<DefinitionEdit> edits, GraphInput input) {
+        return selects() ? new Selector(input, new GraphText(input.sources()), edits).pick(select, exclude) : edits;
     }
 
     private boolean selects() {

@@ -80,7 +80,7 @@ public record Tracker(BaseFile file, AdminClient client) {
                             && report.get().tables().isEmpty())) {
                 files = withThoseLive(files, pending.edits());
             } else if (report.get().phase() == Phase.DONE) {
-                files = new GraphText(files).with(pending.edits());
+                files = GraphText.edited(files, pending.edits());
             } else if (!report.get().phase().hasEnded()) {
                 unfinished.add(pending);
             }

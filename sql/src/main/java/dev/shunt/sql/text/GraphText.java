@@ -8,8 +8,10 @@ import dev.shunt.sql.scan.TokenScanner;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -18,10 +20,12 @@ import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A graph's files, cut into definitions. They are parsed, but need not make a valid graph. */
 public final class GraphText {
     private static final Pattern REST_OF_LINE = Pattern.compile("\\h*(--[^\\r\\n]*)?(\\r\\n?|\\n)");
+    private static final Pattern PLAIN_NAME = Pattern.compile("[a-z0-9_]+");
     private static final Pattern PLACE_OF_ERROR = Pattern.compile("(.+?):(\\d+):(\\d+): ");
 
     private final List<SourceFile> files;
@@ -34,6 +38,32 @@ public final class GraphText {
         Map<String, List<WrittenDefinition>> byPath =
                 WrittenDefinition.allIn(files).stream().collect(Collectors.groupingBy(WrittenDefinition::path));
         files.forEach(file -> cut(file, byPath.getOrDefault(file.path(), List.of())));
+    }
+
+    /** As {@link #editsTo}, but it parses only the files that differ, and so may miss a name that is defined twice. */
+    public static List<DefinitionEdit> editsBetween(List<SourceFile> earlier, List<SourceFile> later) {
+        return new GraphText(without(earlier, later)).editsTo(new GraphText(without(later, earlier)));
+    }
+
+    /** As {@link #with}, but it parses only the files that may be affected. */
+    public static List<SourceFile> edited(List<SourceFile> files, List<DefinitionEdit> edits) {
+        List<SourceFile> affected = files.stream()
+                .filter(file -> edits.stream().anyMatch(edit -> mayAffect(edit, file)))
+                .toList();
+        return Stream.concat(without(files, affected).stream(), new GraphText(affected).with(edits).stream())
+                .toList();
+    }
+
+    private static boolean mayAffect(DefinitionEdit edit, SourceFile file) {
+        return Stream.concat(edit.before().stream(), edit.after().stream())
+                        .anyMatch(text -> text.path().equals(file.path()))
+                || !PLAIN_NAME.matcher(edit.name()).matches()
+                || file.text().toLowerCase(Locale.ROOT).contains(edit.name());
+    }
+
+    private static List<SourceFile> without(List<SourceFile> files, List<SourceFile> others) {
+        Set<SourceFile> unwanted = new HashSet<>(others);
+        return files.stream().filter(file -> !unwanted.contains(file)).toList();
     }
 
     public List<SourceFile> files() {

@@ -56,6 +56,18 @@ class GraphTextTest {
     }
 
     @Test
+    void filesThatAreNotAffectedAreNotEvenParsed() {
+        var other = new SourceFile("other.sql", "%");
+        List<SourceFile> before = List.of(other, new SourceFile("all.sql", FILE));
+        List<SourceFile> after = List.of(other, new SourceFile("moved.sql", FILE.replace("* FROM a", "1 FROM a")));
+
+        List<DefinitionEdit> edits = GraphText.editsBetween(before, after);
+        assertThat(edits).extracting(DefinitionEdit::name).containsExactly("b");
+        assertThat(GraphText.editsBetween(GraphText.edited(before, edits), after))
+                .isEmpty();
+    }
+
+    @Test
     void anErrorIsTracedToItsDefinition() {
         assertThat(graph.definitionWith("all.sql:5:38: no")).contains("a");
         assertThat(graph.definitionWith("all.sql:5:80: no")).contains("b");
