@@ -6,6 +6,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.explain.ViewDigest;
 import dev.shunt.planner.reuse.Label;
+import dev.shunt.sql.syntax.Definition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -93,6 +94,8 @@ final class FootprintFinder {
 
     private Set<String> withAncestors(Set<String> names) {
         var found = new TreeSet<>(names);
+        // Any view may depend on the time zone without naming it.
+        found.add(Definition.TimeZone.NAME);
         var open = new ArrayDeque<>(names);
         while (!open.isEmpty()) {
             inputsOf(open.remove()).filter(found::add).forEach(open::add);

@@ -47,6 +47,21 @@ class PlanFootprintTest {
     }
 
     @Test
+    void aNewTimeZoneOverlapsAViewThatItHasNotSeen() {
+        String graph = GRAPH + """
+                CREATE TABLE one (at TIMESTAMPTZ PRIMARY KEY);
+                CREATE TABLE other (at TIMESTAMPTZ PRIMARY KEY);
+                CREATE MATERIALIZED VIEW days AS SELECT at::date FROM one;
+                """;
+        makeLive(graph);
+
+        assertThat(overlap(
+                        graph + "CREATE MATERIALIZED VIEW other_days AS SELECT at::date FROM other;",
+                        graph + "SET TIME ZONE 'Asia/Tokyo';"))
+                .contains("it changes time zone, which this one reads");
+    }
+
+    @Test
     void unrelatedViewsOverlapIfTheyShareAStoreThatOneChanges() {
         String twins = GRAPH + "CREATE MATERIALIZED VIEW twin AS SELECT a, count(*) AS c FROM t GROUP BY a;";
         makeLive(twins);

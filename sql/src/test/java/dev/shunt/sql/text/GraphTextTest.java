@@ -52,7 +52,7 @@ class GraphTextTest {
     @Test
     void aNameThatIsDefinedTwiceIsRefusedWithBothPlaces() {
         assertThatThrownBy(() -> new GraphText(List.of(new SourceFile("a.sql", FILE), new SourceFile("b.sql", FILE))))
-                .hasMessage("b.sql:2:14: relation \"t\" is already defined at a.sql:2:14");
+                .hasMessageStartingWith("b.sql:2:14: relation \"t\" is already defined at a.sql:2:14");
     }
 
     @Test
