@@ -39,11 +39,13 @@ class LargeTransactionIT {
 
     @BeforeAll
     static void start() {
-        cluster = LocalCluster.start(folder, 1, "--memory", "1g");
+        // With one shard, the view "costly" takes seconds over a million high keys, however many cores there are.
+        cluster = LocalCluster.start(folder, 1, "--memory", "1g", "--shards", "1");
         cluster.apply("""
                 CREATE TABLE items (id BIGINT PRIMARY KEY, n BIGINT NOT NULL);
                 CREATE TABLE notes (id BIGINT PRIMARY KEY);
                 CREATE MATERIALIZED VIEW total AS SELECT count(*) AS items, sum(n) AS n FROM items;
+                CREATE MATERIALIZED VIEW costly AS SELECT count(md5(repeat(id::text, (id / 1000000)::int * 200))) FROM items;
                 """);
     }
 
