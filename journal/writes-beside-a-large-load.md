@@ -43,5 +43,8 @@ load that took half a second was then reported as catching up. So no interim epo
 
 **What the audit found,** in its first run with a source. All nodes were killed during that first second. The replay stopped just before
 the load, as it must, and served reads from there for three seconds, without writes that had been acknowledged 20 s before. A generation
-that finds a large load unpublished now serves no point before the end of the log as it found it. The simulation had missed this, as it
-does not judge the age of what a read lacks.
+that finds a large load unpublished now serves no point before the end of the log as it found it. The simulation had missed this, and now checks for it.
+
+**Tests.** 400 storms with large loads pass. To see that they can fail we broke the code: of 100 storms, 23 noticed that read, 28 a
+change that went ahead of the load, and 43 one view that was read in the middle of it. They do not reserve places; `LargeLoadTest` and
+`LargeTransactionIT` do.

@@ -42,6 +42,7 @@ public final class ReadAudit {
                 "a read went back from %s to %s",
                 floor,
                 publication);
+        world.check(!writes.isBeforeAnOldLargeLoad(publication), "%s is served from before a large load", publication);
         point = Collections.max(List.of(point, publication.point()));
         version = Math.max(version, publication.version());
         migrations.frozen(publication);

@@ -2,13 +2,16 @@ package dev.shunt.simulation.audit;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
+import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Step;
+import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
 import dev.shunt.simulation.model.Put;
 import dev.shunt.simulation.model.Tables;
 import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.World;
+import dev.shunt.topology.NodeId;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -30,6 +33,10 @@ public final class WriteAudit implements Observer {
     private final NavigableMap<CommitPoint, Duration> unpublishedSince = new TreeMap<>();
     private Duration longestUnseen = Duration.ZERO;
     private boolean loadsAreQueued;
+    /** The point just before the newest large load. */
+    private Optional<CommitPoint> beforeLargeLoad = Optional.empty();
+    /** By generation, that point when it was started. */
+    private final Map<Long, Optional<CommitPoint>> beforeLargeLoadAtStart = new HashMap<>();
 
     WriteAudit(World world) {
         this.world = world;
@@ -61,6 +68,20 @@ public final class WriteAudit implements Observer {
         return Optional.ofNullable(tables.get(point));
     }
 
+    /** Whether it hides, behind a large load, writes that were committed before its generation even began. */
+    boolean isBeforeAnOldLargeLoad(Publication publication) {
+        return beforeLargeLoadAtStart
+                .getOrDefault(publication.epoch().generation(), Optional.empty())
+                .equals(Optional.of(publication.point()));
+    }
+
+    @Override
+    public void appending(NodeId author, Entry entry) {
+        if (entry.step() instanceof Step.StartGeneration step) {
+            beforeLargeLoadAtStart.putIfAbsent(step.generation().number(), beforeLargeLoad);
+        }
+    }
+
     @Override
     public void committed(Commit commit) {
         published(commit.after().published().point());
@@ -73,7 +94,8 @@ public final class WriteAudit implements Observer {
                                 parts.get(i).transaction(),
                                 outcome,
                                 largeRows < Long.MAX_VALUE
-                                        && parts.get(i).load().isPresent());
+                                        && parts.get(i).load().isPresent(),
+                                largeRows);
                     case WriteResult.Staged _ -> world.count("write: piece staged");
                     case WriteResult.NotTaken _ -> world.count("write: piece out of turn");
                 }
@@ -104,7 +126,7 @@ public final class WriteAudit implements Observer {
     }
 
     /** A load that {@code mayBeQueued} takes one point, and its slices come later. */
-    private void decide(WritePart.Id id, Outcome outcome, boolean mayBeQueued) {
+    private void decide(WritePart.Id id, Outcome outcome, boolean mayBeQueued, long largeRows) {
         Outcome earlier = decided.putIfAbsent(id, outcome);
         if (earlier != null) {
             world.count("write: sent again after its outcome", id);
@@ -118,6 +140,9 @@ public final class WriteAudit implements Observer {
             long pieces = point.position() - tables.lastKey().position();
             world.check(pieces == write.pieces || (mayBeQueued && pieces == 1), "%s is not whole", id);
             loadsAreQueued |= mayBeQueued;
+            if (write.puts.size() >= largeRows && mayBeQueued) {
+                beforeLargeLoad = Optional.of(tables.lastKey());
+            }
             for (Put put : write.puts) {
                 world.check(
                         !put.table().equals("counters") || put.values().getFirst() == before.counter(put.id()) + 1,
