@@ -44,6 +44,8 @@ with PostgreSQL's. `shunt bench` plays the same kind of workload. Older entries 
 - [Several edits at once, long lists and chains, and the premises that were left](edits-together.md)
 - [The last premises, and what has no test](last-premises.md)
 - [What the planner assumes about values, and who enforces it](assumptions-about-values.md)
+- [Every plan is rehearsed before it is admitted](rehearsal.md)
+- [Reuse as a list of rules, and the edits that real projects make](rules-and-real-edits.md)
 - [Proving that one filter implies another](proving-filters.md)
 - [Fills: a cursor in the shard's state, upstream first](fill-cursors.md)
 - [A fill keeps its cursor; a snapshot with a catch-up was no faster](snapshot-or-cursor.md)

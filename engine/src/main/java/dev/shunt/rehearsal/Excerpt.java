@@ -12,6 +12,9 @@ import dev.shunt.planner.Downstream;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.explain.ViewDigest;
+import dev.shunt.planner.wiring.Circuit;
+import dev.shunt.planner.wiring.Lifting;
+import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Stores;
 import dev.shunt.value.Lists;
 import java.util.ArrayDeque;
@@ -52,13 +55,7 @@ record Excerpt(List<ViewDefinition> views, Dataflow before, Dataflow transition,
 
     /** A view can go wrong though the plan does not list it: when an input changes, or a store above it is fed anew. */
     private static List<ViewDefinition> affected(GraphVersion live, GraphVersion next, Graph desired) {
-        Map<StoreId, Store> old = live.dataflow().storesById();
-        Set<StoreId> altered = Downstream.of(
-                next.dataflow().stores().stream()
-                        .filter(store -> store instanceof Store.Derived && !store.equals(old.get(store.id())))
-                        .map(Store::id)
-                        .toList(),
-                List.of(next.dataflow()));
+        Set<StoreId> altered = Downstream.of(fedAnew(live.dataflow(), next.dataflow()), List.of(next.dataflow()));
         var edited = new ArrayList<ViewDefinition>();
         var others = new ArrayList<ViewDefinition>();
         var redefined = new HashSet<String>();
@@ -80,6 +77,19 @@ record Excerpt(List<ViewDefinition> views, Dataflow before, Dataflow transition,
             }
         }
         return Lists.concatenate(edited, others);
+    }
+
+    /** The stores that are new or have other inputs. Gaining or losing an accumulator does not alter the rest. */
+    private static List<StoreId> fedAnew(Dataflow live, Dataflow next) {
+        Circuit before = Lifting.lift(live);
+        Circuit after = Lifting.lift(next);
+        return next.stores().stream()
+                .filter(store -> !before.has(store.id())
+                        || Part.of(store).stream()
+                                .anyMatch(part -> before.has(part)
+                                        && !before.edgesInto(part).equals(after.edgesInto(part))))
+                .map(Store::id)
+                .toList();
     }
 
     private static Set<StoreId> upstreamOf(List<StoreId> roots, List<Dataflow> dataflows) {

@@ -65,10 +65,13 @@ final class RandomRows {
         return changes;
     }
 
-    /** Deletes about this share of the table's rows. */
+    /** Deletes about this share of the table's rows, but fewer of the first, or little would get through a chain of joins. */
     List<RowChange> deletes(Catalog.Writable table, double share) {
-        List<ByteBuffer> doomed =
-                keysOf(table).stream().filter(_ -> random.nextDouble() < share).toList();
+        List<ByteBuffer> all = List.copyOf(keysOf(table));
+        List<ByteBuffer> doomed = IntStream.range(0, all.size())
+                .filter(index -> random.nextDouble() < (index < ColumnValues.COMMON ? share * share : share))
+                .mapToObj(all::get)
+                .toList();
         doomed.forEach(keysOf(table)::remove);
         return doomed.stream()
                 .map(key -> RowChange.delete(table.store().id(), key.array()))

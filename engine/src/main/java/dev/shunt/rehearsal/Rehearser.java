@@ -26,6 +26,7 @@ public final class Rehearser {
     /** For graphs whose joins make too much of that many. */
     private static final int FEW_KEYS = 5;
 
+    private static final int MOST_DRAWS = 3;
     private static final int DRAWS_TO_CONFIRM = 20;
     /** The first build of a larger graph is rehearsed as far as this. */
     private static final int MOST_VIEWS = 300;
@@ -46,7 +47,11 @@ public final class Rehearser {
     public RehearsalOutcome rehearse(Duration limit) {
         return within(
                 limit,
-                () -> run(ValueMix.AWKWARD, 0).or(() -> hasComparedMost() ? Optional.empty() : run(ValueMix.PLAIN, 1)));
+                () -> IntStream.range(0, MOST_DRAWS)
+                        .takeWhile(_ -> !hasComparedMost())
+                        .mapToObj(draw -> run(draw == 0 ? ValueMix.AWKWARD : ValueMix.PLAIN, draw))
+                        .flatMap(Optional::stream)
+                        .findFirst());
     }
 
     /** With only such values as leave no doubt about the right answer. */

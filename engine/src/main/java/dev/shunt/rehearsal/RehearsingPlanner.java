@@ -1,7 +1,6 @@
 package dev.shunt.rehearsal;
 
 import dev.shunt.change.ChangeClass;
-import dev.shunt.change.TableChange;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
@@ -9,6 +8,7 @@ import dev.shunt.planner.Precautions;
 import dev.shunt.planner.Refusal;
 import dev.shunt.planner.reuse.Shortcut;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
@@ -115,16 +115,6 @@ public final class RehearsingPlanner {
         String obstacle =
                 "a cheaper plan gave wrong rows for %s in a rehearsal; please report the script in the coordinator's log"
                         .formatted(view);
-        return plan.withTables(plan.tables().stream()
-                .map(table -> table.changeClass() == ChangeClass.METADATA
-                        ? table
-                        : new TableChange(
-                                table.name(),
-                                table.action(),
-                                table.changeClass(),
-                                table.reason(),
-                                obstacle,
-                                table.readsFrom()))
-                .toList());
+        return plan.withObstacle(EnumSet.complementOf(EnumSet.of(ChangeClass.METADATA)), obstacle);
     }
 }

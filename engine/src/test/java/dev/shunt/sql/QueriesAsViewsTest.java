@@ -11,11 +11,14 @@ import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
 import dev.shunt.query.QueryRunner;
+import dev.shunt.rehearsal.RehearsalOutcome;
+import dev.shunt.rehearsal.Rehearser;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.testing.MemorySnapshot;
 import dev.shunt.testing.Postgres;
 import dev.shunt.value.RowCursor;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -63,6 +66,13 @@ class QueriesAsViewsTest {
         String text = Sample.resource("tables.sql") + "CREATE MATERIALIZED VIEW kept (" + columns + ") AS " + sql;
         var options = new PlanOptions(false, false, false, Optional.empty());
         Plan plan = new Planner().plan(GraphVersion.EMPTY, List.of(new SourceFile("graph.sql", text)), options, 1);
+        assertThat(new Rehearser(
+                                GraphVersion.EMPTY,
+                                plan,
+                                new Planner().read(plan.next().sources()))
+                        .rehearse(Duration.ofSeconds(20)))
+                .as("the rehearsal of %s", sql)
+                .isInstanceOf(RehearsalOutcome.Passed.class);
         Catalog catalog = plan.next().catalog();
         var wholeView = (BoundStatement.Query) StatementBinder.bind("TABLE kept", catalog, List.of());
         try (EngineRig rig = EngineRig.inMemory(2, 3, sql.hashCode())) {

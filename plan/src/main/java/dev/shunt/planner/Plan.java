@@ -1,5 +1,6 @@
 package dev.shunt.planner;
 
+import dev.shunt.change.ChangeClass;
 import dev.shunt.change.TableChange;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.StoreId;
@@ -7,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The way from one version of the graph to the next.
@@ -35,7 +37,19 @@ public record Plan(
         this(tables, transition, next, nextFreeNumber, work, Optional.empty());
     }
 
-    public Plan withTables(List<TableChange> others) {
+    /** The same, but that the tables of these classes give another reason why they are not cheaper. */
+    public Plan withObstacle(Set<ChangeClass> classes, String obstacle) {
+        List<TableChange> others = tables.stream()
+                .map(table -> classes.contains(table.changeClass())
+                        ? new TableChange(
+                                table.name(),
+                                table.action(),
+                                table.changeClass(),
+                                table.reason(),
+                                obstacle,
+                                table.readsFrom())
+                        : table)
+                .toList();
         return new Plan(others, transition, next, nextFreeNumber, work, rebuild);
     }
 

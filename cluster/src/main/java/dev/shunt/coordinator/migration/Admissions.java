@@ -5,6 +5,7 @@ import dev.shunt.admin.Problem;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Blocker;
 import dev.shunt.change.Budget;
+import dev.shunt.change.ChangeClass;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.epoch.TrafficMeter;
@@ -33,6 +34,7 @@ import dev.shunt.value.SqlState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -254,7 +256,8 @@ public final class Admissions {
         Planner unpatched = planner.taking(Precautions.avoiding(Shortcut.PATCH, Shortcut.RECOMPUTE));
         Plan plan = term.ledger()
                 .setAside()
-                .plan(unpatched, journal, planned.plan().next().sources(), request.options());
+                .plan(unpatched, journal, planned.plan().next().sources(), request.options())
+                .withObstacle(Set.of(ChangeClass.GREEN), "a patch would write over twice as many rows");
         return rule(candidate(journal, plan, budgetOf(request)), Look.CLOSE, Duration.ZERO)
                 .thenApply(ruling -> Optional.of(ruling.forecast)
                         .filter(copy -> ruling.objections.isEmpty()
