@@ -27,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 /** What a user who may only read can do to a node with little memory. */
 class HostileReadersIT {
@@ -85,6 +86,30 @@ class HostileReadersIT {
         assertThat(outcome("SET statement_timeout = 300; " + query)).isEqualTo("57014");
 
         awaitNoQueryWork();
+    }
+
+    @Test
+    void aHugeStatementIsRefusedBeforeItIsParsed() {
+        assertThat(outcome("SELECT 1 IN (" + "1,".repeat(10_000_000) + "1)")).isEqualTo("53200");
+        assertThat(outcome("SET application_name = '" + "x".repeat(100_000) + "'"))
+                .isEqualTo("54000");
+    }
+
+    @Test
+    void hoardedStatementsFailAndSmallOnesStillRun() throws SQLException {
+        String large = "SELECT 1 FROM t WHERE id + %d IN (" + "1,".repeat(20_000) + "1)";
+        try (Connection hoarder = cluster.connect(0)) {
+            hoarder.unwrap(PGConnection.class).setPrepareThreshold(1);
+            assertThatThrownBy(() -> {
+                        for (int i = 0; i < 200; i++) {
+                            hoarder.prepareStatement(large.formatted(i) + " LIMIT 0")
+                                    .execute();
+                        }
+                    })
+                    .hasMessageContaining("the statements on this node may hold");
+            assertThat(outcome("SELECT count(*) FROM wide")).isEqualTo("ok");
+        }
+        eventually(() -> assertThat(outcome(large.formatted(0) + " LIMIT 0")).isEqualTo("ok"));
     }
 
     @Test

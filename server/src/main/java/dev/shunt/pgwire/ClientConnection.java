@@ -32,6 +32,7 @@ final class ClientConnection implements Client {
     private final Backend backend;
     private final Replies replies;
     private final PreparedStatements statements = new PreparedStatements();
+    private final StatementMemory memory = new StatementMemory();
 
     ClientConnection(Line line) {
 
@@ -41,7 +42,8 @@ final class ClientConnection implements Client {
     }
 
     void serve(Sessions sessions, Handshake.Guest guest, Function<Session, OpenConnections.CancelKey> admission) {
-        try (Session session = sessions.open(this, guest.login(), guest.settings())) {
+        try (memory;
+                Session session = sessions.open(this, guest.login(), guest.settings())) {
             replies.welcome(session, admission.apply(session));
             converse(session);
         }
@@ -72,7 +74,7 @@ final class ClientConnection implements Client {
     }
 
     private void converse(Session session) {
-        var extended = new ExtendedProtocol(session, statements, backend, replies);
+        var extended = new ExtendedProtocol(session, statements, memory, backend, replies);
 
         // After an error in the extended protocol, the rest of the batch is ignored.
         boolean skippingToSync = false;
@@ -86,9 +88,11 @@ final class ClientConnection implements Client {
                         session,
                         message.type() == 'S' ? session::endBatch : () -> simpleQuery(session, message.readString()));
                 extended.batchEnded();
+                memory.messageEnded(extended.keptBytes() + session.keptBytes());
                 replies.ready(session);
             } else if (!skippingToSync) {
                 skippingToSync = !attempt(session, () -> handle(extended, message));
+                memory.messageEnded(extended.keptBytes() + session.keptBytes());
             }
         }
     }
@@ -121,7 +125,7 @@ final class ClientConnection implements Client {
     }
 
     private void simpleQuery(Session session, String script) {
-        var waiting = new ArrayDeque<>(Prepared.parse(script, List.of()));
+        var waiting = new ArrayDeque<>(Prepared.parse(script, List.of(), memory::reserve));
         while (!waiting.isEmpty()) {
             Result result = session.execute(waiting.remove(), List.of(), waiting.isEmpty());
             if (result instanceof Result.Rows rows) {

@@ -23,13 +23,19 @@ import java.util.stream.Stream;
 final class ExtendedProtocol {
     private static final int MAX_PORTALS = 100;
 
+    /** The worst is an array of small elements. */
+    private static final long HEAP_PER_BOUND_BYTE = 16;
+
     private final Session session;
     private final Backend backend;
     private final Replies replies;
     private final Map<String, Portal> portals = new HashMap<>();
     private final PreparedStatements statements;
+    private final StatementMemory memory;
 
-    ExtendedProtocol(Session session, PreparedStatements statements, Backend backend, Replies replies) {
+    ExtendedProtocol(
+            Session session, PreparedStatements statements, StatementMemory memory, Backend backend, Replies replies) {
+        this.memory = memory;
         this.statements = statements;
         this.session = session;
         this.backend = backend;
@@ -44,7 +50,7 @@ final class ExtendedProtocol {
             statements.removeIfPresent(name);
         }
         List<Prepared> parsed =
-                Prepared.parse(sql, declared.stream().map(WireType::type).toList());
+                Prepared.parse(sql, declared.stream().map(WireType::type).toList(), memory::reserve);
         if (parsed.size() > 1) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
         }
@@ -57,6 +63,8 @@ final class ExtendedProtocol {
     void bind(FrontendMessage message) {
         String name = message.readString();
         PreparedStatements.Entry entry = statements.get(message.readString());
+        long parameterBytes = entry.statement().isWrite() ? 0 : HEAP_PER_BOUND_BYTE * message.length();
+        memory.reserve(parameterBytes);
         List<Object> parameters = parameters(message, entry.parameterTypes());
         Formats resultFormats = formats(message);
         if (name.isEmpty()) {
@@ -66,7 +74,7 @@ final class ExtendedProtocol {
         } else if (portals.size() >= MAX_PORTALS) {
             throw new SqlException(SqlState.LIMIT_EXCEEDED, "a transaction may keep " + MAX_PORTALS + " portals open");
         }
-        portals.put(name, new Portal(session, entry.statement(), parameters, resultFormats));
+        portals.put(name, new Portal(session, entry.statement(), parameters, resultFormats, parameterBytes));
         backend.begin('2').end();
     }
 
@@ -103,6 +111,14 @@ final class ExtendedProtocol {
             statements.removeIfPresent(message.readString());
         }
         backend.begin('3').end();
+    }
+
+    long keptBytes() {
+        long bytes = statements.keptBytes();
+        for (Portal portal : portals.values()) {
+            bytes += portal.keptBytes();
+        }
+        return bytes;
     }
 
     /** Portals last only as long as their transaction, which has closed their cursors. */

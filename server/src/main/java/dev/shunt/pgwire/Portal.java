@@ -14,15 +14,21 @@ final class Portal implements AutoCloseable {
     private final Prepared statement;
     private final List<Object> parameters;
     private final Formats formats;
+    private final long parameterBytes;
 
     /** Null until the statement has been run. */
     private Result result;
 
-    Portal(Session session, Prepared statement, List<Object> parameters, Formats formats) {
+    Portal(Session session, Prepared statement, List<Object> parameters, Formats formats, long parameterBytes) {
+        this.parameterBytes = parameterBytes;
         this.session = session;
         this.statement = statement;
         this.parameters = parameters;
         this.formats = formats;
+    }
+
+    long keptBytes() {
+        return statement.keptBytes() + parameterBytes;
     }
 
     Formats formats() {

@@ -15,12 +15,14 @@ import java.util.stream.IntStream;
 final class PreparedStatements {
     private static final int MAX_STATEMENTS = 10_000;
     private static final long MAX_CHARACTERS = 16 << 20;
+    private static final long BYTES_PER_PARAMETER = 32;
 
     /** A statement, and the types in which its parameters travel. */
-    record Entry(Prepared statement, List<WireType> parameterTypes) {}
+    record Entry(Prepared statement, List<WireType> parameterTypes, long bytes) {}
 
     private final Map<String, Entry> byName = new HashMap<>();
     private long characters;
+    private long keptBytes;
 
     /** A type that the client declared is kept, as it will encode its values by that. */
     void add(String name, Prepared statement, List<WireType> declared) {
@@ -39,8 +41,16 @@ final class PreparedStatements {
                         ? declared.get(i)
                         : WireType.of(inferred.get(i)))
                 .toList();
-        byName.put(name, new Entry(statement, types));
+        long bytes = statement.keptBytes()
+                + (long) Character.BYTES * name.length()
+                + (statement.isWrite() ? 0 : BYTES_PER_PARAMETER * types.size());
+        byName.put(name, new Entry(statement, types, bytes));
+        keptBytes += bytes;
         characters += statement.length();
+    }
+
+    long keptBytes() {
+        return keptBytes;
     }
 
     Entry get(String name) {
@@ -55,6 +65,7 @@ final class PreparedStatements {
         Entry removed = byName.remove(name);
         if (removed != null) {
             characters -= removed.statement().length();
+            keptBytes -= removed.bytes();
         }
     }
 
@@ -63,6 +74,7 @@ final class PreparedStatements {
         if (name.isEmpty()) {
             byName.clear();
             characters = 0;
+            keptBytes = 0;
         } else if (byName.containsKey(name.get())) {
             removeIfPresent(name.get());
         } else {

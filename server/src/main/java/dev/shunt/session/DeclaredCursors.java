@@ -19,8 +19,9 @@ final class DeclaredCursors {
     private static final int MAX_CURSORS = 100;
 
     private final Map<String, Result.Rows> open = new HashMap<>();
+    private final Map<String, Long> bytesByName = new HashMap<>();
 
-    void declare(String name, Supplier<Result.Rows> query) {
+    void declare(String name, long bytes, Supplier<Result.Rows> query) {
         if (open.containsKey(name)) {
             throw new SqlException(SqlState.DUPLICATE_PORTAL, "cursor \"" + name + "\" already exists");
         }
@@ -28,6 +29,15 @@ final class DeclaredCursors {
             throw new SqlException(SqlState.LIMIT_EXCEEDED, "a transaction may keep " + MAX_CURSORS + " cursors open");
         }
         open.put(name, query.get());
+        bytesByName.put(name, bytes);
+    }
+
+    long keptBytes() {
+        long total = 0;
+        for (long bytes : bytesByName.values()) {
+            total += bytes;
+        }
+        return total;
     }
 
     Optional<List<Field>> fieldsOf(String name) {
@@ -49,6 +59,7 @@ final class DeclaredCursors {
     void close(String name) {
         get(name).rows().close();
         open.remove(name);
+        bytesByName.remove(name);
     }
 
     void closeAll() {

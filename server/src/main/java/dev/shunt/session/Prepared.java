@@ -5,6 +5,7 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.session.bind.Binder;
 import dev.shunt.session.syntax.Command;
 import dev.shunt.session.syntax.CommandParser;
+import dev.shunt.session.syntax.Lexer;
 import dev.shunt.session.syntax.Span;
 import dev.shunt.sql.BoundStatement;
 import dev.shunt.sql.LocatedException;
@@ -14,15 +15,24 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
 import dev.shunt.value.Zone;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.LongConsumer;
 
 /** One statement, which may be run many times and outlive many versions of the graph. */
 public final class Prepared {
     private static final int MOST_SHOWN_CHARACTERS = 1024;
 
+    /** For its syntax tree, its bound form and its plan. */
+    private static final long BYTES_PER_TOKEN = 200;
+
+    private static final long BYTES_PER_CHARACTER = 8;
+    private static final long BYTES_PER_STATEMENT = 512;
+
     private final Command command;
+    private final long parsedBytes;
     private final Span text;
     /** Present for a query that needs the system tables: what is bound in its place. */
     private final Optional<SystemQuery> systemQuery;
@@ -35,7 +45,8 @@ public final class Prepared {
     /** The columns that the client has been told of, and may rely on from then on. */
     private List<Field> promisedFields;
 
-    private Prepared(Command command, Span text, List<Type> parameterTypes) {
+    private Prepared(Command command, Span text, List<Type> parameterTypes, long parsedBytes) {
+        this.parsedBytes = parsedBytes;
         this.text = text;
         this.command = command;
         this.systemQuery = command instanceof Command.Data && !(command instanceof Command.Modify)
@@ -44,15 +55,39 @@ public final class Prepared {
         this.parameterTypes = parameterTypes;
     }
 
-    /** The statements in a text, in order; never none. Parameters that are UNKNOWN have their types inferred. */
-    public static List<Prepared> parse(String script, List<Type> parameterTypes) {
-        List<Span> statements = Span.of(script).statements();
-        if (statements.isEmpty()) {
-            return List.of(new Prepared(new Command.Empty(), Span.of(""), parameterTypes));
-        }
-        return statements.stream()
-                .map(sql -> new Prepared(CommandParser.parse(sql), sql, parameterTypes))
-                .toList();
+    /**
+     * The statements in a text, in order; never none. Parameters that are UNKNOWN have their types inferred. Before each is
+     * parsed, {@code reserve} is told how many bytes it will need, and may throw.
+     */
+    public static List<Prepared> parse(String script, List<Type> parameterTypes, LongConsumer reserve) {
+        var statements = new ArrayList<Prepared>();
+        Span.of(script).forEachStatement(sql -> {
+            long bytes = BYTES_PER_STATEMENT
+                    + (isPlainWrite(sql) ? 0 : BYTES_PER_CHARACTER * sql.length() + BYTES_PER_TOKEN * sql.tokenCount());
+            reserve.accept(bytes);
+            statements.add(new Prepared(CommandParser.parse(sql), sql, parameterTypes, bytes));
+        });
+        return statements.isEmpty()
+                ? List.of(new Prepared(new Command.Empty(), Span.of(""), parameterTypes, 0))
+                : statements;
+    }
+
+    /** These are not counted, so that no ingest is refused for its size. A reader's are refused before they are parsed. */
+    private static boolean isPlainWrite(Span sql) {
+        var lexer = new Lexer(sql);
+        return lexer.at("insert") || lexer.at("update") || lexer.at("delete");
+    }
+
+    /** Whether it writes rows, which only a user who is trusted with that can prepare. */
+    public boolean isWrite() {
+        return command instanceof Command.Modify;
+    }
+
+    /** An estimate of what a connection holds by keeping it. */
+    public long keptBytes() {
+        int columns =
+                bound instanceof BoundStatement.Query query ? query.fields().size() : 0;
+        return parsedBytes + (isWrite() ? 0 : (long) Character.BYTES * length() + BYTES_PER_TOKEN * columns);
     }
 
     /** Complete once the session has {@linkplain Session#check checked} the statement. */

@@ -2,6 +2,7 @@ package dev.shunt.session;
 
 import dev.shunt.admin.InspectionApi;
 import dev.shunt.algebra.Field;
+import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.security.Login;
 import dev.shunt.security.Role;
 import dev.shunt.security.UserChange;
@@ -144,7 +145,10 @@ public final class Session implements AutoCloseable {
                 done(
                         "DECLARE CURSOR",
                         () -> block.cursorsToDeclareIn()
-                                .declare(declare.cursor(), () -> data.query(statement, parameters)));
+                                .declare(
+                                        declare.cursor(),
+                                        statement.keptBytes() + MemoryAllowance.sizeOf(parameters.toArray()),
+                                        () -> data.query(statement, parameters)));
             case Command.Fetch fetch -> block.cursors().fetch(fetch);
             case Command.Close(Optional<String> name) ->
                 done(
@@ -185,6 +189,11 @@ public final class Session implements AutoCloseable {
     /** The caller does all its work on a message in here. */
     public void supervise(Runnable work) {
         cancellation.supervise(work);
+    }
+
+    /** An estimate of the heap that its cursors and savepoints hold. */
+    public long keptBytes() {
+        return block.keptBytes();
     }
 
     public void fail() {

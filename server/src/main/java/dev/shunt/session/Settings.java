@@ -1,6 +1,8 @@
 package dev.shunt.session;
 
 import dev.shunt.session.transaction.Isolation;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import dev.shunt.value.Zone;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -11,6 +13,7 @@ import java.util.function.BiConsumer;
 /** One connection's settings. As in PostgreSQL, a change is undone if its transaction rolls back. */
 public final class Settings {
     private static final Duration LONGEST_IDLE_TRANSACTION = Duration.ofMinutes(10);
+    private static final int LONGEST_VALUE = 1024;
 
     private final Map<Setting, String> atStart = new EnumMap<>(Setting.class);
     private final Map<Setting, String> committed = new EnumMap<>(Setting.class);
@@ -83,6 +86,9 @@ public final class Settings {
     void set(String name, Optional<String> value, boolean untilTransactionEnds) {
         Setting setting = Setting.named(name);
         String normalized = value.map(setting::normalize).orElse(atStart.get(setting));
+        if (normalized.length() > LONGEST_VALUE) {
+            throw new SqlException(SqlState.LIMIT_EXCEEDED, "a setting may have " + LONGEST_VALUE + " characters");
+        }
         local.remove(setting);
         (untilTransactionEnds ? local : uncommitted).put(setting, normalized);
     }

@@ -27,6 +27,9 @@ final class TransactionBlock {
 
     private static final int MAX_SAVEPOINTS = 10_000;
 
+    /** With a changed setting of the greatest length. */
+    private static final long BYTES_PER_SAVEPOINT = 4 << 10;
+
     private record Savepoint(String name, List<Runnable> undo) {}
 
     private final Transaction transaction;
@@ -120,6 +123,10 @@ final class TransactionBlock {
         return cursors;
     }
 
+    long keptBytes() {
+        return cursors.keptBytes() + BYTES_PER_SAVEPOINT * savepoints.size();
+    }
+
     DeclaredCursors cursors() {
         return cursors;
     }
@@ -129,6 +136,7 @@ final class TransactionBlock {
         if (savepoints.size() >= MAX_SAVEPOINTS) {
             throw new SqlException(SqlState.LIMIT_EXCEEDED, "a transaction may keep " + MAX_SAVEPOINTS + " savepoints");
         }
+
         savepoints.add(new Savepoint(name, List.of(transaction.savepoint(), settings.mark(), cursors.mark())));
     }
 

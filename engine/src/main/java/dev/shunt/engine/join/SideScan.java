@@ -13,6 +13,9 @@ final class SideScan implements AutoCloseable {
     /** A seek costs about as much as this many steps. */
     private static final int STEPS_BEFORE_SEEK = 16;
 
+    /** Many queries may scan at once, so few wide rows are kept. */
+    private static final int KEPT_CHARACTERS = 256 << 10;
+
     private final Side side;
     private final int keyWidth;
     private final StateReader state;
@@ -49,8 +52,9 @@ final class SideScan implements AutoCloseable {
             return Bucket.EMPTY;
         }
         List<Bucket.Copies> rows = new ArrayList<>(1);
+        long characters = 0;
         while (Arrays.equals(key, wanted)) {
-            if (rows.size() == Bucket.KEPT_ROWS) {
+            if (rows.size() == Bucket.KEPT_ROWS || characters > KEPT_CHARACTERS) {
                 Bucket hot = Bucket.startingWith(rows, side, state, wanted, scan.position());
                 seek(wanted.length == prefix.length ? null : Keys.beyond(wanted));
                 return hot;
@@ -58,6 +62,9 @@ final class SideScan implements AutoCloseable {
             Object[] row = side.row(scan.row());
             if (row != null) {
                 rows.add(new Bucket.Copies(row, scan.count()));
+                for (Object value : row) {
+                    characters += value instanceof String text ? text.length() : 0;
+                }
             }
             step();
         }

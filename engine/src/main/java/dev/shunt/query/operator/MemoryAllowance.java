@@ -101,7 +101,7 @@ public final class MemoryAllowance {
         }
     }
 
-    private static long sizeOf(Object[] row) {
+    public static long sizeOf(Object[] row) {
         long bytes = ROW_OVERHEAD_BYTES;
         for (Object value : row) {
             bytes += sizeOfValue(value);

@@ -19,6 +19,10 @@ public final class FrontendMessage {
         return type;
     }
 
+    public int length() {
+        return body.limit();
+    }
+
     public char readLetter() {
         return (char) require(1).get();
     }

@@ -1,8 +1,7 @@
 package dev.shunt.session.syntax;
 
 import dev.shunt.sql.LocatedException;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.function.Consumer;
 
 /** A part of the text that a client sent. It keeps the whole, because errors give positions in the whole. */
 public record Span(String script, int start, int end) {
@@ -25,8 +24,7 @@ public record Span(String script, int start, int end) {
     }
 
     /** The statements between semicolons, without the empty ones. */
-    public List<Span> statements() {
-        var statements = new ArrayList<Span>();
+    public void forEachStatement(Consumer<Span> action) {
         var lexer = new Lexer(this);
         while (!lexer.atEnd()) {
             if (lexer.accept(';')) {
@@ -36,8 +34,15 @@ public record Span(String script, int start, int end) {
             while (!lexer.atEnd() && !lexer.at(';')) {
                 lexer.advance();
             }
-            statements.add(new Span(script, first, lexer.start()));
+            action.accept(new Span(script, first, lexer.start()));
         }
-        return statements;
+    }
+
+    public int tokenCount() {
+        int count = 0;
+        for (var lexer = new Lexer(this); !lexer.atEnd(); lexer.advance()) {
+            count++;
+        }
+        return count;
     }
 }
