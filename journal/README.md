@@ -84,6 +84,10 @@ with PostgreSQL's. `shunt bench` plays the same kind of workload. Older entries 
 ## SQL and clients
 - [The console: laid out on the node, and watched without the log](console.md)
 - [Giving PostgreSQL's answers, digit for digit](expressions-match-postgres.md)
+- [One descriptor for each type and function, and the zone inside the call](descriptors.md)
+- [Ordered windows keep their results, in pages](ordered-windows.md)
+- [The time in a view is a table](the-clock.md)
+- [Tables without a key, and schemas](keyless-tables-and-schemas.md)
 - [Turning subqueries into joins](subqueries.md)
 - [Ad-hoc queries run on one node, and never spill](ad-hoc-queries.md)
 - [Verify: the ad hoc operators, digests, and a disk to spill to](verify-and-diff.md)

@@ -1,5 +1,6 @@
 package dev.shunt.backup;
 
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.client.AdminClient;
@@ -45,6 +46,7 @@ final class Jobs {
     static Map<String, String> columnLists(List<SourceFile> graph) {
         return new GraphReader()
                 .read(graph).tables().stream()
+                        .filter(table -> !ClockTables.has(table.name()))
                         .collect(Collectors.toMap(
                                 TableDefinition::name,
                                 table -> table.fields().stream()

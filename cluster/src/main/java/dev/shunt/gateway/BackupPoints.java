@@ -1,6 +1,7 @@
 package dev.shunt.gateway;
 
 import dev.shunt.admin.Backup;
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.codec.Codec;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.Frontier;
@@ -71,6 +72,7 @@ final class BackupPoints {
         snapshot.catalog()
                 .tables()
                 .forEach((name, table) -> tables.put(name, table.store().id().number()));
+        tables.remove(ClockTables.TICKS);
         return new Backup.Contents(
                 snapshot.point().position(),
                 snapshot.layout().version(),

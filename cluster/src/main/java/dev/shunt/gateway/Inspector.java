@@ -2,6 +2,7 @@ package dev.shunt.gateway;
 
 import dev.shunt.admin.InspectionApi;
 import dev.shunt.admin.Json;
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.dataflow.Catalog;
@@ -58,6 +59,7 @@ final class Inspector {
         try (ClusterSnapshot snapshot = snapshots.get()) {
             Catalog catalog = snapshot.catalog();
             List<String> views = catalog.relations().keySet().stream()
+                    .filter(name -> !ClockTables.has(name))
                     .filter(name -> !catalog.tables().containsKey(name) && !name.startsWith(Catalog.held("")))
                     .toList();
             List<Long> held = snapshot.held();

@@ -8,7 +8,6 @@ import dev.shunt.algebra.WindowCall;
 import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Function;
-import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
 import java.util.List;
@@ -20,8 +19,7 @@ public final class Definitions {
 
     /** The relation and all within it, from left to right. */
     static Stream<Relation> parts(Relation relation) {
-        return Stream.concat(
-                Stream.of(relation), Relations.inputs(relation).stream().flatMap(Definitions::parts));
+        return Stream.concat(Stream.of(relation), relation.inputs().stream().flatMap(Definitions::parts));
     }
 
     static List<String> inputs(Relation query) {

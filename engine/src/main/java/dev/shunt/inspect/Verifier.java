@@ -1,14 +1,17 @@
 package dev.shunt.inspect;
 
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.database.Snapshot;
+import dev.shunt.expression.Expression;
 import dev.shunt.inspect.Inspection.Finding;
 import dev.shunt.inspect.Inspection.Request;
 import dev.shunt.inspect.Inspection.RowCounts;
 import dev.shunt.inspect.Inspection.Verdict;
 import dev.shunt.query.QueryRunner;
+import dev.shunt.query.scan.ShardRead;
 import dev.shunt.value.Lists;
 import dev.shunt.value.RowCursor;
 import java.util.List;
@@ -19,6 +22,20 @@ import java.util.List;
  */
 public record Verifier(QueryRunner runner, Snapshot snapshot) {
     public Finding verify(ViewDefinition view, Request request) {
+        if (!ClockTables.isNeededBy(view.query())) {
+            return compare(view, request);
+        }
+        Expression time = ShardRead.timeIn(ClockTables.LATEST, snapshot);
+        return compare(
+                new ViewDefinition(
+                        view.name(),
+                        view.fields(),
+                        view.query().rewrite(value -> dev.shunt.expression.Clock.at(time, value)),
+                        view.sql()),
+                request);
+    }
+
+    private Finding compare(ViewDefinition view, Request request) {
         List<String> read = Lists.concatenate(List.of(view.name()), Definitions.inputs(view.query()));
         if (read.stream().anyMatch(name -> snapshot.freezeOf(name).isPresent())) {
             return finding(view, Verdict.UNDECIDED, RowCounts.NONE, "it is being rebuilt");

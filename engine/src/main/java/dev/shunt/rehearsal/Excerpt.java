@@ -1,5 +1,6 @@
 package dev.shunt.rehearsal;
 
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.Graph;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.dataflow.Catalog;
@@ -31,14 +32,16 @@ import java.util.stream.Stream;
 /**
  * The part of a plan that is rehearsed: the views whose answers it could alter, and the stores that those need.
  *
- * @param views the edited ones first
+ * @param views the edited ones first, and none that uses the time
  * @param before the live dataflow, to be started on empty tables. Only its constant rows are owed, and so have a fill
  */
 record Excerpt(List<ViewDefinition> views, Dataflow before, Dataflow transition, Dataflow after) {
     static Excerpt of(GraphVersion live, Plan plan, Graph desired, int mostViews) {
         GraphVersion next = plan.next();
-        List<ViewDefinition> views =
-                affected(live, next, desired).stream().limit(mostViews).toList();
+        List<ViewDefinition> views = affected(live, next, desired).stream()
+                .filter(view -> !ClockTables.isNeededBy(view.query()))
+                .limit(mostViews)
+                .toList();
         Set<StoreId> needed = upstreamOf(
                 views.stream()
                         .flatMap(view ->

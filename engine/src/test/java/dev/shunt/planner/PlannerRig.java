@@ -3,6 +3,7 @@ package dev.shunt.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
@@ -28,6 +29,7 @@ import dev.shunt.value.ValueText;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -100,8 +102,24 @@ final class PlannerRig implements AutoCloseable {
         engine.write(running, changes);
     }
 
+    /** Moves the clock, and gives the number of entries that this reads and writes. */
+    long tick(Instant from, Instant to) {
+        Catalog.Writable ticks = live.catalog().tables().get(ClockTables.TICKS);
+        long before = engine.usage().read() + engine.usage().written();
+        engine.write(
+                running,
+                List.of(
+                        EngineRig.delete(
+                                ticks.store(),
+                                dev.shunt.expression.Clock.constant(from).value()),
+                        EngineRig.upsert(
+                                ticks, dev.shunt.expression.Clock.constant(to).value())));
+        return engine.usage().read() + engine.usage().written() - before;
+    }
+
     private List<Write> wholeTables() {
         return live.catalog().tables().keySet().stream()
+                .filter(table -> !ClockTables.has(table))
                 .map(table -> new Write(table, "SELECT * FROM " + table))
                 .toList();
     }

@@ -3,6 +3,8 @@ package dev.shunt.dataflow;
 import dev.shunt.expression.Expression;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 
 /**
@@ -18,6 +20,34 @@ public record Flow(Source source, Expression filter, List<Expression> columns, E
         all.add(filter);
         all.add(copies);
         return all;
+    }
+
+    /** With every expression changed, also those of its join. */
+    public Flow rewrite(UnaryOperator<Expression> change) {
+        UnaryOperator<Source.Side> side = old -> new Source.Side(
+                old.store(),
+                change.apply(old.filter()),
+                old.columns().stream().map(change).toList());
+        Source other = source instanceof Source.Joined join
+                ? new Source.Joined(
+                        join.kind(),
+                        join.keyWidth(),
+                        side.apply(join.left()),
+                        side.apply(join.right()),
+                        change.apply(join.condition()))
+                : source;
+        return new Flow(
+                other, change.apply(filter), columns.stream().map(change).toList(), change.apply(copies));
+    }
+
+    /** The views whose calls of the clock it evaluates. */
+    public Set<String> clockReaders() {
+        var readers = new TreeSet<String>();
+        rewrite(expression -> {
+            dev.shunt.expression.Clock.readers(expression).forEach(readers::add);
+            return expression;
+        });
+        return readers;
     }
 
     /** The same flow, from other stores of the same shapes. */

@@ -1,5 +1,6 @@
 package dev.shunt.impact;
 
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Graph;
 import dev.shunt.algebra.TableDefinition;
@@ -95,6 +96,10 @@ public final class Outline {
 
     private Lineage.Relation relation(
             String name, List<String> inputs, List<Lineage.Column> columns, List<Lineage.Origin> rowsFrom) {
+        if (ClockTables.has(name)) {
+            return new Lineage.Relation(
+                    name, name.equals(ClockTables.LATEST), "", ClockTables.VIEW.sql(), inputs, columns, rowsFrom);
+        }
         WrittenDefinition text = written.get(name);
         return new Lineage.Relation(name, text.isView(), text.path(), text.sql(), inputs, columns, rowsFrom);
     }

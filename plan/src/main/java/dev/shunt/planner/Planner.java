@@ -4,17 +4,20 @@ import dev.shunt.algebra.Graph;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.change.PlanOptions;
+import dev.shunt.planner.clock.ClockedGraph;
 import dev.shunt.planner.normalize.GraphNormalizer;
 import dev.shunt.planner.normalize.NormalView;
 import dev.shunt.planner.normalize.SharedGroups;
 import dev.shunt.sql.GraphReader;
 import dev.shunt.value.SqlException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.function.Function;
 
-/** Plans changes to the graph. A plan depends only on the arguments. Safe from any thread. */
+/** Plans changes to the graph. A plan depends only on the arguments, but for the time at which a new clock starts. Safe from any thread. */
 public final class Planner {
     private final GraphReader reader;
     private final GraphNormalizer normalizer;
@@ -48,17 +51,19 @@ public final class Planner {
      */
     public Plan plan(GraphVersion live, List<SourceFile> desired, PlanOptions options, int firstFreeNumber) {
         if (!desired.equals(live.sources())) {
-            Graph graph = reader.read(desired);
-            Function<Set<String>, Plan> planning = stopping -> new Planning(
-                            live,
-                            graph,
-                            normalizer,
-                            sharing -> formsOf(live, sharing),
-                            options,
-                            precautions,
-                            stopping,
-                            firstFreeNumber)
-                    .plan(desired);
+            var graph = new ClockedGraph(reader.read(desired), live.catalog(), Instant.now());
+            Function<Set<String>, Plan> planning = stopping -> withoutStoredClock(
+                    graph,
+                    planned -> new Planning(
+                                    live,
+                                    planned,
+                                    normalizer,
+                                    sharing -> formsOf(live, sharing),
+                                    options,
+                                    precautions,
+                                    stopping,
+                                    firstFreeNumber)
+                            .plan(desired));
             Plan plan = planning.apply(Set.of());
             if (!plan.tables().isEmpty()) {
                 return PlanValidator.validated(
@@ -78,6 +83,21 @@ public final class Planner {
             return new GraphNormalizer().normalize(live.catalog().tables(), views, sharing, Set.of());
         } catch (SqlException noLongerValid) {
             return List.of();
+        }
+    }
+
+    private static Plan withoutStoredClock(ClockedGraph graph, Function<Graph, Plan> planning) {
+        while (true) {
+            Plan plan = planning.apply(graph.graph());
+            SortedSet<String> readers = graph.storedReaders(plan.next().dataflow());
+            if (readers.isEmpty()) {
+                return plan;
+            }
+            if (!graph.join(readers)) {
+                throw new Refusal("""
+The use of now() in %s would rewrite stored rows every second, as what follows from it is grouped, ranked or joined, \
+there or in a view below. Use current_date, or compare a column with it directly, as in ts > now() - INTERVAL '1 hour'.""".formatted(String.join(", ", readers)));
+            }
         }
     }
 }

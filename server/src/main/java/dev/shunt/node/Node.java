@@ -134,7 +134,10 @@ public final class Node {
                 shape,
                 memory.limits(folder.shape().orElse(shape)),
                 background,
-                new Sources(gateway, coordinator.ledger()::sourceOffsets));
+                new Sources(
+                        gateway,
+                        coordinator.ledger()::sourceOffsets,
+                        () -> coordinator.ledger().state().journal().live().catalog()));
 
         CompletableFuture<Void> removed = new Directory(settings, new ThreadLoop("directory"), transport, known -> {
                     connect(known, transport, log);

@@ -7,6 +7,7 @@ import dev.shunt.admin.SourceApi.SourceChanges;
 import dev.shunt.admin.SourceHost;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus;
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
 import dev.shunt.database.Snapshot;
@@ -30,20 +31,25 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
-/** Keeps a {@link Runner} going for each source in the log, and changes which sources there are. */
+/** Keeps a {@link Runner} going for each source in the log, and the clock. Changes which sources there are. */
 public final class Sources implements SourceHost {
     private final Database database;
     private final Register register;
     private final Map<String, Runner> runners = new ConcurrentHashMap<>();
 
-    /** {@code sourceOffsets} gives those of this node's ledger. */
-    public Sources(Database database, Supplier<List<SourceOffset>> sourceOffsets) {
+    private final Supplier<Catalog> live;
+    private Optional<Ticker> ticker = Optional.empty();
+
+    /** {@code sourceOffsets} and {@code live} are those of this node's ledger. */
+    public Sources(Database database, Supplier<List<SourceOffset>> sourceOffsets, Supplier<Catalog> live) {
+        this.live = live;
         this.database = database;
         register = new Register(database, sourceOffsets);
     }
 
     @Override
     public void review() {
+        tickInto(Optional.ofNullable(live.get().tables().get(ClockTables.TICKS)));
         runners.values().removeIf(Runner::hasEnded);
         for (String name : register.names()) {
             runners.computeIfAbsent(name, _ -> Runner.start(name, database, register));
@@ -54,6 +60,14 @@ public final class Sources implements SourceHost {
     public void stop() {
         runners.values().forEach(Runner::stop);
         runners.clear();
+        tickInto(Optional.empty());
+    }
+
+    private synchronized void tickInto(Optional<Catalog.Writable> table) {
+        if (!table.equals(ticker.map(Ticker::table))) {
+            ticker.ifPresent(Ticker::close);
+            ticker = table.map(ticks -> new Ticker(database, ticks));
+        }
     }
 
     @Override

@@ -3,8 +3,10 @@ package dev.shunt.algebra;
 import dev.shunt.expression.Expression;
 import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
 
 /** A multiset of rows. Subqueries have been turned into joins, so an expression sees only its own input. */
 public sealed interface Relation {
@@ -24,6 +26,51 @@ public sealed interface Relation {
             case Join join -> List.of(join.left, join.right);
             case SetOperation set -> List.of(set.left, set.right);
         };
+    }
+
+    /** Those of this operator alone. */
+    default List<Expression> expressions() {
+        var found = new ArrayList<Expression>();
+        with(inputs(), expression -> {
+            found.add(expression);
+            return expression;
+        });
+        return found;
+    }
+
+    /** The same operator over other inputs, with each of its own expressions changed. */
+    default Relation with(List<Relation> inputs, UnaryOperator<Expression> change) {
+        UnaryOperator<List<Expression>> each = list -> list.stream().map(change).toList();
+        return switch (this) {
+            case Scan scan -> scan;
+            case Values values -> new Values(values.rows.stream().map(each).toList(), values.types);
+            case Filter filter -> new Filter(inputs.getFirst(), change.apply(filter.condition));
+            case Project project -> new Project(inputs.getFirst(), each.apply(project.columns));
+            case Aggregate aggregate ->
+                new Aggregate(
+                        inputs.getFirst(),
+                        each.apply(aggregate.keys),
+                        aggregate.calls.stream()
+                                .map(call -> call.rewrite(change))
+                                .toList());
+            case Rank rank ->
+                new Rank(inputs.getFirst(), rank.kind, each.apply(rank.partition), SortKey.rewrite(rank.order, change));
+            case Window window ->
+                new Window(
+                        inputs.getFirst(),
+                        each.apply(window.partition),
+                        SortKey.rewrite(window.order, change),
+                        WindowCall.rewrite(window.calls, change));
+            case Expand expand -> new Expand(inputs.getFirst(), change.apply(expand.count));
+            case Sort sort -> new Sort(inputs.getFirst(), SortKey.rewrite(sort.order, change), sort.offset, sort.limit);
+            case Join join -> new Join(join.kind, inputs.getFirst(), inputs.getLast(), change.apply(join.condition));
+            case SetOperation set -> new SetOperation(set.operator, set.all, inputs.getFirst(), inputs.getLast());
+        };
+    }
+
+    /** With every expression changed, here and below. */
+    default Relation rewrite(UnaryOperator<Expression> change) {
+        return with(inputs().stream().map(input -> input.rewrite(change)).toList(), change);
     }
 
     /** All columns of a table or view, in their declared order. */
@@ -80,10 +127,6 @@ public sealed interface Relation {
             return Lists.concatenate(
                     input.types(), calls.stream().map(WindowCall::type).toList());
         }
-
-        public List<Expression> expressions() {
-            return Lists.concatenate(Lists.concatenate(partition, SortKey.values(order)), WindowCall.arguments(calls));
-        }
     }
 
     /** Gives each of the input's rows {@code count} times, followed by a BIGINT that counts from 1. NULL is no times. */
@@ -104,6 +147,15 @@ public sealed interface Relation {
 
     /** ORDER BY, OFFSET and LIMIT. The order survives only projections, up to the top of a query. */
     record Sort(Relation input, List<SortKey> order, long offset, OptionalLong limit) implements Relation {
+        /** The same rows. In a view they are stored as they stand, so a change that leaves them as they were goes no further. */
+        public static Sort fence(Relation input) {
+            return new Sort(input, List.of(), 0, OptionalLong.of(Long.MAX_VALUE));
+        }
+
+        public boolean isFence() {
+            return order.isEmpty() && offset == 0 && limit.equals(OptionalLong.of(Long.MAX_VALUE));
+        }
+
         @Override
         public List<Type> types() {
             return input.types();

@@ -123,15 +123,7 @@ record Coercions(Zone zone, Context context) {
         return convert(inZone(value, type.unconstrained()), type);
     }
 
-    /** Where clocks never change, the way back to a local time ends where it began. */
     private Expression inZone(Expression value, Type type) {
-        if (zone.isFixed()
-                && type.equals(Type.TIMESTAMP)
-                && value instanceof Call inner
-                && inner.argument(0).type().kind() == Kind.TIMESTAMP
-                && inner.equals(zoneCall(inner.argument(0), Type.TIMESTAMPTZ))) {
-            return convert(inner.argument(0), type);
-        }
         return folded(zoneCall(value, type));
     }
 

@@ -390,6 +390,12 @@ public enum Function {
             .typedBy(SpecialForms::failureOf)
             .by(ClosureCompiler::failureOf)
             .takesNulls()
+            .neverFails()),
+    /** See {@link Clock}. */
+    CLOCK(unnamed()
+            .takes("text -> timestamptz")
+            .by(o -> o.unary(Clock::refuse))
+            .givesNulls()
             .neverFails());
 
     private final FunctionDescriptor descriptor;

@@ -5,14 +5,26 @@ import dev.shunt.expression.FunctionDescriptor.Overload;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type.Kind;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Chooses among a function's overloads, by the steps in the chapter "Type Conversion" of PostgreSQL's manual. */
 final class Overloads {
+    /** Only searches that succeed are remembered, and there are few of those. */
+    private static final Map<Use, Overload> CHOSEN = new ConcurrentHashMap<>();
+
+    private record Use(Function function, List<Kind> given) {}
+
     private Overloads() {}
 
     static Overload choose(Function function, List<Expression> arguments) {
-        List<Kind> given = kinds(arguments);
+        return CHOSEN.computeIfAbsent(
+                new Use(function, kinds(arguments)), use -> search(function, use.given, arguments));
+    }
+
+    private static Overload search(Function function, List<Kind> given, List<Expression> arguments) {
         List<Kind> assumed = function.infix() ? likeTheOther(given) : given;
         List<Overload> all = function.descriptor().overloads();
         for (Overload overload : all) {
@@ -48,11 +60,12 @@ final class Overloads {
 
     /** VARCHAR has no functions of its own. It uses those of TEXT, unless it stands beside a CHAR. */
     private static List<Kind> kinds(List<Expression> arguments) {
-        List<Kind> kinds =
-                arguments.stream().map(argument -> argument.type().kind()).toList();
-        return kinds.contains(Kind.CHAR)
-                ? kinds
-                : kinds.stream().map(kind -> kind.textual() ? Kind.TEXT : kind).toList();
+        var kinds = new ArrayList<Kind>(arguments.size());
+        arguments.forEach(argument -> kinds.add(argument.type().kind()));
+        if (!kinds.contains(Kind.CHAR)) {
+            kinds.replaceAll(kind -> kind.textual() ? Kind.TEXT : kind);
+        }
+        return kinds;
     }
 
     static SqlException undefined(String name, boolean operator, List<Expression> arguments) {

@@ -38,6 +38,7 @@ final class DefinitionBinder {
     }
 
     ViewDefinition view(Definition.View view) {
+        environment.binding().enterView(view.name().text());
         BoundQuery query = QueryBinder.bind(view.query(), environment).renamed(view.columns());
         if (query.names().isEmpty()) {
             throw SourceError.unsupported(query.offset(), "a view without columns");

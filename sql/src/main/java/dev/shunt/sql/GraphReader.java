@@ -1,5 +1,6 @@
 package dev.shunt.sql;
 
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Graph;
 import dev.shunt.algebra.Renaming;
@@ -7,11 +8,13 @@ import dev.shunt.algebra.Schema;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.ViewDefinition;
+import dev.shunt.expression.Expression;
 import dev.shunt.sql.bind.FunctionNames;
 import dev.shunt.sql.parse.DefinitionParser;
 import dev.shunt.sql.syntax.Definition;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Type;
 import dev.shunt.value.Zone;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -64,6 +67,10 @@ public final class GraphReader {
         }
         errors.throwIfAny();
         boundViews = stillBound;
+        if (views.stream().anyMatch(view -> ClockTables.isNeededBy(view.query()))) {
+            tables.add(ClockTables.ticksFrom(new Expression.Constant(null, Type.TIMESTAMPTZ)));
+            views.addFirst(ClockTables.VIEW);
+        }
         return new Graph(List.copyOf(tables), List.copyOf(views), List.copyOf(renamings));
     }
 

@@ -1,5 +1,6 @@
 package dev.shunt.sql;
 
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
@@ -21,6 +22,9 @@ import java.util.function.Function;
 /** The table that a statement writes, and how values get into its columns. */
 record WriteTarget(Binding binding, TableDefinition table) {
     static WriteTarget named(Name name, Binding binding) {
+        if (ClockTables.has(name.text())) {
+            throw SourceError.unsupported(name.offset(), "changing the clock");
+        }
         return new WriteTarget(
                 binding, binding.schema().table(name.text()).orElseThrow(() -> notATable(name, binding)));
     }

@@ -60,8 +60,6 @@ class GraphReaderTest {
             SELECT id FROM orders WHERE» | syntax error at end of input
             SELECT * FROM »v | views read each other in a cycle: v -> v
             »SELECT id, id FROM orders | column "id" specified more than once
-            SELECT »now() | now() is not deterministic
-            SELECT »CURRENT_DATE | current_date() is not deterministic
             SELECT »random() | random() is not deterministic
             SELECT »'now'::timestamp | ``
             SELECT id FROM orders LIMIT »3 | LIMIT without ORDER BY is not deterministic

@@ -1,5 +1,6 @@
 package dev.shunt.query.scan;
 
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.SortKey;
 import dev.shunt.database.Freeze;
 import dev.shunt.database.ShardWork;
@@ -17,6 +18,7 @@ import dev.shunt.value.ChainedCursor;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -66,7 +68,22 @@ public final class ShardRead implements RowCursor {
                     StoreId check = listed.checks().get(readable.checks().indexOf(failure.check()));
                     throw explain(failure, check, name, snapshot.catalog());
                 });
-        return new ShardRead(snapshot, readable.flows(), freeze.isPresent());
+        var read = new ShardRead(snapshot, readable.flows(), freeze.isPresent());
+        String clock = name.startsWith(Catalog.held("")) ? Catalog.held(ClockTables.LATEST) : ClockTables.LATEST;
+        if (!snapshot.catalog().relations().containsKey(clock)
+                || readable.flows().stream()
+                        .allMatch(flow -> flow.clockReaders().isEmpty())) {
+            return read;
+        }
+        Expression time = timeIn(clock, snapshot);
+        return read.map(flow -> flow.rewrite(value -> dev.shunt.expression.Clock.at(time, value)));
+    }
+
+    /** The time of the snapshot's point. */
+    public static Expression timeIn(String clock, Snapshot snapshot) {
+        try (ShardRead row = of(clock, snapshot)) {
+            return new Expression.Constant(row.next()[0], Type.TIMESTAMPTZ);
+        }
     }
 
     public ShardRead filter(Expression condition) {

@@ -99,7 +99,7 @@ record GroupsBeforeJoin(Relation.Aggregate groups, Relation whole) {
                     Relations.filter(rows, Relations.shift(own, -start)),
                     Relations.shift(keys, -start),
                     aggregate.calls().stream()
-                            .map(call -> Relations.rewrite(call, operand -> Expressions.shift(operand, -start)))
+                            .map(call -> call.rewrite(operand -> Expressions.shift(operand, -start)))
                             .toList());
             return Optional.of(new GroupsBeforeJoin(groups, over(groups)));
         }
@@ -108,7 +108,7 @@ record GroupsBeforeJoin(Relation.Aggregate groups, Relation whole) {
         private static boolean isScan(Relation relation) {
             return relation instanceof Relation.Scan
                     || ((relation instanceof Relation.Filter || relation instanceof Relation.Project)
-                            && isScan(Relations.inputs(relation).getFirst()));
+                            && isScan(relation.inputs().getFirst()));
         }
 
         private boolean isMeasuredHere(AggregateCall call, boolean isPadded) {

@@ -39,6 +39,10 @@ final class Risks {
                 expression, input.columns().stream().map(risks::standIn).toList()));
     }
 
+    static boolean canFail(Term term) {
+        return Facts.canFail(Terms.toExpression(term, new Risks()::bounded));
+    }
+
     /** As {@link #canFail}, knowing nothing of the columns' values. */
     static boolean mayFail(Expression expression, List<Boolean> risky) {
         return usesRisky(expression, risky) || Facts.canFail(expression);

@@ -3,6 +3,7 @@ package dev.shunt.planner.normalize;
 import static dev.shunt.value.Lists.concatenate;
 
 import dev.shunt.algebra.AggregateCall;
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.SortKey;
@@ -49,6 +50,10 @@ final class ViewNormalizer {
     NormalView normalize() {
         NormalRelation block = evaluated(view.query());
         hazards.addAll(LimitChecks.of(block, inputs.stream().map(readable::get).toList(), hazards));
+        if (ClockTables.isNeededBy(view.query())) {
+            // No store may show it, yet a change that drops the clock must not run beside one that adds this view.
+            inputs.add(ClockTables.LATEST);
+        }
         return new NormalView(view, block, List.copyOf(hazards), List.copyOf(inputs));
     }
 
@@ -238,6 +243,9 @@ final class ViewNormalizer {
             return draft(sort.input());
         }
         Draft input = Draft.safe(evaluated(sort.input()));
+        if (sort.isFence()) {
+            return Draft.safe(GraphNormalizer.sealed(input.block()));
+        }
         return Draft.safe(Rankings.slice(
                 input.block(), order(sort.order(), input), sort.offset(), sort.limit(), sharedGroups::isStored));
     }
@@ -286,12 +294,25 @@ final class ViewNormalizer {
         return term;
     }
 
+    /** What fails only at some times is not watched, as that would look at every row each second. */
     private void note(Rows rows, Term value) {
         if (value instanceof Term.Call) {
             Term culprit = Risks.culprit(value);
+            if (culprit instanceof Term.Call call && usesClock(call)) {
+                if (call.function().propagatesNull()) {
+                    call.arguments().stream().filter(Risks::canFail).forEach(argument -> note(rows, argument));
+                }
+                return;
+            }
             hazards.add(
                     new Hazard(rows.supplying(List.of(culprit)), Terms.call(Function.FAILURE_OF, Type.TEXT, culprit)));
         }
+    }
+
+    private static boolean usesClock(Term term) {
+        return term instanceof Term.Call call
+                && (call.function() == Function.CLOCK
+                        || call.arguments().stream().anyMatch(ViewNormalizer::usesClock));
     }
 
     private static Term term(Expression expression, Draft input) {

@@ -1,5 +1,6 @@
 package dev.shunt.planner.tables;
 
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.Graph;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
@@ -34,7 +35,9 @@ public final class BaseTables {
                     before == null ? create(table, new StoreId(numbers.getAsInt())) : alter(before, table, desired));
         }
         for (String name : names.dropped()) {
-            permitLoss("table " + name, names);
+            if (!ClockTables.has(name)) {
+                permitLoss("table " + name, names);
+            }
             note(name, Action.DROP, "its rows are freed after the swap");
         }
     }

@@ -1,5 +1,6 @@
 package dev.shunt.session.bind;
 
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.Schema;
 import dev.shunt.algebra.TableDefinition;
@@ -44,7 +45,9 @@ final class LiteralWriteBinder {
         this.lexer = lexer;
         this.typing = new Typing(zone);
         this.operands = new LiteralOperands(lexer, typing, parameterTypes);
-        this.table = schema.table(lexer.tableName()).orElseThrow(lexer::unexpected);
+        this.table = schema.table(lexer.tableName())
+                .filter(found -> !ClockTables.has(found.name()))
+                .orElseThrow(lexer::unexpected);
     }
 
     static Optional<BoundStatement> bind(Span sql, Schema schema, Zone zone, List<Type> parameterTypes) {

@@ -1,5 +1,6 @@
 package dev.shunt.session.copy;
 
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.session.syntax.Command;
@@ -136,6 +137,9 @@ public final class CopyLoader {
     }
 
     private static Catalog.Writable writable(String name, Catalog catalog) {
+        if (ClockTables.has(name)) {
+            throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "changing the clock is not supported");
+        }
         Catalog.Writable table = catalog.tables().get(name);
         if (table != null) {
             return table;

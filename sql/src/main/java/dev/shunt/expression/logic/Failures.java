@@ -92,6 +92,9 @@ final class Failures {
     }
 
     private boolean isSafe(Call call) {
+        if (dev.shunt.expression.Clock.decides(call)) {
+            return true;
+        }
         if (call.arguments().stream().allMatch(Constant.class::isInstance)) {
             return Expressions.fold(call) instanceof Constant;
         }

@@ -26,6 +26,7 @@ public final class Binding {
     private final Expansion expansion = new Expansion();
     private int outerReferences;
     private boolean usedExecution;
+    private Optional<String> view = Optional.empty();
 
     private Binding(Schema schema, Zone zone, Parameters parameters, Optional<Execution> execution) {
         this.schema = schema;
@@ -57,6 +58,19 @@ public final class Binding {
     /** Whether the result holds for one execution only. */
     public boolean usedExecution() {
         return usedExecution;
+    }
+
+    /** From here on the clock may be used, as it may not in a table's definition. */
+    public void enterView(String name) {
+        view = Optional.of(name);
+    }
+
+    Expression time(int offset, String function) {
+        if (view.isPresent()) {
+            return dev.shunt.expression.Clock.readBy(view.get());
+        }
+        refuseInDefinition(offset, function + "()");
+        return dev.shunt.expression.Clock.constant(execution().now());
     }
 
     Expansion expansion() {

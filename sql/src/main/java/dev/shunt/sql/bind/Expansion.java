@@ -2,7 +2,6 @@ package dev.shunt.sql.bind;
 
 import dev.shunt.algebra.Relation;
 import dev.shunt.expression.Expression;
-import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.value.Lists;
 import dev.shunt.value.SqlException;
@@ -68,7 +67,7 @@ final class Expansion {
             case Relation.Aggregate aggregate ->
                 computed(aggregate.input(), aggregate.keys(), aggregate.calls().size());
             case Relation.Rank _, Relation.Window _, Relation.Expand _ -> {
-                Size input = sizeOf(Relations.inputs(relation).getFirst());
+                Size input = sizeOf(relation.inputs().getFirst());
                 yield above(
                         input,
                         Lists.concatenate(input.columns, simple(relation.types().size() - input.columns.size())));

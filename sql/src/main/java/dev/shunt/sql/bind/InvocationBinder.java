@@ -1,16 +1,12 @@
 package dev.shunt.sql.bind;
 
 import dev.shunt.expression.Expression;
-import dev.shunt.expression.Expression.Constant;
 import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.sql.syntax.Expr;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.sql.syntax.TypeName;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
-import dev.shunt.value.ZonedTimestamp;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 
@@ -58,19 +54,25 @@ final class InvocationBinder {
 
     private Expression scalar(Expr.Invocation call) {
         String name = call.name();
-        boolean clock =
-                FunctionNames.CLOCKS.containsKey(name) && call.arguments().size() <= 1;
-        boolean varies = FunctionNames.VARYING.contains(name)
-                || (name.equals("age") && call.arguments().size() == 1);
-        if (clock || varies) {
-            binding.refuseInDefinition(call.offset(), name + "()");
-            if (varies) {
-                throw SourceError.unsupported(call.offset(), name + "()");
-            }
+        if (FunctionNames.CLOCKS.containsKey(name) && call.arguments().size() <= 1) {
             return clock(call);
         }
-        List<Expression> arguments = terms.bind(call.arguments());
+        if (FunctionNames.VARYING.contains(name)) {
+            binding.refuseInDefinition(call.offset(), name + "()");
+            throw SourceError.unsupported(call.offset(), name + "()");
+        }
+        List<Expression> given = terms.bind(call.arguments());
+        List<Expression> arguments = name.equals("age") && given.size() == 1
+                ? List.of(midnightFor(call, given.getFirst()), given.getFirst())
+                : given;
         return binding.typed(call.offset(), () -> binding.typing().function(name, arguments));
+    }
+
+    /** An age of one argument counts until the start of today. */
+    private Expression midnightFor(Expr.Invocation call, Expression since) {
+        Expression today = binding.typing().cast(binding.time(call.offset(), call.name()), Type.DATE);
+        return binding.typing()
+                .cast(today, since.type().kind() == Type.Kind.TIMESTAMP ? Type.TIMESTAMP : Type.TIMESTAMPTZ);
     }
 
     /** {@code current_timestamp} and its like may say how many decimals they want. */
@@ -82,9 +84,7 @@ final class InvocationBinder {
                         : Integer.valueOf(-1))
                 .toList();
         Type type = Types.named(new TypeName(call.offset(), FunctionNames.CLOCKS.get(call.name()), decimals));
-        long micros =
-                ChronoUnit.MICROS.between(Instant.EPOCH, binding.execution().now());
-        return binding.typing().cast(new Constant(new ZonedTimestamp(micros), Type.TIMESTAMPTZ), type);
+        return binding.typing().cast(binding.time(call.offset(), call.name()), type);
     }
 
     /** In a select list. Each of its values makes a row. */

@@ -89,7 +89,7 @@ public final class Pipeline {
             groupKeys =
                     set.stream().map(key -> resolvedKeys.get(keys.indexOf(key))).toList();
             List<AggregateCall> calls = aggregates.stream()
-                    .map(value -> Relations.rewrite(((Deferred.Aggregate) value).call(), this::resolve))
+                    .map(value -> ((Deferred.Aggregate) value).call().rewrite(this::resolve))
                     .toList();
             var grouped = new Relation.Aggregate(relation(), groupKeys, calls);
             parts.add(set.equals(keys) && flags.isEmpty() ? grouped : withAllKeys(grouped, keys, set, flags));
@@ -168,7 +168,7 @@ public final class Pipeline {
     }
 
     List<SortKey> resolveOrder(List<SortKey> order) {
-        return Relations.rewrite(order, this::resolve);
+        return SortKey.rewrite(order, this::resolve);
     }
 
     List<Expression> resolve(List<Expression> expressions) {
@@ -210,8 +210,7 @@ public final class Pipeline {
                                     && callOver(other, rank.partition(), rank.order()) != null) ->
                 addWindow(value, rank.partition(), rank.order());
             case Deferred.Rank rank -> rows.addRank(rank.kind(), resolve(rank.partition()), resolveOrder(rank.order()));
-            case Deferred.Total total ->
-                rows.addTotal(Relations.rewrite(total.call(), this::resolve), resolve(total.partition()));
+            case Deferred.Total total -> rows.addTotal(total.call().rewrite(this::resolve), resolve(total.partition()));
             case Deferred.Scalar scalar -> subquery(scalar).scalar();
             case Deferred.Exists exists -> subquery(exists).exists();
             case Deferred.Any any -> subquery(any).any(any.test());

@@ -139,7 +139,7 @@ final class SelectBinder {
         List<Expression> keys = pipeline.resolve(values);
         var distinct = new Relation.Aggregate(pipeline.relation(), keys, List.of());
         List<Expression> columns = Relations.columns(distinct);
-        return page.apply(distinct, Relations.rewrite(order, value -> columns.get(values.indexOf(value))));
+        return page.apply(distinct, SortKey.rewrite(order, value -> columns.get(values.indexOf(value))));
     }
 
     /** A bare name in ORDER BY means an output column if it can. */

@@ -8,7 +8,6 @@ import dev.shunt.expression.Expression.Call;
 import dev.shunt.expression.Expression.Column;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
-import dev.shunt.sql.decorrelate.Relations;
 import java.util.HashSet;
 import java.util.List;
 
@@ -30,7 +29,7 @@ final class SingleRows {
                         && hasAtMostOne(join.left(), schema)
                         && (!join.kind().keepsRightColumns() || hasAtMostOne(join.right(), schema));
             case Relation.Project _, Relation.Rank _, Relation.Window _ ->
-                hasAtMostOne(Relations.inputs(relation).getFirst(), schema);
+                hasAtMostOne(relation.inputs().getFirst(), schema);
             case Relation.Scan _, Relation.Expand _, Relation.SetOperation _ -> false;
         };
     }

@@ -8,6 +8,7 @@ import dev.shunt.algebra.AggregateCall;
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.Relation;
+import dev.shunt.algebra.SortKey;
 import dev.shunt.algebra.WindowCall;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Constant;
@@ -58,7 +59,7 @@ final class Lifter {
         List<Expression> own = aggregate.keys().stream().map(input.restate()).toList();
         List<Expression> keys = input.keyed().addedTo(own);
         List<AggregateCall> calls = aggregate.calls().stream()
-                .map(call -> Relations.rewrite(call, input.restate()))
+                .map(call -> call.rewrite(input.restate()))
                 .toList();
         var grouped = new Relation.Aggregate(input.lifted().rows(), keys, calls);
         List<Expression> all = Relations.columns(grouped);
@@ -167,7 +168,7 @@ final class Lifter {
                 rank.kind(),
                 input.keyed()
                         .addedTo(rank.partition().stream().map(input.restate()).toList()),
-                Relations.rewrite(rank.order(), input.restate()));
+                SortKey.rewrite(rank.order(), input.restate()));
         return extended(input.lifted(), ranked);
     }
 
@@ -181,7 +182,7 @@ final class Lifter {
                                 .addedTo(window.partition().stream()
                                         .map(input.restate())
                                         .toList()),
-                        Relations.rewrite(window.order(), input.restate()),
+                        SortKey.rewrite(window.order(), input.restate()),
                         WindowCall.rewrite(window.calls(), input.restate())));
     }
 
@@ -230,9 +231,7 @@ final class Lifter {
         Lifted lifted = lift(input);
         Optional<Keyed> keyed = Keyed.of(lifted.conditions(), correlation);
         if (keyed.isPresent()
-                && Relations.expressions(operator).stream()
-                        .map(lifted::overRows)
-                        .noneMatch(correlation::isUsedBy)) {
+                && operator.expressions().stream().map(lifted::overRows).noneMatch(correlation::isUsedBy)) {
             return new Partitioned(lifted, keyed.get(), lifted::overRows);
         }
         int count = width(input);

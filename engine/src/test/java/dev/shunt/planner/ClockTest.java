@@ -1,0 +1,173 @@
+package dev.shunt.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.ChangeClass;
+import dev.shunt.change.TableChange;
+import dev.shunt.testing.Postgres;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+
+/** Views that use the time equal PostgreSQL's answer for the same time, as the clock moves and rows change. */
+class ClockTest {
+    private static final String TABLES = """
+CREATE TABLE events (id INT PRIMARY KEY, kind INT, at TIMESTAMPTZ, local TIMESTAMP, day DATE);
+CREATE TABLE kinds (kind INT PRIMARY KEY, name TEXT);
+""";
+    private static final String ROWS = """
+INSERT INTO kinds SELECT n, 'k' || n FROM generate_series(0, 5) n;
+INSERT INTO events SELECT n, n % 5, t, t, t FROM (SELECT n, nullif(TIMESTAMPTZ '2100-03-10 00:00Z' + (n - 1500) * CASE n % 2 WHEN 0 THEN INTERVAL '7 s' ELSE INTERVAL '9 min' END, '2100-03-10 00:00Z') t FROM generate_series(1, 3000) n) s
+""";
+    private static final Instant START = Instant.parse("2100-03-09T23:59:50Z");
+
+    static final List<String> QUERIES = List.of(
+            "SELECT id, now() AS t, current_date - day AS days, extract(epoch FROM now() - at) / 60 AS minutes, age(current_date, day) FROM events",
+            "SELECT id, name, coalesce(at, now()) AS t FROM events LEFT JOIN kinds USING (kind) WHERE local < now() OR at IS NULL",
+            "SELECT kind, count(*), now() AS t, now() - max(at) AS idle FROM events GROUP BY kind",
+            "SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY kind ORDER BY id) AS n FROM (SELECT id, kind, now() AS t FROM events) e) r WHERE n = 1",
+            "SELECT kind, count(*) FROM (SELECT *, now() - at AS waited FROM events) e GROUP BY kind",
+            "SELECT id, now() AS t FROM events UNION ALL SELECT kind, now() FROM kinds",
+            "SELECT name, t FROM kinds LEFT JOIN (SELECT *, now() AS t FROM events) e ON id = kinds.kind JOIN (SELECT kind FROM events GROUP BY kind) g ON g.kind = e.kind",
+            "SELECT kind, count(*) FROM events WHERE day >= current_date - 2 GROUP BY kind",
+            "SELECT kind, count(*) FROM events WHERE at > now() - INTERVAL '1 hour' AND at <= now() GROUP BY kind",
+            "SELECT kind, count(*) FROM events WHERE now() - INTERVAL '2 days' > local GROUP BY kind",
+            "SELECT kind, count(*) FROM events WHERE at >= current_date - INTERVAL '1 day' GROUP BY kind",
+            "SELECT day < now() AS past, count(*) FROM events GROUP BY 1",
+            "SELECT name, count(*) FILTER (WHERE at > now()) AS later, sum(id) FROM events, kinds WHERE events.kind = kinds.kind GROUP BY name",
+            "SELECT kind, avg(current_date - day), max(extract(year FROM now()) - id) FROM events GROUP BY kind",
+            "SELECT name, count(id) FROM kinds k LEFT JOIN events e ON e.kind = k.kind AND at > now() AND day <> current_date + k.kind GROUP BY name",
+            "SELECT count(*) FROM kinds k WHERE EXISTS (SELECT 1 FROM events e WHERE e.kind = k.kind AND at BETWEEN now() - INTERVAL '20 s' AND now())",
+            "SELECT id, rank() OVER (ORDER BY abs(day - current_date)) FROM events WHERE id % 100 = 1",
+            "SELECT id FROM events WHERE at < now() ORDER BY at DESC, id LIMIT 3",
+            "SELECT d::date FROM generate_series(DATE '2100-03-01', current_date, INTERVAL '1 day') d",
+            "SELECT count(*) FROM events WHERE date_trunc('month', local) = date_trunc('month', localtimestamp) AND id / (kind + 1) > 0");
+
+    @ParameterizedTest
+    @FieldSource("QUERIES")
+    void followsTheClockAndASecondCostsLittle(String query) throws SQLException {
+        try (Connection postgres = loaded();
+                var rig = new PlannerRig(postgres, graph(""))) {
+            apply(rig, "CREATE VIEW v AS " + query);
+            Instant time = START;
+            rig.tick(Instant.EPOCH, time);
+            int step = 0;
+            for (long seconds : List.of(1L, 3L, 6L, 1L, 3L, 59L, 3600L, 86_400L, 40 * 86_400L)) {
+                long touched = rig.tick(time, time.plusSeconds(seconds));
+                time = time.plusSeconds(seconds);
+                if (seconds == 1) {
+                    assertThat(touched).as("entries touched in a second").isLessThan(200);
+                }
+                rig.epoch(
+                        List.of(new PlannerRig.Write(
+                                "events",
+                                "UPDATE events SET at = at + INTERVAL '11 s', day = day + 1 WHERE id % 50 = "
+                                        + step++)),
+                        0);
+                assertAgrees(rig, postgres, query, time);
+            }
+            apply(rig, "");
+            assertThat(rig.live().catalog().tables()).containsOnlyKeys("events", "kinds");
+        }
+    }
+
+    /** Each query comes twice, the second time with other intervals, so that both new and patched state is built. */
+    @Test
+    void theClockMovesWhileViewsAreEdited() throws SQLException {
+        var random = new Random(1);
+        var queries = new ArrayList<>(QUERIES);
+        Collections.shuffle(queries, random);
+        try (Connection postgres = loaded();
+                var rig = new PlannerRig(postgres, graph(""))) {
+            apply(rig, "CREATE VIEW v AS SELECT now()");
+            Instant time = START;
+            rig.tick(Instant.EPOCH, time);
+            for (String query : queries.stream()
+                    .flatMap(each -> Stream.of(
+                            each, each.replace("INTERVAL '", "INTERVAL '1").replace("date - 2", "date - 3")))
+                    .toList()) {
+                Plan plan = rig.begin(graph("CREATE VIEW v AS " + query), PlannerRig.USUAL);
+                for (int epoch = 0; epoch < 3; epoch++) {
+                    Instant next = time.plusSeconds(1 + random.nextInt(6000));
+                    rig.tick(time, next);
+                    time = next;
+                    rig.epoch(
+                            List.of(new PlannerRig.Write(
+                                    "events",
+                                    "UPDATE events SET at = at + INTERVAL '1 day' WHERE id % 50 = "
+                                            + random.nextInt(50))),
+                            400);
+                }
+                rig.fill();
+                rig.swap(plan);
+                assertAgrees(rig, postgres, query, time);
+            }
+        }
+    }
+
+    @Test
+    void theClockHasATimeBeforeItsFirstTickAndAnEditBesideItIsFree() throws SQLException {
+        try (Connection postgres = loaded();
+                var rig = new PlannerRig(postgres, graph(""))) {
+            String view = "CREATE VIEW v AS SELECT count(*) AS n%s FROM events WHERE at > now()";
+            apply(rig, view.formatted(""));
+            assertThat(rig.read("v")).containsExactly(List.of("2999"));
+
+            assertThat(apply(rig, view.formatted(", now() AS t")).tables())
+                    .extracting(TableChange::changeClass)
+                    .containsExactly(ChangeClass.METADATA);
+        }
+    }
+
+    @Test
+    void aUseThatWouldRewriteStateEverySecondIsRefused() {
+        List<SourceFile> graph = graph(
+                "CREATE VIEW ages AS SELECT kind, now() - at AS age FROM events; CREATE VIEW oldest AS SELECT max(age) FROM ages");
+
+        assertThatThrownBy(() -> new Planner().plan(GraphVersion.EMPTY, graph, PlannerRig.USUAL, 1))
+                .isInstanceOf(Refusal.class)
+                .hasMessageContaining("now() in ages would rewrite");
+    }
+
+    private static void assertAgrees(PlannerRig rig, Connection postgres, String query, Instant time)
+            throws SQLException {
+        String then = "TIMESTAMPTZ '" + time + "'";
+        String fixed = query.replace("now()", then)
+                .replace("current_date", "(" + then + "::date)")
+                .replace("localtimestamp", then + "::timestamp");
+        assertThat(sorted(rig.read("v")))
+                .as("%s at %s", query, time)
+                .isEqualTo(sorted(Postgres.query(postgres, fixed)));
+    }
+
+    private static Connection loaded() throws SQLException {
+        Connection postgres = Postgres.shared().freshDatabase();
+        Postgres.execute(postgres, "SET TIME ZONE 'UTC';" + TABLES + ROWS);
+        return postgres;
+    }
+
+    private static Plan apply(PlannerRig rig, String views) {
+        Plan plan = rig.begin(graph(views), PlannerRig.USUAL);
+        rig.fill();
+        rig.swap(plan);
+        return plan;
+    }
+
+    private static List<SourceFile> graph(String views) {
+        return List.of(new SourceFile("graph.sql", TABLES + views));
+    }
+
+    private static List<String> sorted(List<List<String>> rows) {
+        return rows.stream().map(Object::toString).sorted().toList();
+    }
+}

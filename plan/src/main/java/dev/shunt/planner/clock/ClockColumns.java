@@ -1,0 +1,160 @@
+package dev.shunt.planner.clock;
+
+import dev.shunt.algebra.ClockTables;
+import dev.shunt.algebra.JoinKind;
+import dev.shunt.algebra.Relation;
+import dev.shunt.expression.Clock;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expression.Call;
+import dev.shunt.expression.Expression.Column;
+import dev.shunt.expression.Expression.Constant;
+import dev.shunt.expression.Expressions;
+import dev.shunt.expression.Function;
+import dev.shunt.expression.Typing;
+import dev.shunt.sql.decorrelate.Relations;
+import dev.shunt.value.Type;
+import dev.shunt.value.Zone;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BinaryOperator;
+
+/** Adds columns to a relation that hold what its reader's expressions take from the clock, and that change as seldom as they can. */
+final class ClockColumns {
+    private static final Set<Function> INEQUALITIES =
+            Set.of(Function.LESS, Function.LESS_OR_EQUAL, Function.GREATER, Function.GREATER_OR_EQUAL);
+    private static final Set<Function> BY_FIELD = Set.of(Function.DATE_TRUNC, Function.EXTRACT, Function.DATE_PART);
+    private static final Set<String> SLOW_FIELDS = Set.of(
+            "day",
+            "dow",
+            "isodow",
+            "doy",
+            "week",
+            "month",
+            "quarter",
+            "year",
+            "isoyear",
+            "decade",
+            "century",
+            "millennium");
+    private static final Typing IN_UTC = new Typing(Zone.UTC);
+
+    private final Relation input;
+    private final Map<Expression, Expression> added = new HashMap<>();
+    private Relation current;
+
+    ClockColumns(Relation input) {
+        this.input = input;
+        current = input;
+    }
+
+    Relation relation() {
+        return current;
+    }
+
+    /** The same value, from {@link #relation}. What changes each second, and is not just compared with, stays a call. */
+    Expression replace(Expression expression) {
+        if (!(expression instanceof Call call) || !Clock.isIn(call)) {
+            return expression;
+        }
+        if (!added.containsKey(call)) {
+            added.put(call, replaceCall(call));
+        }
+        return added.get(call);
+    }
+
+    private Expression replaceCall(Call call) {
+        if (isDaily(call)) {
+            return join(JoinKind.INNER, valuesOf(List.of(call)), _ -> Expression.TRUE)
+                    .getFirst();
+        }
+        if (INEQUALITIES.contains(call.function())) {
+            for (int side = 0; side < 2; side++) {
+                Expression value = call.argument(side);
+                Expression cutoff = call.argument(1 - side);
+                if (isTimeOfRow(value) && Clock.decides(cutoff)) {
+                    BinaryOperator<Expression> test = side == 0
+                            ? (first, second) -> test(call.function(), first, second)
+                            : (first, second) -> test(call.function(), second, first);
+                    return compare(test, value, cutoff, isDaily(cutoff) ? List.of("day") : List.of("minute", "day"));
+                }
+            }
+        }
+        return new Call(
+                call.function(), call.arguments().stream().map(this::replace).toList(), call.type());
+    }
+
+    /**
+     * Rows are joined to their period, which says whether it lies before the cutoff or after. Only the period that the cutoff is in gets the
+     * cutoff itself, so only its rows are looked at when that moves. The periods are compared in the same way, by the next larger unit.
+     */
+    private Expression compare(
+            BinaryOperator<Expression> test, Expression value, Expression cutoff, List<String> units) {
+        if (units.isEmpty()) {
+            return test.apply(value, replace(cutoff));
+        }
+        Expression period = truncate(units.getFirst(), value);
+        Expression edge = truncate(units.getFirst(), cutoff);
+        var periods = new ClockColumns(Relation.Sort.fence(new Relation.Aggregate(input, List.of(period), List.of())));
+        var own = new Column(0, period.type());
+        Expression whole = periods.compare(test, own, edge, units.subList(1, units.size()));
+        Expression exact = period.equals(value)
+                ? new Constant(null, cutoff.type())
+                : periods.join(
+                                JoinKind.LEFT,
+                                valuesOf(List.of(edge, cutoff)),
+                                clock -> test(Function.EQUAL, own, clock.getFirst()))
+                        .getLast();
+        var verdicts = Relation.Sort.fence(new Relation.Project(periods.current, List.of(own, whole, exact)));
+        List<Expression> found =
+                join(JoinKind.LEFT, verdicts, verdict -> test(Function.EQUAL, period, verdict.getFirst()));
+        return IN_UTC.call(Function.COALESCE, test.apply(value, found.getLast()), found.get(1));
+    }
+
+    private List<Expression> join(
+            JoinKind kind, Relation right, java.util.function.Function<List<Expression>, Expression> condition) {
+        List<Expression> columns = Relations.shift(Relations.columns(right), Relations.width(current));
+        current = new Relation.Join(kind, current, right, condition.apply(columns));
+        return columns;
+    }
+
+    /** One row, which is stored so that a tick which changes none of its values goes no further. */
+    private static Relation valuesOf(List<Expression> ofClock) {
+        var time = new Column(0, Type.TIMESTAMPTZ);
+        return Relation.Sort.fence(new Relation.Project(
+                ClockTables.SCAN,
+                ofClock.stream().map(value -> Clock.at(time, value)).toList()));
+    }
+
+    private boolean isTimeOfRow(Expression value) {
+        int width = Expressions.columns(value).length();
+        return width > 0
+                && width <= Relations.width(input)
+                && !Clock.isIn(value)
+                && Set.of(Type.Kind.DATE, Type.Kind.TIMESTAMP, Type.Kind.TIMESTAMPTZ)
+                        .contains(value.type().kind());
+    }
+
+    private static boolean isDaily(Expression expression) {
+        if (!(expression instanceof Call call) || !Clock.decides(call) || call.function() == Function.CLOCK) {
+            return false;
+        }
+        return call.type().kind() == Type.Kind.DATE
+                || (BY_FIELD.contains(call.function())
+                        && call.argument(0) instanceof Constant(String field, var _)
+                        && SLOW_FIELDS.contains(field.toLowerCase(Locale.ROOT)))
+                || call.arguments().stream().filter(Clock::isIn).allMatch(ClockColumns::isDaily);
+    }
+
+    private static Expression truncate(String unit, Expression time) {
+        return time.type().kind() == Type.Kind.DATE
+                ? time
+                : IN_UTC.call(Function.DATE_TRUNC, new Constant(unit, Type.TEXT), time);
+    }
+
+    private static Expression test(Function function, Expression first, Expression second) {
+        return IN_UTC.call(function, first, second);
+    }
+}

@@ -1,0 +1,70 @@
+package dev.shunt.planner.clock;
+
+import dev.shunt.algebra.ClockTables;
+import dev.shunt.algebra.Graph;
+import dev.shunt.algebra.Relation;
+import dev.shunt.algebra.ViewDefinition;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Store;
+import dev.shunt.expression.Clock;
+import dev.shunt.expression.Expression;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A graph as it is planned. Its views keep their calls of the clock, until a plan shows that some store would depend on one. */
+public final class ClockedGraph {
+    private final Graph written;
+    private final Expression.Constant start;
+    private final Set<String> joined = new HashSet<>();
+
+    /** {@code now} counts only if the live version has no clock yet. */
+    public ClockedGraph(Graph written, Catalog live, Instant now) {
+        this.written = written;
+        start = live.table(ClockTables.TICKS)
+                .map(table -> table.columns().getFirst().defaultValue())
+                .orElseGet(() -> Clock.constant(now.truncatedTo(ChronoUnit.SECONDS)));
+    }
+
+    public Graph graph() {
+        return new Graph(
+                written.tables().stream()
+                        .map(table -> table.name().equals(ClockTables.TICKS) ? ClockTables.ticksFrom(start) : table)
+                        .toList(),
+                written.views().stream().map(this::planned).toList(),
+                written.renamings());
+    }
+
+    /** The views whose calls the dataflow would evaluate for a store. */
+    public SortedSet<String> storedReaders(Dataflow dataflow) {
+        if (!written.views().contains(ClockTables.VIEW)) {
+            return new TreeSet<>();
+        }
+        return dataflow.stores().stream()
+                .flatMap(store -> store instanceof Store.Derived derived ? derived.inputs().stream() : Stream.empty())
+                .flatMap(input -> input.flow().clockReaders().stream())
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** Has these views join the clock from now on. False if they all do already. */
+    public boolean join(Set<String> views) {
+        return joined.addAll(views);
+    }
+
+    private ViewDefinition planned(ViewDefinition view) {
+        if (view.name().equals(ClockTables.LATEST)) {
+            return with(view, view.query().rewrite(value -> Clock.at(start, value)));
+        }
+        return joined.contains(view.name()) ? with(view, ClockJoins.rewrite(view.query())) : view;
+    }
+
+    private static ViewDefinition with(ViewDefinition view, Relation query) {
+        return new ViewDefinition(view.name(), view.fields(), query, view.sql());
+    }
+}
