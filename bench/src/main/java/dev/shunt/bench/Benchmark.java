@@ -16,11 +16,11 @@ import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
 import dev.shunt.node.NodeFolder;
 import dev.shunt.sql.GraphReader;
+import dev.shunt.workload.ColumnTotals;
 import dev.shunt.workload.KeySlice;
 import dev.shunt.workload.Marks;
 import dev.shunt.workload.Routines;
 import dev.shunt.workload.TableData;
-import dev.shunt.workload.Totals;
 import dev.shunt.workload.Traffic;
 import dev.shunt.workload.Workload;
 import java.io.IOException;
@@ -81,7 +81,7 @@ public final class Benchmark {
     public Report measure(List<NodeFolder> localNodes) throws IOException, InterruptedException, SQLException {
         try (var machine = new MachineWatch(localNodes)) {
             Optional<FirstLoad.Loaded> loaded = load();
-            Map<TableData, Totals> expected;
+            Map<TableData, ColumnTotals> expected;
             try (Connection connection = connect(0)) {
                 expected = totals.read(connection);
             }
@@ -91,7 +91,7 @@ public final class Benchmark {
             var wrong = new ArrayList<>(checkTotals(workload.baseTables(), expected, _ -> true));
             Report report = run(machine, loaded);
             traffic.adjust(expected);
-            wrong.addAll(checkTotals(workload.lastGraph(), expected, Totals.Measure::lasting));
+            wrong.addAll(checkTotals(workload.lastGraph(), expected, ColumnTotals.Measure::lasting));
             return report.withVerified(expected.size(), wrong);
         }
     }
@@ -181,7 +181,7 @@ public final class Benchmark {
 
     /** The views that take the sums are there only meanwhile, so they cost the measured phases nothing. */
     private List<String> checkTotals(
-            List<SourceFile> graph, Map<TableData, Totals> expected, Predicate<Totals.Measure> chosen)
+            List<SourceFile> graph, Map<TableData, ColumnTotals> expected, Predicate<ColumnTotals.Measure> chosen)
             throws IOException, InterruptedException, SQLException {
         progress.accept("Comparing the tables' totals with the generator's.");
         launcher.apply(

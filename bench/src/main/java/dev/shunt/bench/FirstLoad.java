@@ -6,12 +6,12 @@ import dev.shunt.bench.measure.TimeSpan;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
 import dev.shunt.client.Dialler;
-import dev.shunt.workload.Connections;
+import dev.shunt.workload.ColumnTotals;
+import dev.shunt.workload.ConnectionSource;
 import dev.shunt.workload.KeySlice;
 import dev.shunt.workload.Loader;
 import dev.shunt.workload.Marks;
 import dev.shunt.workload.TableData;
-import dev.shunt.workload.Totals;
 import dev.shunt.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -48,14 +48,15 @@ public record FirstLoad(Workload workload, long seed, ClusterUrl url, Path launc
         }
         int pieceRows = Math.clamp((long) PIECE_ROWS_PER_NODE * nodesUp(), Loader.ROWS_PER_PIECE, MOST_PIECE_ROWS);
         int loaders = Math.min(MOST_LOADERS, Runtime.getRuntime().availableProcessors());
-        Connections spread = number -> connect((part.number() - 1) * loaders + number);
+        ConnectionSource spread = number -> connect((part.number() - 1) * loaders + number);
         long start = System.nanoTime();
-        Map<TableData, Totals> totals = Loader.load(spread, workload.tables(), part, pieceRows, loaders, Loader::copy);
+        Map<TableData, ColumnTotals> totals =
+                Loader.load(spread, workload.tables(), part, pieceRows, loaders, Loader::copy);
         try (Connection connection = spread.open(0)) {
             new GeneratorTotals(workload, seed).save(connection, part, totals);
         }
         return new Loaded(
-                totals.values().stream().mapToLong(Totals::rows).sum(),
+                totals.values().stream().mapToLong(ColumnTotals::rows).sum(),
                 TimeSpan.since(start).seconds());
     }
 

@@ -3,9 +3,9 @@ package dev.shunt.bench;
 import static java.util.stream.Collectors.joining;
 
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.workload.ColumnTotals;
 import dev.shunt.workload.KeySlice;
 import dev.shunt.workload.TableData;
-import dev.shunt.workload.Totals;
 import dev.shunt.workload.Workload;
 import java.math.BigDecimal;
 import java.sql.Connection;
@@ -30,7 +30,7 @@ record GeneratorTotals(Workload workload, long seed) {
                 total BIGINT NOT NULL, PRIMARY KEY (table_name, measure, part));""");
 
     /** Returns once all that this connection's process has loaded can be read. */
-    void save(Connection connection, KeySlice part, Map<TableData, Totals> loaded) throws SQLException {
+    void save(Connection connection, KeySlice part, Map<TableData, ColumnTotals> loaded) throws SQLException {
         var rows = new StringJoiner(", ", "INSERT INTO generator_totals VALUES ", "; ").setEmptyValue("");
         loaded.forEach((table, totals) -> IntStream.range(0, table.measures().size())
                 .forEach(measure -> rows.add("('%s', %d, %d, %d, %d)"
@@ -41,10 +41,10 @@ record GeneratorTotals(Workload workload, long seed) {
     }
 
     /** Of all the parts together. It fails unless they make up the whole workload. */
-    Map<TableData, Totals> read(Connection connection) throws SQLException {
-        var all = new LinkedHashMap<TableData, Totals>();
+    Map<TableData, ColumnTotals> read(Connection connection) throws SQLException {
+        var all = new LinkedHashMap<TableData, ColumnTotals>();
         for (TableData table : workload.tables()) {
-            Totals totals = all.computeIfAbsent(table, Totals::new);
+            ColumnTotals totals = all.computeIfAbsent(table, ColumnTotals::new);
             try (Statement statement = connection.createStatement();
                     ResultSet rows = statement.executeQuery(
                             "SELECT measure, total FROM generator_totals WHERE table_name = '%s' AND seed = %d"
@@ -78,7 +78,8 @@ record GeneratorTotals(Workload workload, long seed) {
     }
 
     /** Describes each chosen sum in the {@link #views} that is not as expected. */
-    List<String> differences(Connection connection, Map<TableData, Totals> expected, Predicate<Totals.Measure> chosen)
+    List<String> differences(
+            Connection connection, Map<TableData, ColumnTotals> expected, Predicate<ColumnTotals.Measure> chosen)
             throws SQLException {
         var wrong = new ArrayList<String>();
         for (TableData table : workload.tables()) {

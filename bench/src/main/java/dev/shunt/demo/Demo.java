@@ -11,7 +11,7 @@ import dev.shunt.change.PlanOptions;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
 import dev.shunt.client.ThrowawayCluster;
-import dev.shunt.workload.Connections;
+import dev.shunt.workload.ConnectionSource;
 import dev.shunt.workload.Loader;
 import dev.shunt.workload.Routines;
 import dev.shunt.workload.Traffic;
@@ -108,7 +108,7 @@ public final class Demo {
     /** A writer whose own node dies cannot know the outcome of its last write, so none connects to {@code spared}. */
     private void under(Traffic traffic, int spared, Scenes scenes)
             throws IOException, InterruptedException, SQLException {
-        Connections connections = number -> url.connect(other(spared, number), LOGIN_TIMEOUT);
+        ConnectionSource connections = number -> url.connect(other(spared, number), LOGIN_TIMEOUT);
         try (var routines = new Routines(connections)) {
             traffic.start(routines, answers::acknowledged);
             scenes.play();

@@ -30,7 +30,7 @@ public final class Loader {
 
     private static final int MOST_TRIES = 10;
 
-    private record Piece(TableData table, long firstKey, long lastKey, Totals totals) {}
+    private record Piece(TableData table, long firstKey, long lastKey, ColumnTotals totals) {}
 
     private Loader() {}
 
@@ -38,13 +38,13 @@ public final class Loader {
         drain(new ArrayDeque<>(pieces(table, KeySlice.WHOLE, ROWS_PER_PIECE)), connection, Loader::copy);
     }
 
-    public static void load(Connections connections, List<TableData> tables, int parallelism, Copier copier) {
+    public static void load(ConnectionSource connections, List<TableData> tables, int parallelism, Copier copier) {
         load(connections, tables, KeySlice.WHOLE, ROWS_PER_PIECE, parallelism, copier);
     }
 
     /** Gives the totals of what was loaded. */
-    public static Map<TableData, Totals> load(
-            Connections connections,
+    public static Map<TableData, ColumnTotals> load(
+            ConnectionSource connections,
             List<TableData> tables,
             KeySlice part,
             int pieceRows,
@@ -55,8 +55,9 @@ public final class Loader {
                 .toList();
         var queue = new ConcurrentLinkedQueue<>(pieces);
         connections.inParallel(parallelism, (connection, _) -> drain(queue, connection, copier));
-        var totals = new LinkedHashMap<TableData, Totals>();
-        pieces.forEach(piece -> totals.computeIfAbsent(piece.table, Totals::new).addAll(piece.totals));
+        var totals = new LinkedHashMap<TableData, ColumnTotals>();
+        pieces.forEach(
+                piece -> totals.computeIfAbsent(piece.table, ColumnTotals::new).addAll(piece.totals));
         return totals;
     }
 
@@ -80,7 +81,7 @@ public final class Loader {
     private static List<Piece> pieces(TableData table, KeySlice part, int rows) {
         long last = part.lastKey(table);
         return LongStream.iterate(part.firstKey(table), key -> key <= last, key -> key + rows)
-                .mapToObj(key -> new Piece(table, key, Math.min(last, key + rows - 1), new Totals(table)))
+                .mapToObj(key -> new Piece(table, key, Math.min(last, key + rows - 1), new ColumnTotals(table)))
                 .toList();
     }
 

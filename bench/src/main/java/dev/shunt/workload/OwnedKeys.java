@@ -38,7 +38,7 @@ final class OwnedKeys {
     }
 
     /** Adds the rows that have been inserted, and takes off those that are gone. Only lasting measures stay right. */
-    void adjust(Map<TableData, Totals> totals) {
+    void adjust(Map<TableData, ColumnTotals> totals) {
         totals.get(table)
                 .addAll(totalsOf(LongStream.range(0, owned - firstOwned).map(index -> key(firstOwned + index))));
         totals.get(table).subtractAll(totalsOf(deleted.longStream()));
@@ -89,8 +89,8 @@ final class OwnedKeys {
         toDelete.clear();
     }
 
-    private Totals totalsOf(LongStream keys) {
-        var totals = new Totals(table);
+    private ColumnTotals totalsOf(LongStream keys) {
+        var totals = new ColumnTotals(table);
         var line = new StringBuilder();
         keys.forEach(key -> {
             line.setLength(0);

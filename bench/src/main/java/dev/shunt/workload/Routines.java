@@ -24,13 +24,13 @@ public final class Routines implements AutoCloseable {
     /** There may be no other node to move to. */
     private static final Duration BETWEEN_MOVES = Duration.ofSeconds(10);
 
-    private final Connections connections;
+    private final ConnectionSource connections;
     private final List<Thread> threads = new ArrayList<>();
     private final CountDownLatch closed = new CountDownLatch(1);
     private final AtomicReference<Exception> failure = new AtomicReference<>();
     private final AtomicInteger opened = new AtomicInteger();
 
-    public Routines(Connections connections) {
+    public Routines(ConnectionSource connections) {
         this.connections = connections;
     }
 

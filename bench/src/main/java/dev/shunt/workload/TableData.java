@@ -16,7 +16,7 @@ public final class TableData {
     private final long seed;
     private final JsonNode recipe;
     private final List<ColumnRecipe> columns;
-    private final List<Totals.Measure> measures = new ArrayList<>();
+    private final List<ColumnTotals.Measure> measures = new ArrayList<>();
 
     private TableData(String name, long seed, JsonNode recipe, ToLongFunction<String> rowsOfTable) {
         this.name = name;
@@ -28,10 +28,10 @@ public final class TableData {
                 .map(column -> ColumnRecipe.of(column.getValue(), isUpdated(column.getKey()), rowsOfTable))
                 .toList();
         List<String> names = columnNames();
-        measures.add(new Totals.Measure("count(*)", true));
-        measures.add(new Totals.Measure("sum(" + names.getFirst() + ")", true));
+        measures.add(new ColumnTotals.Measure("count(*)", true));
+        measures.add(new ColumnTotals.Measure("sum(" + names.getFirst() + ")", true));
         for (int i = 0; i < columns.size(); i++) {
-            measures.add(new Totals.Measure(
+            measures.add(new ColumnTotals.Measure(
                     columns.get(i).total(names.get(i + 1)), !columns.get(i).updated()));
         }
     }
@@ -62,7 +62,7 @@ public final class TableData {
     }
 
     /** The number of rows, and then a total for each column. */
-    public List<Totals.Measure> measures() {
+    public List<ColumnTotals.Measure> measures() {
         return Collections.unmodifiableList(measures);
     }
 
@@ -71,7 +71,7 @@ public final class TableData {
     }
 
     /** Appends the row as first written, in the text format of COPY, and adds it to the totals. */
-    public void appendLine(StringBuilder lines, long key, Totals totals) {
+    public void appendLine(StringBuilder lines, long key, ColumnTotals totals) {
         lines.append(key);
         totals.add(0, 1);
         totals.add(1, key);

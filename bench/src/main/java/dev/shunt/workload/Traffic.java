@@ -68,12 +68,12 @@ public final class Traffic {
     }
 
     /** Brings the lasting totals of the first rows up to date. Call it once, after the writers have stopped. */
-    public void adjust(Map<TableData, Totals> totals) {
+    public void adjust(Map<TableData, ColumnTotals> totals) {
         writers.forEach(writer -> writer.adjust(totals));
     }
 
     /** Sends another database the same transactions. Call it only after the writers have stopped. */
-    public void replay(Connections other) {
+    public void replay(ConnectionSource other) {
         other.inParallel(writers.size(), (connection, writer) -> {
             var again = new TransactionSeries(workload, seed, writer, writers.size());
             while (again.issued() < writers.get(writer).issued()) {

@@ -42,7 +42,7 @@ final class TransactionSeries {
         return issued;
     }
 
-    void adjust(Map<TableData, Totals> totals) {
+    void adjust(Map<TableData, ColumnTotals> totals) {
         tables.forEach(keys -> keys.adjust(totals));
     }
 

@@ -19,8 +19,8 @@ import dev.shunt.testing.EngineRig;
 import dev.shunt.topology.ShardId;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.ValueText;
+import dev.shunt.workload.ColumnTotals;
 import dev.shunt.workload.TableData;
-import dev.shunt.workload.Totals;
 import dev.shunt.workload.Workload;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -215,7 +215,7 @@ final class BackfillBenchmark {
 
     private RowChange row(TableData table, long key, long drawnAs) {
         var line = new StringBuilder();
-        table.appendLine(line, drawnAs, new Totals(table));
+        table.appendLine(line, drawnAs, new ColumnTotals(table));
         String[] texts = line.substring(0, line.length() - 1).split("\t", -1);
         var values = new Object[texts.length];
         values[0] = stored(table, key);

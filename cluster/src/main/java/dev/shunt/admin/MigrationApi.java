@@ -146,10 +146,6 @@ public interface MigrationApi {
             return new ApplyRequest(plan, token, author, seen, revert, after, message, commit, noWait);
         }
 
-        public ApplyRequest withoutWaiting() {
-            return new ApplyRequest(plan, token, author, expected, revert, after, message, commit, true);
-        }
-
         public ApplyRequest following(long migration) {
             return new ApplyRequest(
                     plan, token, author, expected, revert, Optional.of(migration), message, commit, noWait);

@@ -19,7 +19,7 @@ record Explainer(Snapshot snapshot) {
     }
 
     private List<String> lines(Relation relation) {
-        List<String> inputs = Split.of(relation, snapshot)
+        List<String> inputs = SplitQuery.of(relation, snapshot)
                 .map(split -> node(
                         describe(split),
                         List.of(scan(split.fragment(), relation.inputs().getFirst()))))
@@ -49,7 +49,7 @@ record Explainer(Snapshot snapshot) {
         return lines;
     }
 
-    private static String describe(Split split) {
+    private static String describe(SplitQuery split) {
         if (!(split.work().steps() instanceof Relation.Sort first)) {
             return "On each shard: partial aggregate";
         }

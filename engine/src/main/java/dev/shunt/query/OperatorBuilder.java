@@ -53,7 +53,7 @@ final class OperatorBuilder {
                 .build(steps);
     }
 
-    /** A shard's part of a {@link Split}. Its groups are added up again, so it may give one several times. */
+    /** A shard's part of a {@link SplitQuery}. Its groups are added up again, so it may give one several times. */
     static RowCursor partial(RowCursor rows, Relation steps, MemoryAllowance memory) {
         return steps instanceof Relation.Aggregate aggregate
                 ? HashAggregate.partial(aggregate, over(rows, aggregate.input(), memory, Optional.empty()), memory)
@@ -68,7 +68,7 @@ final class OperatorBuilder {
 
     private static Optional<RowCursor> fromShards(
             Relation relation, Snapshot snapshot, MemoryAllowance memory, Optional<Spill> spill) {
-        return Split.of(relation, snapshot)
+        return SplitQuery.of(relation, snapshot)
                 .map(split -> over(
                         split.fragment().read().reducedBy(split.work(), rows -> instead(split.work(), rows, memory)),
                         split.finish(),

@@ -9,7 +9,7 @@ import dev.shunt.engine.FlowReader;
 import dev.shunt.engine.KeyRange;
 import dev.shunt.query.operator.Cursors;
 import dev.shunt.query.operator.MemoryAllowance;
-import dev.shunt.query.scan.KeyOrder;
+import dev.shunt.query.scan.ScanOrder;
 import dev.shunt.storage.StateReader;
 import dev.shunt.topology.ShardId;
 import dev.shunt.value.ChainedCursor;
@@ -32,7 +32,7 @@ public final class ShardQuery {
         MemoryAllowance memory = MemoryAllowance.OF_PROCESS;
         boolean descending = work.filter(asked -> asked.order() == ShardWork.Order.DESCENDING)
                 .isPresent();
-        RowCursor rows = KeyOrder.of(flow, stores)
+        RowCursor rows = ScanOrder.of(flow, stores)
                 .map(keys -> {
                     Function<KeyRange, RowCursor> reader = FlowReader.byRange(state, keys.store(), flow);
                     KeyRange range = keys.range(keyPrefix);

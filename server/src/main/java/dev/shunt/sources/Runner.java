@@ -10,8 +10,8 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.Downstream;
 import dev.shunt.sources.kafka.KafkaReader;
 import dev.shunt.sources.postgres.PostgresReader;
-import dev.shunt.sources.sink.Activity;
 import dev.shunt.sources.sink.Halt;
+import dev.shunt.sources.sink.ReaderActivity;
 import dev.shunt.sources.sink.Register;
 import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.SourceRecord;
@@ -35,15 +35,15 @@ final class Runner {
     /** What stopped a source may be mended in the other system, which does not tell us. */
     private static final Duration RETRY_STOPPED_AFTER = Duration.ofSeconds(30);
 
-    private static final Activity STARTING = Activity.of(State.STARTING, "");
-    private static final Activity REMOVED = Activity.of(
+    private static final ReaderActivity STARTING = ReaderActivity.of(State.STARTING, "");
+    private static final ReaderActivity REMOVED = ReaderActivity.of(
             State.REMOVED, "it keeps its position, and PostgreSQL its log from there on, until shunt reset-source");
 
     private final String name;
     private final Database database;
     private final Register register;
     private final Thread thread;
-    private volatile Activity activity = STARTING;
+    private volatile ReaderActivity activity = STARTING;
     /** The revision that {@link #activity} is true of. */
     private volatile long revision;
 
@@ -76,10 +76,10 @@ final class Runner {
 
     Optional<SourceStatus> status(Catalog catalog, Dataflow dataflow) {
         return register.read(name).record().map(record -> {
-            Activity last = activity;
+            ReaderActivity last = activity;
             boolean outdated =
                     record.revision() != revision || !catalog.tables().values().containsAll(last.tables());
-            Activity now = record.removed() ? REMOVED : outdated ? STARTING : last;
+            ReaderActivity now = record.removed() ? REMOVED : outdated ? STARTING : last;
             long lagMillis = System.currentTimeMillis() - Math.max(currentAtMillis, record.currentAtMillis());
             return new SourceStatus(
                     name,
@@ -146,7 +146,7 @@ final class Runner {
     }
 
     private void pauseAfter(Halt halt, Catalog catalog) {
-        show(Activity.of(halt.state(), halt.getMessage()));
+        show(ReaderActivity.of(halt.state(), halt.getMessage()));
         Duration pause = halt.state() == State.STOPPED
                 ? RETRY_STOPPED_AFTER
                 : halt.state() == State.RETRYING ? RETRY_AFTER : POLL;
@@ -159,7 +159,7 @@ final class Runner {
                         || !database.recentCatalog().tables().equals(catalog.tables()));
     }
 
-    private void show(Activity next) {
+    private void show(ReaderActivity next) {
         if (next.state() != activity.state() && !stopped) {
             LOG.info("source {} is {}: {}", name, next.state(), next.detail());
         }

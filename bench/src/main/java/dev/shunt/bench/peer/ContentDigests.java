@@ -4,7 +4,7 @@ import dev.shunt.algebra.Graph;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.sql.GraphReader;
-import dev.shunt.workload.Connections;
+import dev.shunt.workload.ConnectionSource;
 import dev.shunt.workload.Workload;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.sql.Connection;
@@ -25,7 +25,7 @@ public record ContentDigests(Map<String, Digest> digests) {
     private static final int READERS = 4;
 
     /** Nothing may write meanwhile. */
-    public static ContentDigests read(Connections database, Workload workload) {
+    public static ContentDigests read(ConnectionSource database, Workload workload) {
         Graph graph = new GraphReader().read(workload.lastGraph());
         var names = new ConcurrentLinkedQueue<>(Stream.concat(
                         graph.tables().stream().map(TableDefinition::name),

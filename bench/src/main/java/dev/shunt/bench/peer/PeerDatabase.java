@@ -1,11 +1,11 @@
 package dev.shunt.bench.peer;
 
-import dev.shunt.workload.Connections;
+import dev.shunt.workload.ConnectionSource;
 import dev.shunt.workload.Loader;
 import java.sql.SQLException;
 
 /** An empty space in another database, which is gone after closing. */
-public sealed interface PeerDatabase extends Connections, Loader.Copier, AutoCloseable
+public sealed interface PeerDatabase extends ConnectionSource, Loader.Copier, AutoCloseable
         permits PostgresPeer, DuckDbPeer {
     String name();
 

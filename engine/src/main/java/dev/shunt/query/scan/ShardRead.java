@@ -111,7 +111,7 @@ public final class ShardRead implements RowCursor {
      */
     public Optional<ShardWork.Order> serving(List<SortKey> order) {
         List<Optional<ShardWork.Order>> ways = flows.stream()
-                .map(flow -> KeyOrder.of(flow, snapshot::store)
+                .map(flow -> ScanOrder.of(flow, snapshot::store)
                         .flatMap(keys -> keys.serving(
                                 order,
                                 KeyPrefixes.of(flow, snapshot::store).stream()
@@ -150,7 +150,7 @@ public final class ShardRead implements RowCursor {
                     String how = prefixes.stream().anyMatch(List::isEmpty)
                             ? "all rows"
                             : "lookups by key: " + prefixes.size();
-                    boolean bounded = KeyOrder.of(flow, snapshot::store).stream()
+                    boolean bounded = ScanOrder.of(flow, snapshot::store).stream()
                             .flatMap(keys -> prefixes.stream().limit(1).map(keys::range))
                             .anyMatch(range -> range.until() != null || range.from().length > range.prefix().length);
                     return (bounded ? "a range of keys" : how)

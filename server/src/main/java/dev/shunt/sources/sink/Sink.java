@@ -26,7 +26,7 @@ public final class Sink implements AutoCloseable {
 
     private final Database database;
     private final Register register;
-    private final Consumer<Activity> observer;
+    private final Consumer<ReaderActivity> observer;
     private final Catalog catalog;
     private final Map<String, Target> targets = new LinkedHashMap<>();
     private final Optional<Rejects> rejects;
@@ -36,7 +36,7 @@ public final class Sink implements AutoCloseable {
     /** The tables as of the last commit, or null until they are needed. */
     private Snapshot committed;
 
-    public Sink(Database database, Register register, Register.Entry entry, Consumer<Activity> observer) {
+    public Sink(Database database, Register register, Register.Entry entry, Consumer<ReaderActivity> observer) {
         this.database = database;
         this.register = register;
         this.entry = entry;
@@ -189,7 +189,7 @@ public final class Sink implements AutoCloseable {
                 || !targets.values().stream().allMatch(target -> target.table().equals(live.get(target.name())))) {
             throw Halt.superseded();
         }
-        observer.accept(new Activity(state, detail, lag, currentAtMillis(), tables()));
+        observer.accept(new ReaderActivity(state, detail, lag, currentAtMillis(), tables()));
     }
 
     @Override

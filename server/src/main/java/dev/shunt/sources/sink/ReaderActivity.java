@@ -11,13 +11,13 @@ import java.util.Optional;
  * @param currentAtMillis see {@link SourceRecord#currentAtMillis}; 0 if the reader knows no later time than that
  * @param tables the definitions that it is true of
  */
-public record Activity(
+public record ReaderActivity(
         SourceStatus.State state,
         String detail,
         Optional<Long> lag,
         long currentAtMillis,
         List<Catalog.Writable> tables) {
-    public static Activity of(SourceStatus.State state, String detail) {
-        return new Activity(state, detail, Optional.empty(), 0, List.of());
+    public static ReaderActivity of(SourceStatus.State state, String detail) {
+        return new ReaderActivity(state, detail, Optional.empty(), 0, List.of());
     }
 }

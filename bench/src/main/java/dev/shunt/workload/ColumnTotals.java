@@ -1,13 +1,13 @@
 package dev.shunt.workload;
 
 /** Sums over some of a table's rows, one for each of its {@link TableData#measures}. They wrap round at 64 bits. */
-public final class Totals {
+public final class ColumnTotals {
     /** An aggregate in SQL. It is {@code lasting} if no update changes it. */
     public record Measure(String sql, boolean lasting) {}
 
     private final long[] sums;
 
-    public Totals(TableData table) {
+    public ColumnTotals(TableData table) {
         sums = new long[table.measures().size()];
     }
 
@@ -15,13 +15,13 @@ public final class Totals {
         sums[measure] += amount;
     }
 
-    public void addAll(Totals other) {
+    public void addAll(ColumnTotals other) {
         for (int measure = 0; measure < sums.length; measure++) {
             sums[measure] += other.sums[measure];
         }
     }
 
-    public void subtractAll(Totals other) {
+    public void subtractAll(ColumnTotals other) {
         for (int measure = 0; measure < sums.length; measure++) {
             sums[measure] -= other.sums[measure];
         }

@@ -22,17 +22,17 @@ import java.util.stream.IntStream;
  *
  * @param finish over a scan that stands for the results of all shards
  */
-record Split(Fragment fragment, ShardWork work, Relation finish) {
+record SplitQuery(Fragment fragment, ShardWork work, Relation finish) {
     /** Each shard would hold so many rows to sort them, and together they would hardly be fewer than all. */
     private static final long MOST_SORTED_ROWS = 10_000;
 
     private static final Set<Kind> SPLITTABLE =
             Set.of(Kind.COUNT, Kind.SUM, Kind.AVG, Kind.MIN, Kind.MAX, Kind.BOOL_AND, Kind.BOOL_OR);
 
-    static Optional<Split> of(Relation relation, Snapshot snapshot) {
+    static Optional<SplitQuery> of(Relation relation, Snapshot snapshot) {
         return switch (relation) {
             case Relation.Aggregate aggregate
-            when aggregate.calls().stream().allMatch(Split::canSplit) ->
+            when aggregate.calls().stream().allMatch(SplitQuery::canSplit) ->
                 Fragment.of(aggregate.input(), snapshot).map(input -> of(aggregate, input));
             case Relation.Sort sort
             when sort.limit().isPresent() -> Fragment.of(sort.input(), snapshot).flatMap(input -> of(sort, input));
@@ -41,7 +41,7 @@ record Split(Fragment fragment, ShardWork work, Relation finish) {
     }
 
     /** The first rows of all are among the first rows of each shard. */
-    private static Optional<Split> of(Relation.Sort sort, Fragment input) {
+    private static Optional<SplitQuery> of(Relation.Sort sort, Fragment input) {
         long end = OperatorBuilder.endOf(sort);
         Optional<ShardWork.Order> scanOrder = input.serving(sort.order());
         if (scanOrder.isEmpty() && end > MOST_SORTED_ROWS) {
@@ -49,7 +49,7 @@ record Split(Fragment fragment, ShardWork work, Relation finish) {
         }
         var first = new Relation.Sort(
                 input.steps(), scanOrder.isPresent() ? List.of() : sort.order(), 0, OptionalLong.of(end));
-        return Optional.of(new Split(
+        return Optional.of(new SplitQuery(
                 input,
                 new ShardWork(first, scanOrder.orElse(ShardWork.Order.ANY)),
                 new Relation.Sort(
@@ -63,7 +63,7 @@ record Split(Fragment fragment, ShardWork work, Relation finish) {
         return SPLITTABLE.contains(call.kind()) && !call.distinct() && (exact || !sums);
     }
 
-    private static Split of(Relation.Aggregate aggregate, Fragment input) {
+    private static SplitQuery of(Relation.Aggregate aggregate, Fragment input) {
         int keyWidth = aggregate.keys().size();
         List<Expression> keys = Expressions.identity(aggregate.types().subList(0, keyWidth));
         var parts = new ArrayList<AggregateCall>();
@@ -89,7 +89,7 @@ record Split(Fragment fragment, ShardWork work, Relation finish) {
                 .mapToObj(index -> total(parts.get(index), keyWidth + index))
                 .toList();
         var merged = new Relation.Aggregate(new Relation.Scan(input.name(), partial.types()), keys, totals);
-        return new Split(
+        return new SplitQuery(
                 input, new ShardWork(partial, ShardWork.Order.ANY), new Relation.Project(merged, List.copyOf(results)));
     }
 

@@ -9,7 +9,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /** Opens connections to one database. Those with different numbers are spread over its nodes. */
-public interface Connections {
+public interface ConnectionSource {
     Connection open(int number) throws SQLException;
 
     /** Runs {@code work} on this many connections at once, and waits for all of it. */

@@ -21,7 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /** What follows from the order in which a shard keeps a table or groups: that of the key, with NULL last. */
-public final class KeyOrder {
+public final class ScanOrder {
     /** The kinds whose keys are known to compare as their values do. */
     private static final Set<Type.Kind> ORDERED = Set.of(
             Type.Kind.BOOLEAN,
@@ -37,17 +37,17 @@ public final class KeyOrder {
     private final Flow flow;
     private final Store store;
 
-    private KeyOrder(Flow flow, Store store) {
+    private ScanOrder(Flow flow, Store store) {
         this.flow = flow;
         this.store = store;
     }
 
     /** Empty unless the flow reads a table or groups. */
-    public static Optional<KeyOrder> of(Flow flow, java.util.function.Function<StoreId, Store> stores) {
+    public static Optional<ScanOrder> of(Flow flow, java.util.function.Function<StoreId, Store> stores) {
         return Optional.of(flow.source())
                 .map(source -> source instanceof Source.Stored(StoreId id) ? stores.apply(id) : null)
                 .filter(store -> store instanceof Store.Table || store instanceof Store.Groups)
-                .map(store -> new KeyOrder(flow, store));
+                .map(store -> new ScanOrder(flow, store));
     }
 
     public Store store() {
