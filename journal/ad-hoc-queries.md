@@ -1,5 +1,7 @@
 # Ad-hoc queries run on one node, and never spill
 
+*Aggregates and top-N have since [moved to the shards](queries-on-the-shards.md), and memory is [counted in full](supervising-queries.md).*
+
 A client may run any SELECT that a view may hold. The shards can only filter, project and join rows that already lie
 together, so something has to do the rest. All choices here were reasoned; none was raced against its alternative.
 

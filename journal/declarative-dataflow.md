@@ -1,5 +1,7 @@
 # A migration is a change of dataflow, and replay uses only the newest
 
+*Still the design, but a backfill no longer has a cursor: a checkpoint holds it attached, or it starts again.*
+
 **Problem.** After a failover the shards return to a checkpoint and replay the log, which may hold the start, swap or
 cancellation of migrations. The starting design split the replay at each of these, and gave each step a compensation.
 

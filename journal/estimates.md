@@ -1,5 +1,7 @@
 # Estimates come from samples taken on demand
 
+*The pieces, spools and weights here are those of cursor fills. Counts are now [bounded by keys](estimates-bounded-by-keys.md).*
+
 **Problem.** The first estimate multiplied the number of tables by their past average, and said 70 s for a change that took
 2 s. No window could be judged by that, and it knew nothing of disk or of a join that explodes.
 

@@ -1,5 +1,7 @@
 # What a change costs before it does any work
 
+*Scans no longer take turns with writes. Only attaching and applying the results of [bulk backfills](../ARCHITECTURE.md#one-migration) does.*
+
 **Problem.** Twelve of Larkspur's 14 changes do little work, yet at 5M rows and 60,000 changes/s the 14 took 25 s. We
 stamped the time at each stage of `apply`, on five nodes under traffic. A small backfill, which took one epoch, spent:
 

@@ -1,5 +1,7 @@
 # A write to a row with many partners stays in one epoch
 
+*A write that overwhelms a view no longer holds back the others: the view is [set aside](setting-views-aside.md).*
+
 **Problem.** A write appears whole. So a change to a dimension's row must reach everything that is joined to it before
 the next publication, and the 10 s and the memory budget could both break. We did not know how near Larkspur comes.
 

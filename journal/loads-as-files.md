@@ -1,5 +1,7 @@
 # Large writes travel as files
 
+*Other writers [no longer wait](writes-beside-a-large-load.md) for a large load.*
+
 **Problem.** Every row of a `COPY` went through the coordinator to all voters' heaps, and from the coordinator again to its
 shard. One transaction could hold a sixteenth of the heap at most, and more machines could not load faster: for 20M rows
 (1.3 GB as text) the coordinator sent 5.5 GB.

@@ -24,4 +24,5 @@ batches by itself, since epochs grow when the shards fall behind, and [each writ
 | One of five nodes with its disk held to 3 MiB/s | 22.3 s |
 
 An epoch also waits for its slowest shard at each level, which [took twice the mean shard's time](cost-of-live-writes.md).
-We keep the barrier, and take such work out of it.
+We keep the barrier, and take such work out of it: backfills run in the background, overwhelmed views are
+[set aside](setting-views-aside.md), and a [slow node](../docs/slow-nodes.md) loses its leaders.

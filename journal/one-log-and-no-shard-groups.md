@@ -20,4 +20,4 @@ Only the third was built, so this compares the spike's numbers with reasoning, n
 and only then is recorded. A replica never undoes anything, because it ingests a file only after that record. An old or
 empty disk needs no detection: it does not hold the recorded checkpoint, so it is not chosen, and is copied anew.
 
-**Price.** A replica that misses one checkpoint is copied whole, even after a short restart.
+**Price.** A replica that missed one checkpoint was copied whole, even after a short restart. It is now [sent only what it lacks](../docs/slow-nodes.md).

@@ -1,5 +1,7 @@
 # A voter that comes back with an empty, old or damaged disk
 
+*A dead voter of three now loses its vote, which lifts most of the price below. See [outages](../docs/outages.md).*
+
 **Problem.** Raft assumes that a disk keeps what it flushed. A [probe](spikes/ratis-probe/results.txt) showed the cost
 when it does not: C is down, A and B acknowledge a write, A stops, B returns from an old copy, and B and C serve
 without the write. An old disk looks exactly like a current one, yet after a power cut on all nodes the group must come

@@ -1,5 +1,7 @@
 # Transactions without locks
 
+*Since then a `DELETE` by key [counts its rows](counting-a-blind-delete.md), and updates may be [of any size](large-updates.md).*
+
 Except where a number is given, this was reasoned and then tested for correctness, and no alternative was timed.
 
 **Problem.** Writes are acknowledged before they are computed, so no node knows a row's newest value when a write arrives.
