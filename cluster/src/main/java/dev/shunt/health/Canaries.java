@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Times a little arithmetic, a flush and a round trip, four times a second. They are the same on every node, whereas the
+ * Times a little arithmetic, a flush and a round trip, a few times a second. They are the same on every node, whereas the
  * time that a node takes for an epoch also depends on how many rows fall to it.
  *
  * <p>A node that counts as slow has little else to do, and a disk or a link that is short of bandwidth would then seem
@@ -42,6 +42,7 @@ public final class Canaries implements SpeedGauge {
     private final MovingMedian diskTimes = new MovingMedian(TICKS_IN_WINDOW);
     private final MovingMedian networkTimes = new MovingMedian(TICKS_IN_WINDOW);
     private Duration due;
+    private boolean computing;
     private volatile Optional<Resource> slowIn = Optional.empty();
     private volatile Latencies latest = Latencies.NONE;
 
@@ -85,7 +86,13 @@ public final class Canaries implements SpeedGauge {
         networkTimes.add(network.latency());
         latest = new Latencies(processorTimes.micros(), diskTimes.micros(), networkTimes.micros());
         scheduleTick();
-        List.of(processor, disk, network).forEach(Canary::runUnlessRunning);
+        disk.runUnlessRunning();
+        network.runUnlessRunning();
+        // Half as often, which keeps it to 2% of a core.
+        computing = !computing;
+        if (computing) {
+            processor.runUnlessRunning();
+        }
     }
 
     /** The first answer ends the round trip, so a slow peer does not make this node seem slow. */

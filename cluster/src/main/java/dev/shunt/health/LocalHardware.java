@@ -14,8 +14,8 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** This machine's processor, and the disk of one file. */
 public final class LocalHardware implements Hardware {
-    /** About 4 ms, which is longer than the turn that a thread gets on waking however busy the cores are. */
-    private static final int ROUNDS = 2_000_000;
+    /** About 9 ms. A thread that wakes gets one tick of the scheduler, 4 ms, however busy the cores are. */
+    private static final int ROUNDS = 5_000_000;
 
     private final Path file;
     private final Executor threads = Executors.newFixedThreadPool(2, Urgency.BULK.daemons("canary-"));

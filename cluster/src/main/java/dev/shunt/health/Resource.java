@@ -5,7 +5,7 @@ import java.util.Locale;
 
 /** What can make a node slow. */
 public enum Resource {
-    PROCESSOR(Duration.ofMillis(40)),
+    PROCESSOR(Duration.ofMillis(70)),
     DISK(Duration.ofMillis(200)),
     NETWORK(Duration.ofMillis(40));
 

@@ -30,6 +30,7 @@ public final class Switchboard implements AutoCloseable {
 
     private final List<Peer> peers;
     private final Set<Direction> cuts = ConcurrentHashMap.newKeySet();
+    private final Set<NodeId> throttled = ConcurrentHashMap.newKeySet();
     private final List<ServerSocket> listeners = new ArrayList<>();
 
     private record Direction(NodeId from, NodeId to) {}
@@ -71,7 +72,13 @@ public final class Switchboard implements AutoCloseable {
         cuts.remove(new Direction(from, to));
     }
 
+    /** Each connection to or from the node waits 150 ms for each 64 KiB or less. */
+    public void throttle(NodeId node) {
+        throttled.add(node);
+    }
+
     public void heal() {
+        throttled.clear();
         cuts.clear();
     }
 
@@ -120,6 +127,9 @@ public final class Switchboard implements AutoCloseable {
             for (int count = 0; count >= 0; ) {
                 output.write(buffer, 0, count);
                 count = input.read(buffer);
+                if (throttled.contains(direction.from()) || throttled.contains(direction.to())) {
+                    Thread.sleep(150);
+                }
                 while (cuts.contains(direction)) {
                     Thread.sleep(20);
                 }
