@@ -32,6 +32,28 @@ final class Disk {
         mounted = true;
     }
 
+    /** A disk can be stalled only if it is a file system of its own on a device, which takes root too. */
+    void mountImage() {
+        String image = root + ".image";
+        Shell.run("truncate", "-s", "4g", image);
+        Shell.run("mkfs.ext4", "-q", image);
+        Shell.run("mount", "-o", "loop", image, root.toString());
+        Shell.run("rm", image);
+        mounted = true;
+    }
+
+    /** Whatever writes to it waits until {@link #resume}. */
+    void stall() {
+        if (!mounted) {
+            throw new IllegalStateException("This would stall the machine's own disk");
+        }
+        Shell.run("fsfreeze", "--freeze", root.toString());
+    }
+
+    void resume() {
+        Shell.run("fsfreeze", "--unfreeze", root.toString());
+    }
+
     void unmount() {
         if (mounted) {
             Shell.run("umount", root.toString());

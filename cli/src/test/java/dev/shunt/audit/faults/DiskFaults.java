@@ -76,6 +76,31 @@ record DiskFaults(Stage stage, String name) {
         });
     }
 
+    /** C is dead, and B returns to a copy from before or after that. A alone must be enough to bring it up to date. */
+    void returnFromOldCopyWithOneDead() {
+        Fleet fleet = stage.fleet();
+        int c = stage.coordinatorOrFollower();
+        int b = stage.anyOf(stage.othersThan(Set.of(c)));
+        boolean copiedBefore = stage.random().nextBoolean();
+        if (copiedBefore) {
+            copyDiskOf(b);
+        }
+        stage.strike(name, fleet.nodes(), () -> {
+            fleet.kill(Set.of(c));
+            Pause.seconds(10);
+            if (!copiedBefore) {
+                copyDiskOf(b);
+            }
+            stage.awaitAWrite();
+            fleet.kill(Set.of(b));
+            fleet.disk(b).returnToCopy();
+            fleet.start(b);
+            stage.awaitAWrite();
+            Pause.seconds(5);
+            fleet.start(c);
+        });
+    }
+
     void fillOne() {
         fill(Set.of(stage.coordinatorOrFollower()));
     }

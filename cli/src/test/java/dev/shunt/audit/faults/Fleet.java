@@ -127,6 +127,10 @@ public final class Fleet implements AutoCloseable {
         from.forEach(sender -> to.forEach(receiver -> switchboard.cut(new NodeId(sender), new NodeId(receiver))));
     }
 
+    void throttle(int node) {
+        switchboard.throttle(new NodeId(node));
+    }
+
     void heal() {
         switchboard.heal();
     }

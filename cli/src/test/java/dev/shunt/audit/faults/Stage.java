@@ -19,8 +19,13 @@ public record Stage(Fleet fleet, Recorder recorder, Random random, List<Aim> aim
     private static final int MINORITY_SECONDS = 25;
 
     public void startCluster(List<Fault> faults) {
+        if (faults.stream().anyMatch(Fault::fillsDisks) && faults.stream().anyMatch(Fault::stallsDisks)) {
+            throw new IllegalArgumentException("Full disks and slow disks need runs of their own");
+        }
         if (faults.stream().anyMatch(Fault::fillsDisks)) {
             fleet.nodes().forEach(node -> fleet.disk(node).mount());
+        } else if (faults.stream().anyMatch(Fault::stallsDisks)) {
+            fleet.nodes().forEach(node -> fleet.disk(node).mountImage());
         }
         fleet.startThoseDown();
         if (!Pause.until(REPAIR_SECONDS, this::isHealthy)) {
