@@ -5,6 +5,7 @@ import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.Transport;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -44,7 +45,7 @@ public final class Canaries implements SpeedGauge {
     private Duration due;
     private boolean computing;
     private volatile Optional<Resource> slowIn = Optional.empty();
-    private volatile Latencies latest = Latencies.NONE;
+    private Latencies latest = Latencies.NONE;
 
     /** {@code loop} should have nothing else to do. {@code nodes} gives the cluster's, and may include this one. */
     public Canaries(EventLoop loop, Hardware hardware, Transport transport, Supplier<List<NodeId>> nodes) {
@@ -54,16 +55,21 @@ public final class Canaries implements SpeedGauge {
         processor = new Canary(loop, hardware::compute);
         disk = new Canary(loop, () -> hardware.flush(isSlowIn(Resource.DISK) ? LARGE_FLUSH_BYTES : SMALL_BYTES));
         network = new Canary(loop, this::echo);
+        due = loop.now().plus(TICK);
     }
 
     public void start() {
         transport.serve(ECHO, (_, bytes) -> CompletableFuture.completedFuture(bytes));
-        scheduleTick();
+        loop.schedule(TICK, this::tick);
     }
 
     @Override
-    public Latencies read(Optional<Resource> slowIn) {
+    public synchronized Latencies read(Optional<Resource> slowIn) {
         this.slowIn = slowIn;
+        // The process has just woken, and may be stopped again before another report is asked for.
+        if (loop.since(due).compareTo(TICK) > 0) {
+            sample();
+        }
         return latest;
     }
 
@@ -71,21 +77,21 @@ public final class Canaries implements SpeedGauge {
         return slowIn.equals(Optional.of(resource));
     }
 
-    private void scheduleTick() {
-        due = loop.now().plus(TICK);
-        loop.schedule(TICK, this::tick);
-    }
-
-    /** A tick that comes late shows that the process was not running, and stands for the ticks that were missed. */
-    private void tick() {
-        Duration late = loop.since(due);
-        for (long ticks = Math.clamp(1 + late.dividedBy(TICK), 1, MOST_TICKS_FOR_A_PAUSE); ticks > 0; ticks--) {
+    /** A sample that comes late shows that the process was not running, and stands for those that were missed. */
+    private synchronized void sample() {
+        Duration late = Collections.max(List.of(loop.since(due), Duration.ZERO));
+        for (long ticks = Math.min(1 + late.dividedBy(TICK), MOST_TICKS_FOR_A_PAUSE); ticks > 0; ticks--) {
             processorTimes.add(processor.latency().plus(late));
         }
         diskTimes.add(disk.latency());
         networkTimes.add(network.latency());
         latest = new Latencies(processorTimes.micros(), diskTimes.micros(), networkTimes.micros());
-        scheduleTick();
+        due = loop.now().plus(TICK);
+    }
+
+    private void tick() {
+        sample();
+        loop.schedule(TICK, this::tick);
         disk.runUnlessRunning();
         network.runUnlessRunning();
         // Half as often, which keeps it to 2% of a core.

@@ -19,21 +19,21 @@ final class Canary {
     }
 
     /** How long the last run took, or the present one has taken so far if that is longer. So one that hangs shows. */
-    Duration latency() {
+    synchronized Duration latency() {
         return runningSince
                 .map(loop::since)
                 .filter(age -> age.compareTo(lastTook) > 0)
                 .orElse(lastTook);
     }
 
-    void runUnlessRunning() {
+    synchronized void runUnlessRunning() {
         if (runningSince.isEmpty()) {
             runningSince = Optional.of(loop.now());
             loop.await(task.get(), _ -> ended(), _ -> ended());
         }
     }
 
-    private void ended() {
+    private synchronized void ended() {
         lastTook = loop.since(runningSince.orElseThrow());
         runningSince = Optional.empty();
     }

@@ -49,6 +49,9 @@ public final class SlowNodes {
 
         /** Gives the highest of the recent readings. */
         Latencies peakWith(Reading latest) {
+            if (!recent.isEmpty() && recent.getLast().latencies.equals(latest.latencies)) {
+                recent.removeLast();
+            }
             recent.add(latest);
             recent.removeIf(reading -> latest.at.minus(reading.at).compareTo(PEAKS_COUNT_FOR) > 0);
             return recent.stream().map(Reading::latencies).reduce(latest.latencies, Latencies::max);
@@ -66,6 +69,14 @@ public final class SlowNodes {
     /** Whether the node will count as slow in a moment, unless the next reports clear it. */
     public boolean isSuspect(NodeId node) {
         return histories.containsKey(node) && histories.get(node).suspectSince.isPresent();
+    }
+
+    /** Whether a report could change a verdict, and so is worth a {@link #review} at once. */
+    public boolean isNews(NodeId node, Latencies latencies) {
+        return histories.keySet().stream().anyMatch(this::isSuspect)
+                || (!slow.containsKey(node)
+                        && Arrays.stream(Resource.values())
+                                .anyMatch(resource -> latencies.micros(resource) > resource.harmlessMicros()));
     }
 
     public Duration slowFor(NodeId node, Duration now) {

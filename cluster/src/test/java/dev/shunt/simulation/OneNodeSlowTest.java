@@ -9,6 +9,7 @@ import dev.shunt.change.Phase;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** A slow node loses its work and gets it back, and meanwhile writes still appear within ten seconds. */
 class OneNodeSlowTest {
     private static final Duration LONG_ENOUGH = ofSeconds(40);
+    private static final long SEEDS = Long.getLong("simulation.seeds", 1);
 
     static Stream<Arguments> cases() {
         return Stream.of(Slowness.values())
@@ -29,7 +31,10 @@ class OneNodeSlowTest {
     @ParameterizedTest(name = "{0}, of {1} nodes, the coordinator: {2}")
     @MethodSource("cases")
     void itsWorkMovesAwayOnceAndComesBack(Slowness slowness, int nodes, boolean coordinator) {
-        Rehearsal rehearsal = rehearse(nodes);
+        LongStream.rangeClosed(1, SEEDS).forEach(seed -> moveAwayAndBack(rehearse(seed, nodes), slowness, coordinator));
+    }
+
+    private static void moveAwayAndBack(Rehearsal rehearsal, Slowness slowness, boolean coordinator) {
         SimulatedCluster cluster = rehearsal.cluster;
         MigrationReport begun =
                 rehearsal.await(cluster.operator.begin(Change.FORK.target())).orElseThrow();
@@ -91,8 +96,25 @@ class OneNodeSlowTest {
                 () -> cluster.state().checkpoint().id().number() > checkpoint + 1);
     }
 
+    @Test
+    void aNodeThatAnswersPingsButNoProbesLosesItsWork() {
+        Rehearsal rehearsal = rehearse(3);
+        SimulatedCluster cluster = rehearsal.cluster;
+        NodeId victim = rehearsal.shardLeaderOtherThan(cluster.log.leader().orElseThrow());
+
+        cluster.member(victim).process().threads().forEach(thread -> thread.stall(ofSeconds(20)));
+        rehearsal.world.runFor(ofSeconds(6));
+
+        assertThat(cluster.state().generation().leaders()).doesNotContain(victim);
+        rehearsal.finish();
+    }
+
     private static Rehearsal rehearse(int nodes) {
-        var rehearsal = new Rehearsal(1, Setup.steady().withNodes(nodes), Definition.PLAIN);
+        return rehearse(1, nodes);
+    }
+
+    private static Rehearsal rehearse(long seed, int nodes) {
+        var rehearsal = new Rehearsal(seed, Setup.steady().withNodes(nodes), Definition.PLAIN);
         rehearsal.cluster.startCanaries();
         rehearsal.world.runFor(ofSeconds(4));
         return rehearsal;

@@ -43,6 +43,9 @@ public final class Roster {
 
     private static final Duration COMPARISON_INTERVAL = Duration.ofMillis(100);
 
+    /** A node that had merely paused would count as down by then. */
+    private static final Duration LONGEST_BETWEEN_REPORTS = Duration.ofMillis(3_500);
+
     /** Room for the log, a checkpoint and a compaction, all of which must go on for space ever to be freed. */
     private static final long LEAST_FREE_DISK_BYTES = 256 << 20;
 
@@ -77,6 +80,10 @@ public final class Roster {
         }
         lastHeard.put(node, term.loop().now());
         slow.heard(node, report.slowIn(), askedAt);
+        if (before == null || slow.isNews(node, report.latencies())) {
+            // A coordinator that is itself slow may run only for a moment at a time.
+            nextComparison = term.loop().now();
+        }
         boolean sameProcess = before != null && before.incarnation() == report.incarnation();
         if (!sameProcess || report.checkpoint().equals(term.state().checkpoint().id())) {
             holdings.put(node, new Holdings(report.checkpoint(), report.held()));
@@ -89,7 +96,7 @@ public final class Roster {
         if (now.compareTo(nextComparison) >= 0) {
             nextComparison = now.plus(COMPARISON_INTERVAL);
             var latencies = new TreeMap<NodeId, Latencies>();
-            up.forEach((node, report) -> latencies.put(node, report.latencies()));
+            up.forEach((node, report) -> latencies.put(node, latenciesOf(node, report)));
             slow.review(latencies, now);
         }
     }
@@ -243,6 +250,14 @@ public final class Roster {
                                 term.state().published().epoch(),
                                 term.ledger().latest().epoch()),
                         Retention::and);
+    }
+
+    /** A clogged link also holds up the report that would tell of it. */
+    private Latencies latenciesOf(NodeId node, Report report) {
+        Duration overdue = term.loop().since(lastHeard.get(node));
+        return overdue.compareTo(LONGEST_BETWEEN_REPORTS) > 0
+                ? report.latencies().withNetwork(overdue)
+                : report.latencies();
     }
 
     private long cutLinks(NodeId node, Set<NodeId> among) {
