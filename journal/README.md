@@ -35,7 +35,9 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Ratis over our own transport](ratis-over-the-transport.md)
 - [One connection, with a lane for each endpoint](transport-lanes.md)
 - [A voter that comes back with an empty, old or damaged disk](suspect-starts.md)
+- [Serving on two nodes of three](two-of-three.md)
 - [A failover on a busy cluster](failover-under-load.md)
+- [Finding a slow node, and moving its work](slow-nodes.md)
 - [Nodes join and leave by changing one word in the ledger](membership.md)
 
 ## The planner

@@ -26,6 +26,7 @@ case above as B sees it, so there is no safe way round; a dead voter should be m
 a sole voter that has lost entries, never serve. Whoever accepts the loss can create the empty file `intact` in those
 logs' folders and restart them (not tested). If two disks are put back to old copies at once, a write that only they held is gone; of five
 voters, so is one whose third holder is out of reach. That is a majority of faults, which no protocol survives.
+Since then, [a dead voter loses its vote, and a command replaces that file](two-of-three.md).
 
 **Wrong guesses.**
 - We first guarded only the votes. But a log from when there was one voter elects itself without sending any. Looking for
