@@ -1,6 +1,6 @@
 # Join order and keys without statistics
 
-*Joins and their indexes have since been shared among views, which changed the layouts and counts below.*
+*Joins and their indexes have since been [shared among views](sharing-joins.md), which changed the layouts and counts below.*
 
 **Problem.** A join is computed over two stores that share a partitioning, so every other side, and every result but the
 last, is copied into an index. Those copies are most of the steady work: with 5,000 inserts on 300,000 rows of Larkspur,

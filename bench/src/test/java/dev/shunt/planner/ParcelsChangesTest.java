@@ -37,7 +37,7 @@ class ParcelsChangesTest {
         }
 
         built.values().removeIf(count -> count == 0);
-        assertThat(built).isEqualTo(Map.of("first", 25L, "04", 4L, "08", 3L, "11", 16L));
+        assertThat(built).isEqualTo(Map.of("first", 25L, "04", 4L, "08", 3L, "11", 13L));
     }
 
     /** Views are laid out in an order that goes by their names, and each shares what those before it have. */

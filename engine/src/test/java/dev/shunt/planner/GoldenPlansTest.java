@@ -33,7 +33,7 @@ class GoldenPlansTest {
             if (edit.plan().isEmpty() && Boolean.getBoolean("golden.write")) {
                 write(scenario, text);
             } else {
-                assertThat(text).isEqualTo(edit.plan());
+                assertThat(text).as(scenario.title()).isEqualTo(edit.plan());
             }
         }
     }

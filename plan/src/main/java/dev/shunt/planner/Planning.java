@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -37,6 +38,9 @@ import java.util.stream.Stream;
 final class Planning {
     /** How a table or view is read. */
     private record Reading(List<Field> fields, List<Edge> edges, List<StoreId> checks) {}
+
+    /** The readings, over real stores. */
+    private record Placed(Map<String, Reading> readings, Transition transition) {}
 
     private final GraphVersion live;
     private final BaseTables base;
@@ -76,36 +80,57 @@ final class Planning {
 
     Plan plan(List<SourceFile> sources) {
         var state = new LiveState(live.catalog(), live.dataflow(), live.labels());
-        var blueprint = new Blueprint(state, changes(), /* allowsSpareLookups= */ true);
-        Map<String, Reading> readings = design(blueprint, state);
-        if (blueprint.hasCycle()) {
-            blueprint = new Blueprint(state, changes(), /* allowsSpareLookups= */ false);
-            readings = design(blueprint, state);
+        Blueprint blueprint;
+        Map<String, Reading> designed;
+        var attempt = Optional.of(new Blueprint(state, changes()));
+        do {
+            blueprint = attempt.orElseThrow();
+            designed = design(blueprint, state);
+            attempt = blueprint.nextAttempt();
+        } while (attempt.isPresent());
+
+        Placed placed = place(state, blueprint, designed, Set.of());
+        Set<Identity> inVain = placed.transition.recomputedInVain();
+        if (!inVain.isEmpty()) {
+            placed = place(state, blueprint, designed, inVain);
         }
-
-        List<Store.Table> tables =
-                base.tables().values().stream().map(Catalog.Writable::store).toList();
-        var placer = new Placer(
-                state, tables, blueprint.designs(), refreshed, stopping, precautions.avoided(), this::takeNumber);
-        readings.replaceAll((_, reading) -> new Reading(
-                reading.fields,
-                placer.bind(reading.edges),
-                reading.checks.stream().map(placer::bind).toList()));
-        Transition transition = placer.transition(
-                readings.values().stream()
-                        .flatMap(reading -> reading.edges.stream())
-                        .toList(),
-                readings.values().stream()
-                        .flatMap(reading -> reading.checks.stream())
-                        .distinct()
-                        .toList(),
-                retainMillis > 0);
-
-        GraphVersion next = version(sources, readings, transition);
+        Transition transition = placed.transition;
+        GraphVersion next = version(sources, placed.readings, transition);
         var report = new StepsByView(live, next, transition, refreshed);
         var changes = new ArrayList<>(base.changes());
         changes.addAll(report.viewChanges());
         return new Plan(List.copyOf(changes), transition.during(), next, nextNumber, report.work());
+    }
+
+    private Placed place(
+            LiveState state, Blueprint blueprint, Map<String, Reading> designed, Set<Identity> notRecomputed) {
+        List<Store.Table> tables =
+                base.tables().values().stream().map(Catalog.Writable::store).toList();
+        var placer = new Placer(
+                state,
+                tables,
+                blueprint.designs(),
+                refreshed,
+                stopping,
+                precautions.avoided(),
+                notRecomputed,
+                this::takeNumber);
+        var readings = new LinkedHashMap<>(designed);
+        readings.replaceAll((_, reading) -> new Reading(
+                reading.fields,
+                placer.bind(reading.edges),
+                reading.checks.stream().map(placer::bind).toList()));
+        return new Placed(
+                readings,
+                placer.transition(
+                        readings.values().stream()
+                                .flatMap(reading -> reading.edges.stream())
+                                .toList(),
+                        readings.values().stream()
+                                .flatMap(reading -> reading.checks.stream())
+                                .distinct()
+                                .toList(),
+                        retainMillis > 0));
     }
 
     private int takeNumber() {

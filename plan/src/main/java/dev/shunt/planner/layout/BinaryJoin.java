@@ -7,6 +7,7 @@ import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Attribute;
+import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.form.Instance;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
@@ -56,6 +57,8 @@ final class BinaryJoin {
     /** For each side, whether its own store has that key. */
     private final List<Boolean> asStored;
 
+    private final List<Identity> innerIds;
+
     BinaryJoin(
             JoinKind kind,
             Operand left,
@@ -65,6 +68,7 @@ final class BinaryJoin {
         this.kind = kind;
         this.left = left;
         this.right = right;
+        this.innerIds = List.of(left.rows().innerId(), right.rows().innerId());
         this.filter = conjuncts.filter;
         conjuncts.shared.forEach(
                 leaf -> equalities.add(equality(Function.EQUAL, leaf, leaf).orElseThrow()));
@@ -92,7 +96,8 @@ final class BinaryJoin {
                     .forEach(read::add);
         }
         List<Term> terms = key.parts.stream().map(part -> part.of(side)).toList();
-        return Optional.of(new IndexRequest(operand(side).rows(), terms, key.partitionWidth, List.copyOf(read)));
+        return Optional.of(new IndexRequest(
+                operand(side).rows(), innerIds.get(side), terms, key.partitionWidth, List.copyOf(read)));
     }
 
     Likeness likeness(int side) {

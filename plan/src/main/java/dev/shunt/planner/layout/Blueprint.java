@@ -36,7 +36,12 @@ import java.util.function.Supplier;
 
 /** Collects the stores that views need, each once. Edges name base tables by their ids and designs by placeholders. */
 public final class Blueprint {
+    private static final int MOST_ATTEMPTS_TO_SHARE = 3;
+
     private final Precedent precedent;
+    private final Hindsight hindsight;
+    private final int attempt;
+    private final Map<Identity, JoinOrder> orders;
     private final Map<String, ViewChange> changes;
     private final JoinLayout joins;
     private final Map<StoreId, Design> designs = new LinkedHashMap<>();
@@ -47,11 +52,38 @@ public final class Blueprint {
     private int placeholders;
     private String currentView = "";
 
-    /** {@code allowsSpareLookups} lets rows be read from a join or an index that has lookups which they do not need. */
-    public Blueprint(Precedent precedent, Map<String, ViewChange> changes, boolean allowsSpareLookups) {
+    public Blueprint(Precedent precedent, Map<String, ViewChange> changes) {
+        this(precedent, changes, Hindsight.NONE, 1, new HashMap<>());
+    }
+
+    private Blueprint(
+            Precedent precedent,
+            Map<String, ViewChange> changes,
+            Hindsight hindsight,
+            int attempt,
+            Map<Identity, JoinOrder> orders) {
+        this.orders = orders;
         this.changes = changes;
         this.precedent = precedent;
-        this.joins = new JoinLayout(this, allowsSpareLookups);
+        this.hindsight = hindsight;
+        this.attempt = attempt;
+        this.joins = new JoinLayout(this, hindsight, orders);
+    }
+
+    /** Once all views are laid out: an empty blueprint in which to lay them out again, if this one cannot stand or can be bettered. */
+    public Optional<Blueprint> nextAttempt() {
+        if (hindsight.allowsSpareLookups() && hasCycle()) {
+            return Optional.of(with(new Hindsight(false, hindsight.laterIndexes())));
+        }
+        List<IndexedRows> late = attempt < MOST_ATTEMPTS_TO_SHARE ? joins.lateIndexes() : List.of();
+        return late.isEmpty()
+                ? Optional.empty()
+                : Optional.of(with(new Hindsight(
+                        hindsight.allowsSpareLookups(), Lists.concatenate(hindsight.laterIndexes(), late))));
+    }
+
+    private Blueprint with(Hindsight learnt) {
+        return new Blueprint(precedent, changes, learnt, attempt + 1, orders);
     }
 
     public List<Design> designs() {
@@ -59,7 +91,7 @@ public final class Blueprint {
     }
 
     /** Whether groups are fed from a join that looks them up, however indirectly. Only a spare lookup can cause that. */
-    public boolean hasCycle() {
+    private boolean hasCycle() {
         var finished = new HashSet<StoreId>();
         return designs.keySet().stream().anyMatch(store -> leadsToCycle(store, new HashSet<>(), finished));
     }
@@ -190,7 +222,11 @@ public final class Blueprint {
                 .map(leaf -> ((Attribute.Passed) leaf.attribute()).term())
                 .toList();
         IndexDesign index = joins.index(new IndexRequest(
-                sealed.input(), sealed.storedBy(), sealed.storedBy().size(), passed));
+                sealed.input(),
+                sealed.input().innerId(),
+                sealed.storedBy(),
+                sealed.storedBy().size(),
+                passed));
         Tap all = passing(index.store());
         Expression filter = Terms.toExpression(
                 Terms.and(sealed.input().conditionsBeyond(index.rows())),

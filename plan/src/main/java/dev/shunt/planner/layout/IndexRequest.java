@@ -7,13 +7,15 @@ import dev.shunt.planner.form.Terms;
 import dev.shunt.value.Lists;
 import java.util.List;
 
-/** Rows that a reader must find by a key, and the other columns that it reads of them. */
-record IndexRequest(Rows rows, List<Term> key, int partitionWidth, List<Term> columns) {
+/**
+ * Rows that a reader must find by a key, and the other columns that it reads of them.
+ *
+ * @param innerId that of the rows, which is slow to work out each time
+ */
+record IndexRequest(Rows rows, Identity innerId, List<Term> key, int partitionWidth, List<Term> columns) {
     IndexedRows indexed() {
         return new IndexedRows(
-                rows.innerId(),
-                keyId(),
-                rows.conditions().stream().map(Term::id).toList());
+                innerId, keyId(), rows.conditions().stream().map(Term::id).toList());
     }
 
     /** Unlike {@link #indexed}, this tells lookups apart. */
@@ -21,8 +23,9 @@ record IndexRequest(Rows rows, List<Term> key, int partitionWidth, List<Term> co
         return rows.id().and(keyId());
     }
 
+    /** {@code others} may differ only in conditions and lookups. */
     IndexRequest of(Rows others) {
-        return new IndexRequest(others, key, partitionWidth, columns);
+        return new IndexRequest(others, innerId, key, partitionWidth, columnsWithin(others));
     }
 
     /** The columns to read from an index of {@code wider} rows, on which the other conditions are yet to be tested. */

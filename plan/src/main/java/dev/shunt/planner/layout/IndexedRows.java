@@ -16,6 +16,12 @@ public record IndexedRows(Identity joined, Identity key, List<Identity> conditio
         return joined.and(key);
     }
 
+    boolean isWiderThan(IndexedRows other) {
+        return unfiltered().equals(other.unfiltered())
+                && other.conditions.size() > conditions.size()
+                && other.conditions.containsAll(conditions);
+    }
+
     public Likeness likeness() {
         return new Likeness(unfiltered().outline(), joined.fringe());
     }

@@ -7,7 +7,6 @@ import dev.shunt.planner.form.Term;
 import dev.shunt.planner.layout.LayoutSearch.IndexChoice;
 import dev.shunt.planner.layout.LayoutSearch.JoinChoice;
 import dev.shunt.planner.wiring.Port;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,12 +14,16 @@ import java.util.Optional;
 /** Lays out a blueprint's joins and their indexes, as {@link LayoutSearch} advises. */
 final class JoinLayout {
     private final Blueprint blueprint;
+    private final Hindsight hindsight;
     private final SharedDesigns shared;
-    private final Map<Identity, JoinOrder> orders = new HashMap<>();
+    private final Map<Identity, JoinOrder> orders;
 
-    JoinLayout(Blueprint blueprint, boolean allowsSpareLookups) {
+    /** {@code orders} is a cache, which attempts at one blueprint share. */
+    JoinLayout(Blueprint blueprint, Hindsight hindsight, Map<Identity, JoinOrder> orders) {
+        this.orders = orders;
+        this.hindsight = hindsight;
         this.blueprint = blueprint;
-        this.shared = new SharedDesigns(allowsSpareLookups);
+        this.shared = new SharedDesigns(hindsight.allowsSpareLookups());
     }
 
     /** A join that covers the rows. {@code columns} are those that are known to be read. */
@@ -73,11 +76,21 @@ final class JoinLayout {
     IndexDesign index(IndexRequest request) {
         IndexDesign index = switch (search().index(request)) {
             case IndexChoice.Shared(double _, IndexDesign found) -> found;
-            case IndexChoice.Own(double _, Rows rows) ->
-                create(new IndexRequest(rows, request.key(), request.partitionWidth(), request.columnsWithin(rows)));
+            case IndexChoice.Own(double _, Rows rows) -> create(request.of(rows));
         };
         request.columnsWithin(index.rows()).forEach(column -> index.store().read(column, blueprint.currentView()));
         return index;
+    }
+
+    /** The indexes that came too late to spare the building of another, and that hindsight does not know of yet. */
+    List<IndexedRows> lateIndexes() {
+        LiveIndexes live = blueprint.liveIndexes();
+        return shared
+                .widerThanAnother(
+                        index -> live.price(index.indexed().orElseThrow(), index.columnIds()) != LiveIndexes.Price.LIVE)
+                .stream()
+                .filter(index -> !hindsight.laterIndexes().contains(index))
+                .toList();
     }
 
     private List<Optional<IndexDesign>> indexes(BinaryJoin join, List<Term> columns) {
@@ -100,7 +113,7 @@ final class JoinLayout {
     }
 
     private LayoutSearch search() {
-        return new LayoutSearch(shared, blueprint.liveIndexes(), this::order);
+        return new LayoutSearch(shared, hindsight, blueprint.liveIndexes(), this::order);
     }
 
     private JoinOrder order(Rows rows) {

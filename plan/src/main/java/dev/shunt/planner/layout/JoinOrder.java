@@ -74,7 +74,9 @@ final class JoinOrder {
     private final Map<Identity, Set<Atom>> tables = new HashMap<>();
     private final Map<List<Set<Instance>>, Split> lastJoins = new HashMap<>();
 
+    private final Map<Instance, Split> endings = new HashMap<>();
     private List<Split> mergedLookups;
+    private List<Split> otherSplits;
 
     JoinOrder(Rows rows, java.util.function.Function<Atom.Group, GroupKey> groupKeys) {
         this.rows = rows;
@@ -127,7 +129,7 @@ final class JoinOrder {
     }
 
     Split endingWith(Instance lookup) {
-        return split(attach(allBut(List.of(lookup)), lookup));
+        return endings.computeIfAbsent(lookup, _ -> split(attach(allBut(List.of(lookup)), lookup)));
     }
 
     /** The last joins that are {@link MergedLookups}. These have at most a row for each of the rows' keys. */
@@ -197,6 +199,13 @@ final class JoinOrder {
 
     /** The last joins that other orders could have, good or bad. */
     List<Split> otherSplits() {
+        if (otherSplits == null) {
+            otherSplits = findOtherSplits();
+        }
+        return otherSplits;
+    }
+
+    private List<Split> findOtherSplits() {
         var steps = new LinkedHashSet<Step>();
         attachments.stream()
                 .filter(last -> !last.isLookup() && canComeLast(last))

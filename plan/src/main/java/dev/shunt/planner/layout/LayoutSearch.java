@@ -52,13 +52,15 @@ final class LayoutSearch {
     }
 
     private final SharedDesigns shared;
+    private final Hindsight hindsight;
     private final LiveIndexes live;
     private final Function<Rows, JoinOrder> orders;
     /** So that the parts which candidates have in common are searched once. */
     private final Map<Identity, Double> joinCosts = new HashMap<>();
 
-    LayoutSearch(SharedDesigns shared, LiveIndexes live, Function<Rows, JoinOrder> orders) {
+    LayoutSearch(SharedDesigns shared, Hindsight hindsight, LiveIndexes live, Function<Rows, JoinOrder> orders) {
         this.shared = shared;
+        this.hindsight = hindsight;
         this.live = live;
         this.orders = orders;
     }
@@ -133,12 +135,20 @@ final class LayoutSearch {
             }
         }
         Price price = live.price(request.indexed(), LiveIndexes.ids(request.columns()));
-        Optional<Rows> wider = price == Price.LIVE ? Optional.empty() : live.widerThan(request);
-        choices.add(
-                wider.isPresent()
-                        ? new IndexChoice.Own(0, wider.get())
-                        : new IndexChoice.Own(
-                                price == Price.LIVE ? 0 : costUnlessLive.applyAsDouble(price), request.rows()));
+        if (price == Price.LIVE) {
+            choices.add(new IndexChoice.Own(0, request.rows()));
+        } else {
+            double cost = costUnlessLive.applyAsDouble(price);
+            choices.add(live.widerThan(request)
+                    .map(wider -> new IndexChoice.Own(0, wider))
+                    .orElseGet(() -> new IndexChoice.Own(
+                            cost,
+                            hindsight
+                                    .widerThan(request)
+                                    .filter(wider -> live.price(request, wider).compareTo(price) <= 0)
+                                    .findFirst()
+                                    .orElse(request.rows()))));
+        }
         return Collections.min(choices, Comparator.comparingDouble(IndexChoice::cost));
     }
 

@@ -43,6 +43,11 @@ record LiveIndexes(Precedent precedent, String view, ViewChange change) {
         return patchable ? Price.PATCHED : Price.NEW;
     }
 
+    /** Of an index of {@code wider} rows that serves the request. */
+    Price price(IndexRequest request, Rows wider) {
+        return price(request.of(wider).indexed(), ids(request.columnsWithin(wider)));
+    }
+
     /**
      * The rows of a live index that lacks some of the request's conditions, which can then be tested on reading. So the
      * parts of a view that is split by a predicate share its indexes. A view whose own filter has narrowed gets a
@@ -55,7 +60,7 @@ record LiveIndexes(Precedent precedent, String view, ViewChange change) {
         return precedent.indexesLike(request.indexed()).stream()
                 .map(index -> request.rows()
                         .keeping(condition -> index.rows().conditions().contains(condition.id())))
-                .filter(wider -> price(request.of(wider).indexed(), ids(request.columnsWithin(wider))) == Price.LIVE)
+                .filter(wider -> price(request, wider) == Price.LIVE)
                 .findFirst();
     }
 

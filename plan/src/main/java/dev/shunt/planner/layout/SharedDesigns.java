@@ -12,10 +12,12 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The joins and indexes that are laid out so far, searched for those that can serve other rows too.
@@ -31,7 +33,7 @@ final class SharedDesigns {
 
     private final boolean allowsSpareLookups;
     private final Map<Identity, List<JoinDesign>> joins = new HashMap<>();
-    private final Map<Identity, List<IndexDesign>> indexes = new HashMap<>();
+    private final Map<Identity, List<IndexDesign>> indexes = new LinkedHashMap<>();
     /** Each under one of its instances. */
     private final Map<Instance, List<Rows>> subJoins = new HashMap<>();
 
@@ -52,6 +54,22 @@ final class SharedDesigns {
     void add(IndexDesign index) {
         indexes.computeIfAbsent(index.store().indexed().orElseThrow().unfiltered(), _ -> new ArrayList<>())
                 .add(index);
+    }
+
+    /** The indexes that hold all the rows of another, which is among the {@code unbuilt}. */
+    List<IndexedRows> widerThanAnother(Predicate<RowDesign> unbuilt) {
+        var found = new ArrayList<IndexedRows>();
+        for (List<IndexDesign> alike : indexes.values()) {
+            for (IndexDesign index : alike) {
+                IndexedRows wider = index.store().indexed().orElseThrow();
+                if (alike.stream()
+                        .map(IndexDesign::store)
+                        .anyMatch(other -> wider.isWiderThan(other.indexed().orElseThrow()) && unbuilt.test(other))) {
+                    found.add(wider);
+                }
+            }
+        }
+        return found;
     }
 
     List<JoinDesign> joinsCovering(Rows rows) {

@@ -2,6 +2,7 @@ package dev.shunt.planner.reuse;
 
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.layout.Design;
 import dev.shunt.planner.layout.GroupDesign;
 import dev.shunt.planner.layout.RowDesign;
@@ -20,6 +21,7 @@ import java.util.function.IntSupplier;
 public final class Placer {
     private final ReuseState reuse;
     private final Set<String> refreshed;
+    private final Set<Identity> notRecomputed;
     private final Map<StoreId, Design> designs = new HashMap<>();
     private final Map<StoreId, PlacedStore> placements = new HashMap<>();
 
@@ -31,9 +33,11 @@ public final class Placer {
             Set<String> refreshed,
             Set<String> unpatched,
             Set<Shortcut> avoided,
+            Set<Identity> notRecomputed,
             IntSupplier numbers) {
         this.reuse = new ReuseState(live, unpatched, avoided, numbers);
         this.refreshed = refreshed;
+        this.notRecomputed = notRecomputed;
         for (Store.Table table : tables) {
             reuse.circuit().put(table);
             reuse.circuit().connect(Part.whole(table.id()), List.of());
@@ -67,6 +71,12 @@ public final class Placer {
         return designs.containsKey(store) ? new Port(port.side(), place(store).column(port.column())) : port;
     }
 
+    private List<ReuseRule<WantedGroups>> rulesFor(GroupDesign groups) {
+        return ReuseRules.FOR_GROUPS.stream()
+                .filter(rule -> !(rule instanceof RecomputeGroups && notRecomputed.contains(groups.id())))
+                .toList();
+    }
+
     private Optional<Label> holderOf(Design design) {
         return switch (design) {
             case GroupDesign groups -> KeepGroups.holderOf(groups, reuse.live());
@@ -95,7 +105,7 @@ public final class Placer {
                         reuse);
                 yield anew
                         ? new GroupAssembly(wanted).create(false)
-                        : ReuseRules.apply(ReuseRules.FOR_GROUPS, wanted, reuse);
+                        : ReuseRules.apply(rulesFor(groups), wanted, reuse);
             }
             case RowDesign rows -> {
                 var wanted = new WantedRows(rows, bind(rows.edges()), reuse);

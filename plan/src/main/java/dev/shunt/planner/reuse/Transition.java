@@ -6,6 +6,7 @@ import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
+import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.wiring.Circuit;
 import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Input;
@@ -190,6 +191,24 @@ public final class Transition {
                 .or(() -> stores.stream().findFirst())
                 .map(store -> reuse.lackingFor(store.id()).stream().limit(2).toList())
                 .orElse(List.of());
+    }
+
+    /**
+     * The groups that are computed into a fork, though none of their readers could be patched. A fork is written row by
+     * row, so building them would cost less.
+     */
+    public Set<Identity> recomputedInVain() {
+        Set<StoreId> readByPatches = steps.stream()
+                .filter(step -> step.method() == BuildStep.Method.PATCH)
+                .flatMap(step -> step.during().stream())
+                .flatMap(edge -> edge.input().stores().stream())
+                .collect(Collectors.toSet());
+        return steps.stream()
+                .filter(step -> step.method() == BuildStep.Method.RECOMPUTE)
+                .map(step -> step.part().store())
+                .filter(store -> !readByPatches.contains(store))
+                .map(store -> reuse.labels().get(store).id())
+                .collect(Collectors.toSet());
     }
 
     public boolean retainsAny() {

@@ -1,0 +1,23 @@
+package dev.shunt.planner.layout;
+
+import dev.shunt.planner.form.Rows;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What earlier attempts at a blueprint showed. Views are laid out one by one, and each knows only those before it.
+ *
+ * @param allowsSpareLookups whether rows may be read from a join or an index that has lookups which they do not need
+ * @param laterIndexes indexes that a view will ask for after another has asked for a part of their rows
+ */
+record Hindsight(boolean allowsSpareLookups, List<IndexedRows> laterIndexes) {
+    static final Hindsight NONE = new Hindsight(true, List.of());
+
+    /** The rows of the later indexes that would hold the request's, and more. */
+    Stream<Rows> widerThan(IndexRequest request) {
+        return laterIndexes.stream()
+                .filter(later -> later.isWiderThan(request.indexed()))
+                .map(later ->
+                        request.rows().keeping(condition -> later.conditions().contains(condition.id())));
+    }
+}
