@@ -57,4 +57,8 @@ what machines of one kind differ by, so no threshold that ignores a busy cluster
 slack, and was not measured again after the coordinator was made quicker to judge itself. The acknowledgement of 25 s is put down to a client on the capped node.
 
 With one follower of three stopped 95% of the time, on one busy machine, lag was 3.8 and 5.9 s, and 34 writes a second were acknowledged.
-A third of the writers were on the slow node.
+A third of the writers were on the slow node. With a load average of 100 to 160 on its 32 cores, lag was 9.3 and 7.0 s. At that load there was one false
+alarm: a node that had just started empty counted as slow in its network. It led nothing yet, so nothing moved, but `healthy` came late.
+
+The audit was clean with a slow disk, a stuttering coordinator and a slow link; the longest wait to see a write was 5.4 s. An earlier run, with huge
+loads as well, failed checks on reads made while such a load was applied, the first of them before any fault.
