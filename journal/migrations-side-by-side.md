@@ -50,12 +50,21 @@ planning would have let a 3 s look at the traffic hold up a 0.1 s edit.
 for an update of that entry. The first edit was lost, and its command followed the number and exited with 0. `EightAnalystsIT` failed on its
 first run, and so did 15 of the first 281 seeds of the simulated team. A record now has to match the entry's request.
 
+A longer run of the simulated team, 600 seeds, found two more. A request had to name the newest migration, so that a copy which was held up on the way
+could not take effect later. But now the graph also changes without a new number, when an older migration swaps, and a late copy is the likely cause of a hold that nobody
+knew of. It now names a revision that every swap and end moves. And `held.v` answered from stopped state, with no warning, while another migration rebuilt `v`.
+
 ## Sharing the cluster
 The engine had one allowance for scans, ran the oldest task first, and gave a patch the whole of an epoch's budget. Each would have let a
 long build starve a short one, above all a long one with a `--cpu-share`. They are now by migration. Two migrations share no scan, even of one table.
 
 Windows were judged for a migration alone. Letting one with a window always build alone is exact, but a window in `shunt.toml` would then put every
 backfill in single file. Instead each is charged the lesser of the two remaining works, which is what taking turns can cost. That is only as good as the estimates.
+
+## Measured
+Larkspur at 3M rows on three nodes of one machine, which others kept at a load of about 95 on 32 cores, with no traffic. During a 57 s backfill of 57 views
+at `--cpu-share 0.3%`, six metadata edits took 1.1 to 1.7 s each for the whole command, of which the command's own JVM used about 1 s of CPU.
+A backfill of 1.6M rows went live in 0.6 s beside it. A quiet machine was not measured.
 
 ## What holds it
 `RandomSideBySideTest` carries out up to four random edits at once against PostgreSQL. `TwoMigrationsTest` strikes at each step of six

@@ -108,14 +108,14 @@ public final class AdminClient implements AutoCloseable {
         return call(MigrationApi.EXPORT, Procedure.NOTHING, QUICK).files().orElseThrow();
     }
 
-    /** Asking first which migration it is to follow spares sending the definitions twice. */
+    /** Asking first which revision it is to follow spares sending the definitions twice. */
     public ApplyReply apply(MigrationApi.ApplyRequest request) {
         return applyAfter(
-                request, call(MigrationApi.LATEST, Procedure.NOTHING, QUICK).migration());
+                request, call(MigrationApi.REVISION, Procedure.NOTHING, QUICK).number());
     }
 
-    private ApplyReply applyAfter(MigrationApi.ApplyRequest request, long migration) {
-        ApplyReply reply = call(MigrationApi.APPLY, request.following(migration), PLANNING);
+    private ApplyReply applyAfter(MigrationApi.ApplyRequest request, long revision) {
+        ApplyReply reply = call(MigrationApi.APPLY, request.following(revision), PLANNING);
         return reply.mustFollow().map(last -> applyAfter(request, last)).orElse(reply);
     }
 

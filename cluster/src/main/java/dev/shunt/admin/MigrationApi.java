@@ -42,6 +42,10 @@ public interface MigrationApi {
     /** The number of the newest migration, or 0. */
     Procedure<Procedure.Empty, Watch> LATEST = new Procedure<>("latest", Role.READ, Procedure.Empty.class, Watch.class);
 
+    /** What an {@link ApplyRequest} names as {@code after}. */
+    Procedure<Procedure.Empty, Revision> REVISION =
+            new Procedure<>("revision", Role.READ, Procedure.Empty.class, Revision.class);
+
     Procedure<Procedure.Empty, History> HISTORY =
             new Procedure<>("history", Role.READ, Procedure.Empty.class, History.class);
 
@@ -114,7 +118,7 @@ public interface MigrationApi {
     /**
      * @param token chosen by the caller, so that a repeated request finds the migration that it started
      * @param expected the plan that the user saw, if any
-     * @param after the migration that this one is to follow, as an earlier reply named it. Without it, a copy of the
+     * @param after the journal's revision, as an earlier reply named it. Without it, a copy of the
      *     request that was held up on the way could undo whatever has been applied since.
      * @param message and {@code commit} are for the history
      * @param noWait whether it is refused where it would have to queue
@@ -148,12 +152,12 @@ public interface MigrationApi {
 
         public ApplyRequest following(long migration) {
             return new ApplyRequest(
-                    plan, token, author, expected, revert, Optional.of(migration), message, commit, noWait);
+                    plan, token, author, expected, revert, Optional.of(revision), message, commit, noWait);
         }
     }
 
     /**
-     * Holds a problem, or the migration that was started or attached to, or the one that the request must be sent again
+     * Holds a problem, or the migration that was started or attached to, or the revision that the request must be sent again
      * to follow, or none of them if there is nothing to do.
      */
     record ApplyReply(Optional<Problem> problem, Optional<MigrationReport> migration, Optional<Long> mustFollow) {
@@ -164,8 +168,8 @@ public interface MigrationApi {
             return new ApplyReply(Optional.empty(), Optional.of(migration), Optional.empty());
         }
 
-        public static ApplyReply askAgainAfter(long migration) {
-            return new ApplyReply(Optional.empty(), Optional.empty(), Optional.of(migration));
+        public static ApplyReply askAgainAfter(long revision) {
+            return new ApplyReply(Optional.empty(), Optional.empty(), Optional.of(revision));
         }
 
         public static ApplyReply refused(Problem problem) {
@@ -174,6 +178,9 @@ public interface MigrationApi {
     }
 
     record Watch(long migration) {}
+
+    /** It grows whenever a migration is entered in the journal, swaps or ends. */
+    record Revision(long number) {}
 
     /** The live graph, and what the migrations that have yet to swap would make of it. */
     record Prospect(Lineage live, Optional<Lineage> next, Optional<Impact> impact) {}

@@ -176,6 +176,12 @@ public record Journal(
         }
     }
 
+    /** Grows whenever a migration is entered, swaps or ends: whenever the same request might get another answer. */
+    public long revision() {
+        long ended = lastMigration - running.size() - queue.entries().size();
+        return lastMigration + live.number() + ended;
+    }
+
     public Optional<Running> running(long migration) {
         return running.stream()
                 .filter(current -> current.migration.id() == migration)
@@ -275,7 +281,7 @@ public record Journal(
                 migration -> running(migration).isPresent(),
                 freeze -> running.stream()
                         .flatMap(current -> current.standstill.map(each -> each.freeze(current.migration)).stream())
-                        .anyMatch(own -> own.dueAt(0).equals(freeze.dueAt(0))));
+                        .anyMatch(own -> own.isPublishedAs(freeze)));
     }
 
     /** As it would stand if the running rebuild had not begun. */

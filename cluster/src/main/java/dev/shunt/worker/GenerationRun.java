@@ -1,5 +1,6 @@
 package dev.shunt.worker;
 
+import dev.shunt.storage.StorageException;
 import dev.shunt.codec.Codec;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.RowChange;
@@ -166,7 +167,13 @@ final class GenerationRun {
     }
 
     private CompletableFuture<Saved> save(ShardId shard, ToWorker.CutCheckpoint order) {
-        Set<Integer> migrating = engine.migratingSpaces(shard);
+        Set<Integer> migrating;
+        try {
+            migrating = engine.migratingSpaces(shard);
+        } catch (StorageException noLongerLed) {
+            // It fails the checkpoint, as the save itself would have.
+            return CompletableFuture.failedFuture(noLongerLed);
+        }
         return replicas.save(
                         shard,
                         order.parent(),

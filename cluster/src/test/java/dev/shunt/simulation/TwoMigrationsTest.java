@@ -11,6 +11,7 @@ import dev.shunt.simulation.client.Operator;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.world.Observer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -44,6 +45,13 @@ class TwoMigrationsTest {
         Pair(Change first, Feature second) {
             this.first = first;
             this.second = second;
+        }
+
+        /** On shards of the usual speed a patch may have no checkpoint in its middle, so those steps could not be struck. */
+        Rehearsal rehearsal(long seed) {
+            return first == Change.FORK
+                    ? new Rehearsal(seed, Setup.steady().withSlowestTask(Duration.ofMillis(120)), Definition.PLAIN)
+                    : first.rehearsal(seed);
         }
 
         Definition both() {
@@ -91,7 +99,7 @@ class TwoMigrationsTest {
     @ParameterizedTest(name = "{0}, from {1}, {2}: {3}")
     @MethodSource("faultsInTurn")
     void bothGoLiveWhateverStrikes(Pair pair, From from, MigrationStep step, Fault fault) {
-        Rehearsal rehearsal = pair.first.rehearsal(EveryStepTest.seed(pair, from, step, fault));
+        Rehearsal rehearsal = pair.rehearsal(EveryStepTest.seed(pair, from, step, fault));
         Operator operator = rehearsal.cluster.operator;
         MigrationReport first = beginFirst(pair, rehearsal);
         var due = new CompletableFuture<Void>();

@@ -4,6 +4,7 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.StoreId;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The views that a rebuild has stopped. They answer under their old definitions, over the writes up to {@code point}.
@@ -24,6 +25,20 @@ public record Freeze(CommitPoint point, List<String> views, Map<StoreId, StoreId
                 .map(Map.Entry::getKey)
                 .findFirst()
                 .orElse(store);
+    }
+
+    /** For an epoch that serves held versions. They do not change the stopped views, so those are stopped there too. */
+    public Freeze alsoInHeldSchema() {
+        return new Freeze(
+                point,
+                Stream.concat(views.stream(), views.stream().map(Catalog::held)).toList(),
+                images,
+                dueAtMillis);
+    }
+
+    /** Whether the other is this one, as some epoch published it. */
+    public boolean isPublishedAs(Freeze other) {
+        return point.equals(other.point) && images.equals(other.images) && other.views.containsAll(views);
     }
 
     public Freeze dueAt(long millis) {

@@ -103,6 +103,9 @@ public final class Administration {
                 _ -> new MigrationApi.Sources(
                         Optional.of(term.state().journal().live().sources())));
         serveAtOnce(
+                MigrationApi.REVISION,
+                _ -> new MigrationApi.Revision(term.state().journal().revision()));
+        serveAtOnce(
                 MigrationApi.GRAPH_ID,
                 _ -> new MigrationApi.GraphId(term.state().journal().graphId()));
         serveInBackground(

@@ -311,7 +311,8 @@ final class EpochDriver {
                 .flatMap(build -> build.countdown().stream())
                 .findFirst()
                 .orElseThrow();
-        return freeze.dueAt(countdown.dueAtMillis(term.loop().wallMillis()));
+        return (served.isEmpty() ? freeze : freeze.alsoInHeldSchema())
+                .dueAt(countdown.dueAtMillis(term.loop().wallMillis()));
     }
 
     private void measure(Duration took, Stretch writes, boolean forFills, List<EpochReport> reports) {

@@ -53,8 +53,8 @@ public final class MigrationIntake {
         if (known.isPresent()) {
             return CompletableFuture.completedFuture(known.get());
         }
-        if (!request.after().equals(Optional.of(journal.lastMigration()))) {
-            return CompletableFuture.completedFuture(ApplyReply.askAgainAfter(journal.lastMigration()));
+        if (!request.after().equals(Optional.of(journal.revision()))) {
+            return CompletableFuture.completedFuture(ApplyReply.askAgainAfter(journal.revision()));
         }
         CompletableFuture<ApplyReply> reply = starter.untilDecided(() -> attempt(request, fingerprint))
                 .thenComposeAsync(this::awaitBriefly, term.loop())

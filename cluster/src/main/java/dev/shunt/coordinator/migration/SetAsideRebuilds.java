@@ -136,7 +136,7 @@ public final class SetAsideRebuilds {
                         new PlanRequest(List.of(), OPTIONS).with(Edits.tracked(List.of())),
                         TOKEN_PREFIX + (journal.lastMigration() + 1),
                         AUTHOR)
-                .following(journal.lastMigration());
+                .following(journal.revision());
         term.await(
                 apply.apply(request),
                 reply -> {

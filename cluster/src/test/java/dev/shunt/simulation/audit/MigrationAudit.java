@@ -5,6 +5,7 @@ import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.change.TableChange;
 import dev.shunt.database.CommitPoint;
+import dev.shunt.dataflow.Catalog;
 import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.QueuedMigration;
 import dev.shunt.ledger.Step;
@@ -132,7 +133,11 @@ public final class MigrationAudit implements Observer {
                 .freeze()
                 .ifPresent(freeze -> world.check(
                         publishedAtFreeze.containsKey(publication.version())
-                                && stoppedByVersion.get(publication.version()).containsAll(freeze.views())
+                                && stoppedByVersion
+                                        .get(publication.version())
+                                        .containsAll(freeze.views().stream()
+                                                .map(view -> view.replace(Catalog.held(""), ""))
+                                                .toList())
                                 && freeze.point().covers(publishedAtFreeze.get(publication.version()))
                                 && publication.point().covers(freeze.point()),
                         "%s has no right to its freeze",

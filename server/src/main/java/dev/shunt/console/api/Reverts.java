@@ -6,6 +6,7 @@ import dev.shunt.admin.MigrationApi.ApplyReply;
 import dev.shunt.admin.MigrationApi.ApplyRequest;
 import dev.shunt.admin.MigrationApi.Explanation;
 import dev.shunt.admin.MigrationApi.PlanRequest;
+import dev.shunt.admin.Procedure;
 import dev.shunt.change.Budget;
 import dev.shunt.change.Edits;
 import dev.shunt.change.PlanOptions;
@@ -41,6 +42,7 @@ final class Reverts {
 
     /** Without a number, it goes back one version. */
     Offer plan(MigrationApi.UndoRequest wanted, Database cluster) {
+        long revision = MigrationApi.REVISION.call(cluster, Procedure.NOTHING).number();
         MigrationApi.Undo undo = MigrationApi.UNDO.call(cluster, wanted);
         undo.problem().ifPresent(problem -> {
             throw new HttpRefusal(Status.CONFLICT, problem.message());
@@ -50,8 +52,8 @@ final class Reverts {
         return new Offer(
                 shown.plan(),
                 shown.expectation()
-                        .map(expected ->
-                                offer(request, expected, wanted.migration().isEmpty(), undo.message())));
+                        .map(expected -> offer(
+                                request, expected, revision, wanted.migration().isEmpty(), undo.message())));
     }
 
     /** May be repeated: the token finds the migration that it started. */
@@ -63,7 +65,8 @@ final class Reverts {
         return reply;
     }
 
-    private synchronized String offer(PlanRequest request, Expectation expected, boolean oneVersion, String message) {
+    private synchronized String offer(
+            PlanRequest request, Expectation expected, long revision, boolean oneVersion, String message) {
         String token = UUID.randomUUID().toString();
         offered.put(
                 token,
@@ -73,7 +76,7 @@ final class Reverts {
                         author,
                         Optional.of(expected),
                         oneVersion,
-                        Optional.of(expected.lastMigration()),
+                        Optional.of(revision),
                         Optional.of(message),
                         Optional.empty(),
                         false));
