@@ -150,7 +150,7 @@ public interface MigrationApi {
             return new ApplyRequest(plan, token, author, seen, revert, after, message, commit, noWait);
         }
 
-        public ApplyRequest following(long migration) {
+        public ApplyRequest following(long revision) {
             return new ApplyRequest(
                     plan, token, author, expected, revert, Optional.of(revision), message, commit, noWait);
         }

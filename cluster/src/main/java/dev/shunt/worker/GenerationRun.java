@@ -1,6 +1,5 @@
 package dev.shunt.worker;
 
-import dev.shunt.storage.StorageException;
 import dev.shunt.codec.Codec;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.RowChange;
@@ -22,6 +21,7 @@ import dev.shunt.replica.ShardReplicas;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StateSnapshot;
+import dev.shunt.storage.StorageException;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Endpoint;
