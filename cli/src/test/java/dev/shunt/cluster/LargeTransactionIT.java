@@ -28,6 +28,7 @@ import org.postgresql.PGConnection;
 /** UPDATEs and DELETEs of more rows than a node could hold in memory, or list in a commit. */
 class LargeTransactionIT {
     private static final int ROWS = 300_000;
+    private static final String REPEATABLE_READ = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 
     @TempDir
     static Path folder;
@@ -129,8 +130,10 @@ class LargeTransactionIT {
     void othersWriteAndReadWhileALargeCopyIsAppliedAndTheirRowsWin() throws Exception {
         int rows = 5 * ROWS;
         long lastKey = 2L * (rows - 1);
-        try (var threads = Executors.newSingleThreadExecutor();
+        try (var threads = Executors.newCachedThreadPool();
                 Connection reader = cluster.connect(0);
+                Connection repeatable = cluster.connect(0);
+                Connection writer = cluster.connect(0);
                 Statement reads = reader.createStatement()) {
             Future<?> copy = threads.submit(() -> {
                 copy(large, 0, rows);
@@ -155,12 +158,26 @@ class LargeTransactionIT {
                         .isTrue();
                 assertThat((Throwable) reads.getWarnings()).hasFieldOrPropertyWithValue("SQLState", "01U01");
             }
-            assertThatThrownBy(() -> Postgres.query(reader, "SELECT * FROM total, notes"))
-                    .hasFieldOrPropertyWithValue("SQLState", "55000");
 
+            Postgres.execute(repeatable, REPEATABLE_READ);
+            assertThat(Postgres.query(repeatable, "TABLE notes")).containsExactly(List.of("2"));
+            assertThatThrownBy(() -> Postgres.query(repeatable, "TABLE total"))
+                    .as("a second point in one transaction")
+                    .hasFieldOrPropertyWithValue("SQLState", "40001");
+            Postgres.execute(repeatable, "ROLLBACK");
+
+            Postgres.execute(repeatable, REPEATABLE_READ);
+            Postgres.execute(writer, "INSERT INTO items VALUES (-1, 1)");
+            var waitingReads = List.of(
+                    threads.submit(() -> Postgres.query(repeatable, "SELECT items FROM total")),
+                    threads.submit(() -> Postgres.query(reader, "SELECT items FROM total, notes")),
+                    threads.submit(() -> Postgres.query(writer, "SELECT items FROM total")));
             assertThat(Postgres.query(other, "SELECT n FROM items WHERE id = " + lastKey))
                     .as("its own write")
                     .containsExactly(List.of("8"));
+            for (var read : waitingReads) {
+                assertThat(read.get()).containsExactly(List.of("" + (rows + 1)));
+            }
             copy.get();
         }
         assertTotal(rows + 1, rows + 8);

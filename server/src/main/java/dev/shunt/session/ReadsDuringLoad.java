@@ -1,17 +1,18 @@
 package dev.shunt.session;
 
+import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.session.transaction.Transaction;
-import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
 
 /**
  * Chooses the point for a statement that comes while a large transaction is being applied. What does not depend on that
  * is read at the newest point. What does is read at the point before it, which is still fresh until somebody else writes.
+ * A statement, or a repeatable read, for which neither point is right waits until the large transaction has ended.
  */
 record ReadsDuringLoad(Transaction transaction, Client client) {
     /**
@@ -20,44 +21,40 @@ record ReadsDuringLoad(Transaction transaction, Client client) {
      * @param names the tables and views that the statement reads
      */
     Snapshot choose(Snapshot latest, UnfinishedLoad load, List<String> names, boolean writes) {
-        List<String> affected =
-                names.stream().filter(load.unreadable()::contains).toList();
-        if (affected.isEmpty()) {
+        Set<String> together = transaction.readAtOnePointWith(names);
+        boolean dependsOnLoad = together.stream().anyMatch(load.unreadable()::contains);
+        if (dependsOnLoad && (writes || !canReadBefore(together, latest.catalog(), load))) {
+            CommitPoint point = latest.point();
+            latest.close();
+            return transaction.snapshotAfterLoad(point);
+        }
+        transaction.noteRead(names);
+        if (names.stream().noneMatch(load.unreadable()::contains)) {
             return latest;
         }
-        List<String> behind = affected.stream().filter(load.changed()::contains).toList();
-        Optional<String> ahead = names.stream()
-                .filter(name -> !affected.contains(name) && load.changed().contains(name))
-                .findFirst();
-        boolean mustWait = writes
-                || load.before().isEmpty()
-                || affected.stream().anyMatch(name -> hasOwnWrites(latest, load, name));
         try (latest) {
-            if (!mustWait && ahead.isEmpty()) {
-                behind.forEach(name -> client.warn(SqlState.CATCHING_UP, describe(name, load)));
-                return load.before().orElseThrow().get();
-            } else if (!mustWait && (!behind.isEmpty() || transaction.holdsSnapshot())) {
-                throw new SqlException(
-                        SqlState.NOT_IN_PREREQUISITE_STATE,
-                        "%s, so one statement cannot combine it with \"%s\", which is fresh; read them apart, or wait"
-                                .formatted(
-                                        describe(behind.isEmpty() ? affected.getFirst() : behind.getFirst(), load),
-                                        ahead.orElseThrow()));
-            } else if (transaction.holdsSnapshot()) {
-                throw new SqlException(
-                        SqlState.SERIALIZATION_FAILURE,
-                        "\"%s\" cannot be read at this transaction's point, as a large one is being applied to it; run it again"
-                                .formatted(affected.getFirst()));
-            }
+            names.stream()
+                    .filter(load.changed()::contains)
+                    .forEach(name -> client.warn(SqlState.CATCHING_UP, describe(name, load)));
+            return load.before().orElseThrow().get();
         }
-        return transaction.snapshotAfterLoad(latest.point());
     }
 
-    /** A connection sees its own writes in a table, so it cannot be given that as it was before them. */
-    private boolean hasOwnWrites(Snapshot latest, UnfinishedLoad load, String name) {
-        Catalog.Writable table = latest.catalog().tables().get(name);
-        return table != null
-                && !load.from().covers(transaction.lastWriteTo(table.store().id()));
+    private boolean canReadBefore(Set<String> names, Catalog catalog, UnfinishedLoad load) {
+        return load.before().isPresent()
+                && names.stream().filter(load.changed()::contains).allMatch(name -> mayLag(name, catalog, load));
+    }
+
+    /** Only what cannot be read any later may lag, and never behind this connection's own writes. */
+    private boolean mayLag(String name, Catalog catalog, UnfinishedLoad load) {
+        Catalog.Writable table = catalog.tables().get(name);
+        return load.unreadable().contains(name)
+                && !transaction.holdsSnapshot()
+                && load.from()
+                        .covers(
+                                table == null
+                                        ? transaction.lastWrite()
+                                        : transaction.lastWriteTo(table.store().id()));
     }
 
     private static String describe(String name, UnfinishedLoad load) {

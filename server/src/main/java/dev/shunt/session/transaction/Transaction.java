@@ -53,6 +53,9 @@ public final class Transaction {
     /** The one snapshot of a repeatable read once it has been needed, or of a {@link #rerun}, and otherwise null. */
     private Snapshot held;
 
+    /** What statements have read from {@link #held}, if that lies within a large load. Empty until the first has. */
+    private Optional<Set<String>> readDuringLoad = Optional.empty();
+
     /** No read on this connection is older, so that it sees its own writes. */
     private CommitPoint lastCommit = CommitPoint.START;
 
@@ -126,9 +129,40 @@ public final class Transaction {
         return holdsSnapshot() ? new BorrowedSnapshot(held()) : pinFlushed();
     }
 
-    /** Waits for the large transaction that is unfinished at this point. */
+    /** These names, and those that earlier statements have read from a held snapshot within a large load. */
+    public Set<String> readAtOnePointWith(Collection<String> names) {
+        var all = new HashSet<>(names);
+        readDuringLoad.ifPresent(all::addAll);
+        return all;
+    }
+
+    /** Says that a statement reads these from a snapshot within a large load. */
+    public void noteRead(Collection<String> names) {
+        if (holdsSnapshot()) {
+            readDuringLoad = Optional.of(readAtOnePointWith(names));
+        }
+    }
+
+    /**
+     * Waits for the large transaction that is unfinished at this point. A held snapshot moves there, unless the client
+     * has already seen it.
+     */
     public Snapshot snapshotAfterLoad(CommitPoint point) {
-        return cancellation.interruptibly(() -> database.snapshot(point));
+        if (!holdsSnapshot()) {
+            return cancellation.interruptibly(() -> database.snapshot(point));
+        } else if (readDuringLoad.isPresent() || hasWrites()) {
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "a large transaction is being applied, so this cannot be read at the same point as what came before; run it again");
+        }
+        releaseSnapshots();
+        held = cancellation.interruptibly(() -> database.snapshot(point));
+        return new BorrowedSnapshot(held);
+    }
+
+    /** The point of this connection's last commit to any table. */
+    public CommitPoint lastWrite() {
+        return lastWrites.isEmpty() ? CommitPoint.START : Collections.max(lastWrites.values());
     }
 
     /** The point of this connection's last commit to the table. */
@@ -331,6 +365,7 @@ public final class Transaction {
 
     private void releaseSnapshots() {
         List.copyOf(cursors).forEach(OpenCursor::close);
+        readDuringLoad = Optional.empty();
         if (held != null) {
             Snapshot released = held;
             held = null;
