@@ -101,9 +101,9 @@ final class MergeJoin implements SourceScan {
 
     private void match(int from, int until, KeyedBatch inner, int innerFrom, int innerUntil, Consumer<Batch> output) {
         if (pass.condition() == null && !pass.kind().keepsRightColumns()) {
-            long weight = Arrays.stream(inner.weights, innerFrom, innerUntil).sum();
+            long weight = Arrays.stream(inner.weights, innerFrom, innerUntil).reduce(0, Math::addExact);
             for (int row = from; row < until; row++) {
-                partners[row] += weight;
+                partners[row] = Math.addExact(partners[row], weight);
             }
             return;
         }
@@ -130,7 +130,8 @@ final class MergeJoin implements SourceScan {
         Batch joined = pass.join(outer, outerRows, inner, innerRows, weights);
         Vector holds = pass.condition() == null ? null : pass.condition().evaluate(joined);
         for (int pair = 0; pair < pairs; pair++) {
-            partners[outerRows[pair]] += holds == null || holds.isTrue(pair) ? inner.weights[innerRows[pair]] : 0;
+            long weight = holds == null || holds.isTrue(pair) ? inner.weights[innerRows[pair]] : 0;
+            partners[outerRows[pair]] = Math.addExact(partners[outerRows[pair]], weight);
         }
         Batch matches = holds == null ? joined : joined.where(holds);
         if (pass.kind().keepsRightColumns() && matches.size() > 0) {

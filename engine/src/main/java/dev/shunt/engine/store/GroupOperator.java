@@ -122,7 +122,7 @@ final class GroupOperator implements Operator {
             } else {
                 state.put(layout.space(), partial.key(), writer.toByteArray());
             }
-            boolean hasRow = record.integer(0) + partial.integer(0) != 0;
+            boolean hasRow = partial.touches(0) ? !updated[0].equals(0L) : record.hasRow();
             if (hasRow != record.hasRow() || (hasRow && noticed)) {
                 report(partial.key(), hasRow);
             }

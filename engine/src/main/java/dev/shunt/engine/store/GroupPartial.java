@@ -144,10 +144,6 @@ final class GroupPartial extends PartialAggregate {
         others[accumulator] = other;
     }
 
-    long integer(int accumulator) {
-        return integers[accumulator];
-    }
-
     /** All that is added to a NUMERIC total. */
     BigDecimal numericTotal(int accumulator) {
         BigDecimal rest = numeric(accumulator);

@@ -132,16 +132,12 @@ final class GroupRecord {
         return fieldStart[0] != ABSENT;
     }
 
-    long integer(int accumulator) {
-        return fieldStart[accumulator] == ABSENT ? 0 : integers[accumulator];
-    }
-
     /** A Long, unless the total is too large for one. */
     Number integerTotal(int accumulator) {
         if (fieldStart[accumulator] != ABSENT && forms[accumulator] == NUMERIC) {
             return numeric(accumulator);
         }
-        return integer(accumulator);
+        return fieldStart[accumulator] == ABSENT ? 0 : integers[accumulator];
     }
 
     BigDecimal numeric(int accumulator) {

@@ -106,7 +106,7 @@ final class MultisetOperator implements Operator {
                 }
                 long before = order == 0 ? head.count() : 0;
                 hasRow = order == 0 ? head.next() : hasRow;
-                long after = before + partial.count();
+                long after = Math.addExact(before, partial.count());
                 if (after != 0) {
                     KeyHead.writeRow(writer, position, key.length, position.length, after);
                     rows++;
@@ -136,7 +136,7 @@ final class MultisetOperator implements Operator {
             for (int index = 0; index < stored.length; index++) {
                 RowPartial partial = partials.get(index);
                 long before = Counts.of(stored[index]);
-                long after = before + partial.count();
+                long after = Math.addExact(before, partial.count());
                 Counts.store(state, layout.space, partial.key(), after);
                 rows += (after == 0 ? 0 : 1) - (before == 0 ? 0 : 1);
                 report(partial, before, after);
@@ -163,7 +163,7 @@ final class MultisetOperator implements Operator {
             long shown = after - before;
             if (mayOweRows && (before < 0 || after < 0)) {
                 long built = builtCopies(partial.key());
-                shown = Math.max(built + after, 0) - Math.max(built + before, 0);
+                shown = Math.max(Math.addExact(built, after), 0) - Math.max(built + before, 0);
             }
             if (shown == 0) {
                 return;

@@ -40,7 +40,7 @@ final class MultisetScan implements RowScan {
             int order = hasBuilt && hasChange ? segment.compareTo(changes.position()) : hasBuilt ? -1 : 1;
             inSegment = order <= 0;
             inChanges = hasChange && order >= 0;
-            count = (inSegment ? segment.weight() : 0) + (inChanges ? changes.count() : 0);
+            count = Math.addExact(inSegment ? segment.weight() : 0, inChanges ? changes.count() : 0);
         } while (count <= 0 && (inSegment || inChanges));
         return count > 0;
     }

@@ -52,7 +52,8 @@ final class Overflow {
         List<byte[]> keys = keys(group, values, first);
         byte[][] stored = state.getAll(space, keys);
         for (int index = 0; index < stored.length; index++) {
-            Counts.store(state, space, keys.get(index), Counts.of(stored[index]) + values.count(first + index));
+            long count = Math.addExact(Counts.of(stored[index]), values.count(first + index));
+            Counts.store(state, space, keys.get(index), count);
         }
     }
 
@@ -86,7 +87,7 @@ final class Overflow {
                 long count = order <= 0 ? sorted.take() : 0;
                 taken += order <= 0 ? 1 : 0;
                 if (order >= 0) {
-                    count += Counts.of(entries.value());
+                    count = Math.addExact(count, Counts.of(entries.value()));
                     moved.add(entries.key());
                     hasEntry = entries.next();
                 }

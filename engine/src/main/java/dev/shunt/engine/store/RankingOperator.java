@@ -66,7 +66,7 @@ final class RankingOperator implements Operator {
             boolean hidden = liesBeyond(before, partials.get(index).key());
             while (index < stored.length && Keys.startsWith(partials.get(index).key(), partition)) {
                 RowPartial partial = (RowPartial) partials.get(index);
-                Counts.store(state, space, partial.key(), Counts.of(stored[index]) + partial.count());
+                Counts.store(state, space, partial.key(), Math.addExact(Counts.of(stored[index]), partial.count()));
                 index++;
             }
             if (!hidden) {

@@ -84,7 +84,7 @@ final class RankingScan implements RowScan {
         };
         count = ranking.kind() == RankKind.ROW_NUMBER ? 1 : copies;
         unnumbered = copies - count;
-        rowsBefore += copies;
+        rowsBefore = Math.addExact(rowsBefore, copies);
         entryKey = key;
         rowStart = start;
     }

@@ -208,7 +208,7 @@ final class ValueCounts {
         int kept = 0;
         for (int index = 0; index < size; index++) {
             if (kept > 0 && compareAt(kept - 1, index) == 0) {
-                counts[kept - 1] += counts[index];
+                counts[kept - 1] = Math.addExact(counts[kept - 1], counts[index]);
                 kept -= counts[kept - 1] == 0 ? 1 : 0;
             } else if (kept++ != index) {
                 swap(kept - 1, index);
