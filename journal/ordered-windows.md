@@ -23,6 +23,7 @@ Set-returning functions use a ranking too: a row is fed as many times as it has 
 | 1,000,000 | 1,000,000 | 3.4 | 208 µs |
 
 **Wrong guess.** The first run gave 1,100 µs for the large partition, and we blamed the disk. It was the benchmark, which made no
-checkpoints, meeting `History`, which does not merge runs of one size a second time: each seek went through up to 1,484 of them.
+checkpoints, meeting `History`, which did not merge runs of one size a second time: each seek went through up to 1,484 of them.
+It now merges a merged run again, and `LayerImageTest` holds 6,000 such epochs to fewer than 40 runs.
 
 **What it costs.** Pages hold results, so a window is built from changes and not from segments, and one more call builds it again.

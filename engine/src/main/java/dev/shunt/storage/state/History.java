@@ -20,14 +20,6 @@ import java.util.Set;
  * for a newer version of the disk. Each makes a new view, and the leader reads the newest without a lock.
  */
 final class History implements AutoCloseable {
-    /** A run is merged with those after it once one of them is half its size, so there are logarithmically many. */
-    private static final int SIZE_RATIO = 2;
-
-    /** Merging fewer would copy each entry more often, and a scan of a few more runs costs less than that. */
-    private static final int FEWEST_MERGED = 4;
-    /** Bounds the pause of a seal. */
-    private static final long LARGEST_MERGE_BYTES = 64 << 20;
-
     private final RunLedger ledger;
     private final MirrorKeeper mirrorKeeper;
     private final BlockCache.Scope blocks;
@@ -103,28 +95,9 @@ final class History implements AutoCloseable {
     }
 
     private LayerImage add(LayerImage image, Run written) {
-        List<Run> runs = new ArrayList<>(image.runs());
-        runs.addFirst(written);
-        int mergeable = 1 + image.runsAfter(lastCutEpoch);
-        int count = 1;
-        long bytes = written.heapBytes();
-        long largest = bytes;
-        for (; count < mergeable; count++) {
-            long older = runs.get(count).heapBytes();
-            if (older > SIZE_RATIO * largest || older + bytes > LARGEST_MERGE_BYTES) {
-                break;
-            }
-            bytes += older;
-            largest = Math.max(largest, older);
-        }
-        if (count >= FEWEST_MERGED) {
-            Run merged = Run.merge(runs.subList(0, count), count < runs.size() || image.ceiling() != null);
-            runs.subList(1, count).forEach(ledger::retired);
-            runs.subList(1, count).clear();
-            runs.set(0, merged);
-        }
-        ledger.added(runs.getFirst());
-        return new LayerImage(List.copyOf(runs), image.ceiling());
+        LayerImage after = image.with(written, lastCutEpoch, ledger::retired);
+        ledger.added(after.runs().getFirst());
+        return after;
     }
 
     synchronized Cut cut(CheckpointId parent, CheckpointId checkpoint) {
