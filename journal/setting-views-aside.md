@@ -31,6 +31,13 @@ and if the plan touches such a store, plans again from a version that never had 
 has its own views set aside. Our first sign of that, four generations without a publication, also came from plain faults in
 3 of 460 simulated storms. The ledger now remembers when the frontier last moved.
 
+That was not enough. Longer storms with slow nodes set healthy views aside in 3 of 120 seeds, as five generations were started
+in 30 s and most were lost with their coordinator. The one such seed in the default run had stopped failing only because other
+changes shifted its timing. Now the coordinator must itself have seen five epochs in a row fail, and not for
+want of nodes (seed 345: no copy of a load could be reached). The count in the log stays, with two
+minutes and 15 generations, for a replay that kills the coordinator too. A node killed by a replay still looks like one killed
+from outside, so this makes the mistake rare, and not impossible.
+
 ## Results
 Three nodes of 2 GB on one machine that was busy with other work; single runs.
 

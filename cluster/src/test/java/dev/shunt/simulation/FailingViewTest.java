@@ -7,6 +7,7 @@ import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.change.TableChange;
+import dev.shunt.database.SetAside;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.model.Put;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,7 +35,7 @@ class FailingViewTest {
     void stopReadersOfEveryView() {
         cluster.traffic.stop();
         world.runFor(Duration.ofSeconds(5));
-        cluster.audits.migrations().expectSetAside();
+        cluster.audits.migrations().expectSetAside(SetAside.Cause.values());
     }
 
     @Test
@@ -92,6 +94,30 @@ class FailingViewTest {
 
         assertThat(rehearsal.migrate(WITH_LOADS.toggle(Feature.OTHER_KEY)).phase())
                 .isEqualTo(Phase.DONE);
+        settle();
+    }
+
+    @Test
+    void aViewIsRedefinedThoughEveryEpochKillsTheCoordinator() {
+        var fatal = new AtomicBoolean();
+        breakStoreOf("by_customer", () -> {
+            cluster.log
+                    .leader()
+                    .filter(_ -> fatal.get())
+                    .ifPresent(leader -> world.after(Duration.ZERO, () -> {
+                        cluster.crash(leader);
+                        world.after(Duration.ofSeconds(1), () -> cluster.revive(leader));
+                    }));
+            return new StorageException("for ever");
+        });
+        MigrationReport begun = rehearsal
+                .await(cluster.operator.begin(WITH_LOADS.toggle(Feature.OTHER_KEY)))
+                .orElseThrow();
+
+        fatal.set(true);
+
+        MigrationReport ended = world.await("the migration", Duration.ofMinutes(3), cluster.operator.follow(begun));
+        assertThat(ended.phase()).isEqualTo(Phase.DONE);
         settle();
     }
 

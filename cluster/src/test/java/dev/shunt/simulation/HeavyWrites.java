@@ -1,5 +1,6 @@
 package dev.shunt.simulation;
 
+import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Store;
 import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.ledger.Step;
@@ -22,7 +23,7 @@ final class HeavyWrites implements Observer {
     HeavyWrites(SimulatedCluster cluster) {
         this.cluster = cluster;
         world = cluster.world;
-        cluster.audits.migrations().expectSetAside();
+        cluster.audits.migrations().expectSetAside(SetAside.Cause.HEAVY_WRITE);
         world.watch(this);
         world.after(world.upTo(LONGEST_GAP), this::chooseStore);
     }

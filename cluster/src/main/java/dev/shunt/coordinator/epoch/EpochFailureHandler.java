@@ -7,7 +7,6 @@ import dev.shunt.database.CommitPoint;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Verdict;
@@ -50,7 +49,15 @@ final class EpochFailureHandler {
     /** Faults of nodes must not be taken for a stall: it is this long without a publication, though epochs are tried. */
     private static final Duration STALL = Duration.ofSeconds(30);
 
-    private static final int GENERATIONS_OF_A_STALL = 5;
+    private static final int FAILED_EPOCHS_OF_A_STALL = 5;
+
+    /**
+     * If the coordinators die too, none sees that many epochs fail. The log shows only that generations were started, as
+     * they also are while nodes keep failing for other reasons, so far more of that is needed.
+     */
+    private static final Duration UNSEEN_STALL = Duration.ofMinutes(2);
+
+    private static final int GENERATIONS_OF_AN_UNSEEN_STALL = 15;
 
     private record Epoch(CommitPoint from, CommitPoint to, Duration startedAt) {
         long transactions() {
@@ -64,6 +71,13 @@ final class EpochFailureHandler {
     private Optional<Epoch> running = Optional.empty();
     private Split split = new Split(CommitPoint.START, 1);
     private Optional<String> unexplainedError = Optional.empty();
+
+    /** How many generations in a row this coordinator has seen end in an epoch, with nothing published. */
+    private int failedEpochs;
+
+    /** The last generation ended for want of nodes, which is no fault of any view. */
+    private boolean lackedNodes;
+
     private final Set<Long> stalled = new HashSet<>();
 
     EpochFailureHandler(LeaderTerm term) {
@@ -76,8 +90,7 @@ final class EpochFailureHandler {
 
     void epochEnded() {
         running = Optional.empty();
-        if (term.ledger().latest().epoch().generation()
-                == term.state().generation().number()) {
+        if (generationsSincePublication() == 0) {
             unexplainedError = Optional.empty();
         }
     }
@@ -96,9 +109,12 @@ final class EpochFailureHandler {
     }
 
     /** The next generation should wait for the result. */
-    CompletableFuture<?> generationEnded(Optional<EpochFailure> failure) {
+    CompletableFuture<?> generationEnded(GenerationWorkers workers) {
+        Optional<EpochFailure> failure = workers.epochFailure();
         Optional<Epoch> last = running;
         running = Optional.empty();
+        lackedNodes = workers.lackedNodes();
+        failedEpochs = last.isEmpty() || lackedNodes || generationsSincePublication() == 0 ? 0 : failedEpochs + 1;
         if (failure.isEmpty() || last.isEmpty() || (failure.get().error().isEmpty() && split(last.get()))) {
             return CompletableFuture.completedFuture(null);
         }
@@ -120,13 +136,9 @@ final class EpochFailureHandler {
         Journal journal = term.state().journal();
         Optional<Journal.Running> waiting = journal.running().stream()
                 .filter(current -> !stalled.contains(current.migration().id()) && current.phase() != Phase.HELD)
-                .filter(current -> term.loop().wallMillis()
-                                - Math.max(
-                                        current.migration().startedAtMillis(),
-                                        term.ledger().publishedAtMillis())
-                        > STALL.toMillis())
+                .filter(this::isStalled)
                 .findFirst();
-        if (waiting.isEmpty() || !isStalled()) {
+        if (waiting.isEmpty()) {
             return;
         }
         long migration = waiting.get().migration().id();
@@ -149,11 +161,21 @@ final class EpochFailureHandler {
         }
     }
 
-    private boolean isStalled() {
-        ClusterState state = term.state();
-        return state.generation().number() - term.ledger().latest().epoch().generation() >= GENERATIONS_OF_A_STALL
-                || running.filter(epoch -> term.loop().since(epoch.startedAt).compareTo(STALL) > 0)
-                        .isPresent();
+    private boolean isStalled(Journal.Running waiting) {
+        long millis = term.loop().wallMillis()
+                - Math.max(waiting.migration().startedAtMillis(), term.ledger().publishedAtMillis());
+        long generations = generationsSincePublication();
+        boolean hangs = running.filter(
+                        epoch -> term.loop().since(epoch.startedAt).compareTo(STALL) > 0)
+                .isPresent();
+        boolean keepsFailing = generations > 0 && failedEpochs >= FAILED_EPOCHS_OF_A_STALL;
+        return (millis > STALL.toMillis() && (hangs || keepsFailing))
+                || (millis > UNSEEN_STALL.toMillis() && generations >= GENERATIONS_OF_AN_UNSEEN_STALL && !lackedNodes);
+    }
+
+    private long generationsSincePublication() {
+        return term.state().generation().number()
+                - term.ledger().latest().epoch().generation();
     }
 
     private boolean split(Epoch failed) {

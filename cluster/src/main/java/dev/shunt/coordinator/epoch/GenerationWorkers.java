@@ -9,6 +9,8 @@ import dev.shunt.protocol.EpochFailure;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Endpoint;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +30,7 @@ final class GenerationWorkers {
     private final SortedMap<NodeId, ToWorker.Fence> fences = new TreeMap<>();
     private Optional<String> failure = Optional.empty();
     private Optional<EpochFailure> epochFailure = Optional.empty();
+    private boolean lackedNodes;
 
     GenerationWorkers(LeaderTerm term, Roster roster, Generation generation) {
         this.term = term;
@@ -72,6 +75,11 @@ final class GenerationWorkers {
     /** Present if it ended in an epoch that would fail again. */
     Optional<EpochFailure> epochFailure() {
         return epochFailure;
+    }
+
+    /** Whether a member turned an order down for want of other nodes, such as those that hold a load's files. */
+    boolean lackedNodes() {
+        return lackedNodes;
     }
 
     /** Has each member run an epoch. One that reports a failure ends the generation at once, as the others wait for it. */
@@ -125,6 +133,11 @@ final class GenerationWorkers {
                         then.accept(result);
                     }
                 },
-                cause -> fail(what + " failed: " + cause));
+                cause -> {
+                    lackedNodes |= failure.isEmpty()
+                            && cause instanceof SqlException refusal
+                            && refusal.state() == SqlState.CLUSTER_UNAVAILABLE;
+                    fail(what + " failed: " + cause);
+                });
     }
 }

@@ -121,8 +121,7 @@ public final class Generations {
         running = Optional.empty();
         starting = true;
         term.afterwards(
-                failures.generationEnded(workers.epochFailure()),
-                () -> term.loop().schedule(RETRY_DELAY, () -> starting = false));
+                failures.generationEnded(workers), () -> term.loop().schedule(RETRY_DELAY, () -> starting = false));
     }
 
     private void start(List<NodeId> leaders) {

@@ -5,6 +5,7 @@ import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.change.TableChange;
 import dev.shunt.database.CommitPoint;
+import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.QueuedMigration;
@@ -18,6 +19,7 @@ import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.World;
 import dev.shunt.sql.text.DefinitionEdit;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -43,6 +45,9 @@ public final class MigrationAudit implements Observer {
     private final Map<Long, Integer> versionsWhenAsked = new HashMap<>();
     private final Set<Long> begun = new HashSet<>();
 
+    /** Those that were rolled back because a write was too much for a store that they built on. */
+    private final Set<Long> overwhelmed = new HashSet<>();
+
     /** Those that had nothing left to do when they came out of the queue. */
     private final Set<Long> foundLive = new HashSet<>();
 
@@ -55,7 +60,7 @@ public final class MigrationAudit implements Observer {
     private final Set<Long> awaitingPromotion = new HashSet<>();
     private final Set<Long> holds = new HashSet<>();
     private final Set<Long> reportedHeld = new TreeSet<>();
-    private boolean expectsSetAside;
+    private final Set<SetAside.Cause> expectedCauses = EnumSet.noneOf(SetAside.Cause.class);
     private boolean anySetAside;
     private long versionReportedDone;
 
@@ -82,8 +87,8 @@ public final class MigrationAudit implements Observer {
     }
 
     /** Otherwise no fault, replay or ordinary write may set a view aside. */
-    public void expectSetAside() {
-        expectsSetAside = true;
+    public void expectSetAside(SetAside.Cause... causes) {
+        expectedCauses.addAll(List.of(causes));
     }
 
     public void promoting(long migration) {
@@ -98,7 +103,7 @@ public final class MigrationAudit implements Observer {
     boolean isUndisturbed(long migration) {
         return awaitingPromotion.contains(migration)
                 && !cancelled.contains(migration)
-                && !rolledBack.contains(migration);
+                && !overwhelmed.contains(migration);
     }
 
     /** Nothing has been written yet to the tables and columns that they add. */
@@ -231,16 +236,19 @@ public final class MigrationAudit implements Observer {
             case Step.RollBack step -> {
                 world.check(!versionByMigration.containsKey(step.migration()), "%s came after the swap", step);
                 rolledBack.add(step.migration());
+                if (expectedCauses.contains(SetAside.Cause.HEAVY_WRITE) && isAboutSettingAside(step)) {
+                    overwhelmed.add(step.migration());
+                }
                 world.check(
                         cancelled.contains(step.migration())
-                                || (expectsSetAside && isAboutSettingAside(step))
-                                || (anySetAside && edited.get(step.migration()).isEmpty())
+                                || overwhelmed.contains(step.migration())
+                                || isOwnRebuildMakingWay(step)
                                 || madeTo(live(), step.migration()).has(Feature.FAILING),
                         "%s without cause",
                         step);
             }
             case Step.SetAsideStores step -> {
-                world.check(expectsSetAside, "%s without cause", step);
+                world.check(expectedCauses.contains(step.cause()), "%s without cause", step);
                 anySetAside = true;
             }
             default -> {}
@@ -281,6 +289,12 @@ public final class MigrationAudit implements Observer {
 
     private Definition madeTo(Definition live, long migration) {
         return live.taking(edited.get(migration), requested.getOrDefault(tokens.get(migration), live));
+    }
+
+    private boolean isOwnRebuildMakingWay(Step.RollBack step) {
+        return anySetAside
+                && edited.get(step.migration()).isEmpty()
+                && step.reason().contains("made way");
     }
 
     private static boolean isAboutSettingAside(Step.RollBack step) {
