@@ -6,6 +6,7 @@ import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Step;
 import dev.shunt.protocol.ToWorker;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The steps of a migration. Each is a record in the log or an order to the workers. */
 enum MigrationStep {
@@ -52,13 +53,14 @@ enum MigrationStep {
         };
     }
 
-    /** A checkpoint that was cut before the first piece was scanned records no progress. */
+    /** Progress is rows scanned, or rows of a patch applied. A checkpoint that was cut before either records none. */
     private static boolean records(Object action, boolean finished) {
         return action instanceof Step.RecordCheckpoint step
                 && step.progress().stream()
                         .filter(progress -> progress.finished() == finished)
                         .anyMatch(progress -> finished
-                                || progress.rowsScannedByFill().values().stream()
+                                || Stream.of(progress.rowsScannedByFill(), progress.rowsWrittenByStore())
+                                        .flatMap(counts -> counts.values().stream())
                                         .anyMatch(rows -> rows > 0));
     }
 
