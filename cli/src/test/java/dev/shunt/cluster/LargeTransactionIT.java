@@ -29,6 +29,11 @@ import org.postgresql.PGConnection;
 class LargeTransactionIT {
     private static final int ROWS = 300_000;
     private static final String REPEATABLE_READ = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+    private static final String GRAPH = """
+            CREATE TABLE items (id BIGINT PRIMARY KEY, n BIGINT NOT NULL);
+            CREATE TABLE notes (id BIGINT PRIMARY KEY);
+            CREATE MATERIALIZED VIEW total AS SELECT count(*) AS items, sum(n) AS n FROM items;
+            """;
 
     @TempDir
     static Path folder;
@@ -40,14 +45,8 @@ class LargeTransactionIT {
 
     @BeforeAll
     static void start() {
-        // With one shard, the view "costly" takes seconds over a million high keys, however many cores there are.
-        cluster = LocalCluster.start(folder, 1, "--memory", "1g", "--shards", "1");
-        cluster.apply("""
-                CREATE TABLE items (id BIGINT PRIMARY KEY, n BIGINT NOT NULL);
-                CREATE TABLE notes (id BIGINT PRIMARY KEY);
-                CREATE MATERIALIZED VIEW total AS SELECT count(*) AS items, sum(n) AS n FROM items;
-                CREATE MATERIALIZED VIEW costly AS SELECT count(md5(repeat(id::text, (id / 1000000)::int * 200))) FROM items;
-                """);
+        cluster = LocalCluster.start(folder, 1, "--memory", "1g");
+        cluster.apply(GRAPH);
     }
 
     @AfterAll
@@ -58,8 +57,12 @@ class LargeTransactionIT {
     /** The table has even keys, so that others can write between them. */
     @BeforeEach
     void fill() throws Exception {
-        large = cluster.connect(0);
-        other = cluster.connect(0);
+        connectAndFill(cluster);
+    }
+
+    private void connectAndFill(LocalCluster target) throws Exception {
+        large = target.connect(0);
+        other = target.connect(0);
         Postgres.execute(large, "DELETE FROM items");
         copy(large, 0, ROWS);
     }
@@ -127,13 +130,25 @@ class LargeTransactionIT {
     }
 
     @Test
-    void othersWriteAndReadWhileALargeCopyIsAppliedAndTheirRowsWin() throws Exception {
+    void othersWriteAndReadWhileALargeCopyIsAppliedAndTheirRowsWin(@TempDir Path ownFolder) throws Exception {
+        // With one shard, the view "costly" takes seconds over a million high keys, however many cores there are.
+        try (var slow = LocalCluster.start(ownFolder, 1, "--memory", "1g", "--shards", "1")) {
+            slow.apply(GRAPH + """
+                    CREATE MATERIALIZED VIEW costly AS SELECT count(md5(repeat(id::text, (id / 1000000)::int * 200))) FROM items;
+                    """);
+            disconnect();
+            connectAndFill(slow);
+            writeAndReadDuringALargeCopy(slow);
+        }
+    }
+
+    private void writeAndReadDuringALargeCopy(LocalCluster slow) throws Exception {
         int rows = 5 * ROWS;
         long lastKey = 2L * (rows - 1);
         try (var threads = Executors.newCachedThreadPool();
-                Connection reader = cluster.connect(0);
-                Connection repeatable = cluster.connect(0);
-                Connection writer = cluster.connect(0);
+                Connection reader = slow.connect(0);
+                Connection repeatable = slow.connect(0);
+                Connection writer = slow.connect(0);
                 Statement reads = reader.createStatement()) {
             Future<?> copy = threads.submit(() -> {
                 copy(large, 0, rows);

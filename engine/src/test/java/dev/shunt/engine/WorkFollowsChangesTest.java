@@ -112,8 +112,8 @@ class WorkFollowsChangesTest {
         load(FACTS, OTHERS, facts, others, sums(5, joined(kind, facts, others), column(0), column(1)));
         rig.write(dataflow, List.of(row(OTHERS, 1, 7, 1)));
 
-        assertThat(entriesTouchedBy(row(FACTS, ROWS, 7, 0))).isLessThan(20);
-        assertThat(entriesTouchedBy(EngineRig.delete(FACTS, 9L))).isLessThan(20);
+        assertThat(entriesTouchedBy(row(FACTS, ROWS, 7, 0))).isLessThan(18);
+        assertThat(entriesTouchedBy(EngineRig.delete(FACTS, 9L))).isLessThan(18);
         assertMatchesOracle(rig, dataflow);
     }
 
@@ -125,8 +125,8 @@ class WorkFollowsChangesTest {
         load(FACTS, OTHERS, facts, others, sums(5, joined(kind, facts, others), column(0), column(1)));
         rig.write(dataflow, each(0, 200, id -> row(OTHERS, id, 7, 1)));
 
-        assertThat(entriesTouchedBy(row(FACTS, ROWS, 7, 0))).isLessThan(20);
-        assertThat(entriesTouchedBy(EngineRig.delete(OTHERS, 9L))).isLessThan(20);
+        assertThat(entriesTouchedBy(row(FACTS, ROWS, 7, 0))).isLessThan(18);
+        assertThat(entriesTouchedBy(EngineRig.delete(OTHERS, 9L))).isLessThan(18);
         assertMatchesOracle(rig, dataflow);
     }
 

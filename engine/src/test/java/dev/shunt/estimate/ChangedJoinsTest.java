@@ -131,7 +131,7 @@ class ChangedJoinsTest {
 
         // The patch retracts the joined rows and inserts all. No sample shows how many of those cancel.
         assertThat(written).isLessThan(ORDERS / 20);
-        assertThat(estimate.rowsWritten()).isBetween(written, 2L * ORDERS);
+        assertThat(estimate.rowsWritten()).isBetween(written, 3L * ORDERS / 5);
     }
 
     /** Samples cannot tell which groups will come out the same. */
