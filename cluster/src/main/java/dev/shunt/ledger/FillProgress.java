@@ -4,16 +4,18 @@ import dev.shunt.change.TableWork;
 import dev.shunt.planner.Plan;
 import dev.shunt.topology.NodeId;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * How far a migration's fills have come. It is recorded with the checkpoint that holds their cursors and their output.
+ * How far a migration's fills have come. It is recorded with the checkpoint that holds their output.
  *
  * @param undoing whether the fills are those that bring back what a rebuild stopped
  * @param finished every fill has reached its end on every shard
+ * @param rowsRescannedByFill those of the scanned rows that a backfill read again, as a failover had lost its work
  * @param diskBytesByNode what the checkpoints have put on each disk for the stores that the migration writes
  */
 public record FillProgress(
@@ -21,10 +23,11 @@ public record FillProgress(
         boolean undoing,
         boolean finished,
         Map<Integer, Long> rowsScannedByFill,
+        Map<Integer, Long> rowsRescannedByFill,
         Map<Integer, Long> rowsWrittenByStore,
         Map<NodeId, Long> diskBytesByNode) {
     public static FillProgress none(long migration) {
-        return new FillProgress(migration, false, false, Map.of(), Map.of(), Map.of());
+        return new FillProgress(migration, false, false, Map.of(), Map.of(), Map.of(), Map.of());
     }
 
     /** A checkpoint from before a roll-back may be recorded after it, and must not count toward the way back. */
@@ -33,7 +36,8 @@ public record FillProgress(
     }
 
     FillProgress turnedBack() {
-        return new FillProgress(migration, true, false, rowsScannedByFill, rowsWrittenByStore, diskBytesByNode);
+        return new FillProgress(
+                migration, true, false, rowsScannedByFill, rowsRescannedByFill, rowsWrittenByStore, diskBytesByNode);
     }
 
     /** One for each migration. What a migration did on its way forward is dropped once it has turned back. */
@@ -57,6 +61,7 @@ public record FillProgress(
                             each.undoing,
                             each.finished,
                             each.rowsScannedByFill,
+                            each.rowsRescannedByFill,
                             each.rowsWrittenByStore,
                             own);
                 })
@@ -75,13 +80,23 @@ public record FillProgress(
         plan.work()
                 .forEach((name, share) -> work.add(new TableWork(
                         name,
-                        share.fills().stream()
-                                .mapToLong(fill -> rowsScannedByFill.getOrDefault(fill, 0L))
-                                .sum(),
+                        total(rowsScannedByFill, share.fills()),
                         share.stores().stream()
                                 .mapToLong(store -> rowsWrittenByStore.getOrDefault(store.number(), 0L))
-                                .sum())));
+                                .sum(),
+                        total(rowsRescannedByFill, share.fills()))));
         return work;
+    }
+
+    private static long total(Map<Integer, Long> rowsByFill, Collection<Integer> fills) {
+        return fills.stream()
+                .mapToLong(fill -> rowsByFill.getOrDefault(fill, 0L))
+                .sum();
+    }
+
+    /** How far a fill has ever come. Whatever it scans after a failover, up to so many rows, it scans again. */
+    public long rowsScannedOnce(int fill) {
+        return rowsScannedByFill.getOrDefault(fill, 0L) - rowsRescannedByFill.getOrDefault(fill, 0L);
     }
 
     /** On the fullest node. */
@@ -98,6 +113,7 @@ public record FillProgress(
                 undoing,
                 finished || later.finished,
                 sum(rowsScannedByFill, later.rowsScannedByFill),
+                sum(rowsRescannedByFill, later.rowsRescannedByFill),
                 sum(rowsWrittenByStore, later.rowsWrittenByStore),
                 sum(diskBytesByNode, later.diskBytesByNode));
     }

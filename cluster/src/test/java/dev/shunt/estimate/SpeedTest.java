@@ -76,7 +76,7 @@ class SpeedTest {
                 phase,
                 "",
                 List.of(),
-                List.of(new TableWork("v", rowsDone, rowsDone)),
+                List.of(new TableWork("v", rowsDone, rowsDone, 0)),
                 List.of(),
                 estimate,
                 0,

@@ -216,7 +216,7 @@ class LedgerTest {
                 TERM,
                 new Step.RecordCheckpoint(
                         new Checkpoint(ledger.state().nextCheckpoint(), CommitPoint.START),
-                        List.of(new FillProgress(2, true, true, Map.of(), Map.of(), Map.of())),
+                        List.of(new FillProgress(2, true, true, Map.of(), Map.of(), Map.of(), Map.of())),
                         0));
         assertThat(apply(TERM, new Step.Swap(2, 0)).applied()).isTrue();
         assertThat(ledger.state().journal().live().sources())
@@ -247,7 +247,7 @@ class LedgerTest {
         startGeneration();
         migrate(ORDERS, 1);
         begin(ORDERS + TOTALS);
-        var saved = new FillProgress(2, false, false, Map.of(), Map.of(), Map.of(new NodeId(0), 300L));
+        var saved = new FillProgress(2, false, false, Map.of(), Map.of(), Map.of(), Map.of(new NodeId(0), 300L));
         apply(
                 TERM,
                 new Step.RecordCheckpoint(
@@ -268,7 +268,7 @@ class LedgerTest {
         migrate(ORDERS, 1);
         begin(ORDERS + TOTALS);
         for (long rows : List.of(10L, 20L)) {
-            var saved = new FillProgress(2, false, false, Map.of(), Map.of(), Map.of(new NodeId(0), rows));
+            var saved = new FillProgress(2, false, false, Map.of(), Map.of(), Map.of(), Map.of(new NodeId(0), rows));
             var checkpoint = new Checkpoint(ledger.state().nextCheckpoint(), CommitPoint.START);
             apply(TERM, new Step.RecordCheckpoint(checkpoint, List.of(saved), rows));
         }
@@ -313,7 +313,13 @@ class LedgerTest {
                 new Step.RecordCheckpoint(
                         new Checkpoint(id, CommitPoint.START),
                         List.of(new FillProgress(
-                                ledger.state().journal().lastMigration(), false, filled, Map.of(), Map.of(), Map.of())),
+                                ledger.state().journal().lastMigration(),
+                                false,
+                                filled,
+                                Map.of(),
+                                Map.of(),
+                                Map.of(),
+                                Map.of())),
                         0));
     }
 

@@ -160,6 +160,31 @@ class KnownMigrationBugsTest {
         rehearsal.finish();
     }
 
+    @Test
+    void historyCountsTheRowsThatACrashMadeABackfillReadAgain() {
+        var roomy = new SimulatedReplicas.Hardware(ofMillis(5), ofMillis(300), 1_000_000);
+        rehearsal = new Rehearsal(
+                1, Setup.steady().withOrders(3_000).with(roomy).with(new Limits(100_000, 2_000, 1)), Definition.PLAIN);
+        CompletableFuture<Optional<MigrationReport>> migration =
+                rehearsal.cluster.operator.migrate(Change.IN_PLACE.target());
+        rehearsal.world.runUntil("a checkpoint during the scan", Calm.PATIENCE, () -> rowsRecorded() > 0);
+        long recorded = rowsRecorded();
+        long lost = rehearsal.rowsScanned();
+
+        restartAll();
+
+        assertThat(rehearsal.await(migration).orElseThrow().work())
+                .anySatisfy(table -> assertThat(table.rowsRedone()).isBetween(recorded, lost));
+        rehearsal.finish();
+    }
+
+    private long rowsRecorded() {
+        return rehearsal.cluster.state().journal().running().stream()
+                .flatMap(running -> running.progress().rowsScannedByFill().values().stream())
+                .mapToLong(Long::longValue)
+                .sum();
+    }
+
     /** RisingWave 14563, 24693. */
     @Test
     void aSecondCrashDuringTheCatchUpFromTheFirst() {

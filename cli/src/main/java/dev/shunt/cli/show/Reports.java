@@ -197,9 +197,11 @@ public final class Reports {
 
     private static String work(MigrationReport report) {
         Estimate estimate = report.estimate();
+        long redone = report.work().stream().mapToLong(TableWork::rowsRedone).sum();
         return Words.format(
-                "\n  %,d rows read, %,d written, %s of disk. Estimated: %.1f s, %,d read, %,d written, up to %s.",
+                "\n  %,d rows read%s, %,d written, %s of disk. Estimated: %.1f s, %,d read, %,d written, up to %s.",
                 report.work().stream().mapToLong(TableWork::rowsRead).sum(),
+                redone == 0 ? "" : Words.format(" (%,d of them again, after a failover)", redone),
                 report.work().stream().mapToLong(TableWork::rowsWritten).sum(),
                 Units.size(report.diskBytes()),
                 estimate.seconds(),

@@ -25,6 +25,7 @@ final class MigrationBuild {
     /** The end of the log when it was taken up. Rows that were written by then count as old rows. */
     private final CommitPoint judgedFrom;
 
+    private final Map<Integer, Long> scannedInGeneration = new TreeMap<>();
     private boolean backfillsDone;
 
     /** The backfills are done, and what they found has been judged. */
@@ -111,6 +112,14 @@ final class MigrationBuild {
     }
 
     private FillProgress progress(boolean finished, Map<Integer, Long> scanned, Map<Integer, Long> written) {
-        return new FillProgress(migration(), atStart.isUndoing(), finished, scanned, written, Map.of());
+        var rescanned = new TreeMap<Integer, Long>();
+        scanned.forEach((fill, rows) -> {
+            long before = scannedInGeneration.merge(fill, rows, Long::sum) - rows;
+            long lost = atStart.progress().rowsScannedOnce(fill);
+            if (before < lost) {
+                rescanned.put(fill, Math.min(rows, lost - before));
+            }
+        });
+        return new FillProgress(migration(), atStart.isUndoing(), finished, scanned, rescanned, written, Map.of());
     }
 }
