@@ -1,11 +1,17 @@
 package dev.shunt.loop;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ThreadFactory;
 
 /**
@@ -22,10 +28,15 @@ public enum Urgency {
     /** It takes the cores that epochs leave, and about a quarter of one that an epoch wants too. */
     BACKGROUND(Duration.ZERO, 5);
 
+    /** The C library has no function for sched_setattr. These are its numbers as a system call. */
+    private static final Map<String, Long> SET_ATTRIBUTES = Map.of("amd64", 314L, "aarch64", 274L);
+
     private static final int ATTRIBUTES_BYTES = 48;
     private static final int NICENESS_OFFSET = 16;
     private static final int MOST_NICENESS = 19;
     private static final int TURN_OFFSET = 24;
+    private static final long THIS_THREAD = 0;
+    private static final Optional<MethodHandle> SYSTEM_CALL = findSystemCall();
 
     private final long turnNanos;
 
@@ -46,16 +57,37 @@ public enum Urgency {
 
     /** For the calling thread, and those that it starts from now on. A refusal costs only latency, and is ignored. */
     public void adopt() {
-        Affinity.release();
+        SYSTEM_CALL.ifPresent(this::request);
+    }
+
+    private void request(MethodHandle systemCall) {
+        long set = SET_ATTRIBUTES.get(System.getProperty("os.arch"));
         try (var arena = Arena.ofConfined()) {
             MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
-            // They are read first, so that a niceness which the operator chose is kept.
-            if (SchedulerCall.GET_ATTRIBUTES.make(attributes.address(), ATTRIBUTES_BYTES)) {
-                int niceness = attributes.get(JAVA_INT, NICENESS_OFFSET) + addedNiceness;
+            // The next system call reads them, so that a niceness which the operator chose is kept.
+            if ((long) systemCall.invokeExact(set + 1, THIS_THREAD, attributes, (long) ATTRIBUTES_BYTES, 0L) == 0) {
                 attributes.set(JAVA_LONG, TURN_OFFSET, turnNanos);
-                attributes.set(JAVA_INT, NICENESS_OFFSET, Math.min(MOST_NICENESS, niceness));
-                var _ = SchedulerCall.SET_ATTRIBUTES.make(attributes.address(), 0);
+                attributes.set(
+                        JAVA_INT,
+                        NICENESS_OFFSET,
+                        Math.min(MOST_NICENESS, attributes.get(JAVA_INT, NICENESS_OFFSET) + addedNiceness));
+                var _ = (long) systemCall.invokeExact(set, THIS_THREAD, attributes, 0L, 0L);
             }
+        } catch (Throwable impossible) {
+            throw new AssertionError(impossible);
         }
+    }
+
+    @SuppressWarnings("restricted")
+    private static Optional<MethodHandle> findSystemCall() {
+        if (!System.getProperty("os.name").equals("Linux")
+                || !SET_ATTRIBUTES.containsKey(System.getProperty("os.arch"))) {
+            return Optional.empty();
+        }
+        var signature = FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG);
+        Linker linker = Linker.nativeLinker();
+        return linker.defaultLookup()
+                .find("syscall")
+                .map(address -> linker.downcallHandle(address, signature, Linker.Option.firstVariadicArg(1)));
     }
 }

@@ -11,7 +11,6 @@ import dev.shunt.health.LocalHardware;
 import dev.shunt.load.FolderLoadDisk;
 import dev.shunt.load.LoadFiles;
 import dev.shunt.log.RatisLog;
-import dev.shunt.loop.SpreadingExecutor;
 import dev.shunt.loop.ThreadLoop;
 import dev.shunt.loop.Urgency;
 import dev.shunt.pgwire.SqlServer;
@@ -34,7 +33,6 @@ import java.net.InetSocketAddress;
 import java.nio.channels.FileLock;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
@@ -80,7 +78,7 @@ public final class Node {
                 Units.size(memory.heapBytes()));
         long incarnation = new SecureRandom().nextLong();
         ExecutorService background = Executors.newCachedThreadPool(Urgency.PROMPT.daemons("background-"));
-        Executor compute = SpreadingExecutor.start(cores, Urgency.BULK.daemons("shard-"));
+        ExecutorService compute = Executors.newFixedThreadPool(cores, Urgency.BULK.daemons("shard-"));
 
         var builds = new BuildResources(
                 Executors.newFixedThreadPool(cores, Urgency.BACKGROUND.daemons("build-")),
