@@ -13,6 +13,9 @@ record Footprint(WorkCount count, int shards, int nodes) {
     /** The plan in the log and its snapshots, and the few rows that no sample shows. */
     private static final long FIXED_BYTES = 1 << 20;
 
+    /** A migration's first checkpoint also holds what was written to its stores for up to this long before it began. */
+    private static final double SECONDS_SINCE_A_CHECKPOINT = 5;
+
     private static final int MIGRATIONS_REMEMBERED = 20;
 
     /** What is written stays in memory for about this much work: until a checkpoint is due, and then saved. */
@@ -49,7 +52,7 @@ record Footprint(WorkCount count, int shards, int nodes) {
     }
 
     long diskBound(double seconds, double doubt) {
-        return FIXED_BYTES + (long) (doubt * diskBytes(seconds));
+        return FIXED_BYTES + (long) (doubt * diskBytes(seconds + SECONDS_SINCE_A_CHECKPOINT));
     }
 
     double memoryBound(WorkCount.StoreWork work, double seconds, double workSeconds) {

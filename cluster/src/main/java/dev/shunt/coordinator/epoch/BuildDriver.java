@@ -55,6 +55,11 @@ final class BuildDriver {
         return needed ? pace.take(term.loop().now(), waiting, status) : Optional.empty();
     }
 
+    /** Whether to wait for the next poll, and not start an epoch of writes. */
+    boolean isWorthWaitingFor(BuildPace.Waiting waiting) {
+        return polling && pace.keepsTurn(term.loop().now(), waiting);
+    }
+
     BuildOrder besideWrites() {
         return pace.besideWrites(term.loop().now(), status);
     }

@@ -37,6 +37,9 @@ final class BuildPace {
     /** An epoch of writes takes this part of a piece along, which is enough to empty a small buffer. */
     private static final int PART_BESIDE_WRITES = 8;
 
+    /** Most backfills of a deep graph are small, and end within this long of their start. */
+    private static final double SECONDS_OF_A_SMALL_BACKFILL = 0.1;
+
     /** What waits for the shards besides the migration. */
     enum Waiting {
         NOTHING,
@@ -59,6 +62,7 @@ final class BuildPace {
     private double writeEpoch;
     private double turnStart;
     private double lastPieceAt;
+    private double lastPieceEndedAt;
     private final Map<Integer, Double> scansGrantedAt = new TreeMap<>();
     private boolean lastPieceWasFull;
 
@@ -114,6 +118,20 @@ final class BuildPace {
         return Optional.of(new BuildOrder(status, grantScans(at), (long) lastRows, surcharges));
     }
 
+    /**
+     * Whether the writes should wait a moment for backfills that have only just started, as it is still the migration's turn.
+     * An epoch of writes at each level would take far longer than small backfills do.
+     */
+    boolean keepsTurn(Duration at, Waiting waiting) {
+        double now = seconds(at);
+        double turn = Pacing.turnSeconds(writeEpoch, waiting == Waiting.BACKLOG);
+        return waiting == Waiting.WRITES
+                && allowedRowsPerSecond.isEmpty()
+                && lastPieceAt >= turnStart
+                && now - lastPieceEndedAt < SECONDS_OF_A_SMALL_BACKFILL
+                && turnStart + turn - now > LEAST_PART_OF_TURN * turn;
+    }
+
     BuildOrder besideWrites(Duration now, BuildStatus status) {
         long rows = allowedRowsPerSecond.isPresent()
                 ? 1
@@ -133,6 +151,7 @@ final class BuildPace {
 
     /** An epoch that {@link #take} ordered has ended. Only one that used much of its piece says what a row costs. */
     void applied(Duration took, long rows) {
+        lastPieceEndedAt = lastPieceAt + seconds(took);
         lastPieceWasFull = rows >= lastRows / 2;
         if (lastPieceWasFull) {
             rowsPerSecond = rows / Math.max(seconds(took), 1e-3);

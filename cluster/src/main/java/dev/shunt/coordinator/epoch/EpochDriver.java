@@ -141,15 +141,18 @@ final class EpochDriver {
         });
     }
 
-    private Optional<BuildOrder> nextPiece() {
-        BuildPace.Waiting waiting = BuildPace.Waiting.NOTHING;
-        if (hasWrites()) {
-            waiting = term.ledger().rowsAfter(point) >= pace.epochRows()
-                    ? BuildPace.Waiting.BACKLOG
-                    : BuildPace.Waiting.WRITES;
+    private BuildPace.Waiting waiting() {
+        if (!hasWrites()) {
+            return BuildPace.Waiting.NOTHING;
         }
+        return term.ledger().rowsAfter(point) >= pace.epochRows()
+                ? BuildPace.Waiting.BACKLOG
+                : BuildPace.Waiting.WRITES;
+    }
+
+    private Optional<BuildOrder> nextPiece() {
         return wantsToFill() && builds.stream().anyMatch(MigrationBuild::hasWorkLeft)
-                ? fills.orElseThrow().nextEpoch(waiting)
+                ? fills.orElseThrow().nextEpoch(waiting())
                 : Optional.empty();
     }
 
@@ -164,7 +167,9 @@ final class EpochDriver {
                 || (wantsToFill() && builds.stream().anyMatch(build -> !build.hasWorkLeft() && !build.isFilled()))
                 || term.loop().since(writesTakenAt).compareTo(INTERVAL) >= 0
                 || term.ledger().unpublishedRows() >= pace.epochRows();
-        if (redefined || (hasWrites() && due)) {
+        boolean yields = !urgent
+                && fills.filter(driver -> driver.isWorthWaitingFor(waiting())).isPresent();
+        if (redefined || (hasWrites() && due && !yields)) {
             writesTakenAt = term.loop().now();
             workOfUpTo(caughtUp ? pace.epochRows() : term.limits().epochRows()).ifPresent(work -> {
                 enter(work);
