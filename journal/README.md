@@ -73,6 +73,9 @@ The rest are by subject. An entry that later work has overtaken says so under it
 
 ## The engine and its state
 - [All views advance together, one epoch at a time](one-barrier-for-all-views.md)
+- [A backfill is a batch job on a snapshot, and live changes wait for it](bulk-backfills.md)
+- [Segments are column blocks in the shard's ordinary state](segments-as-shard-state.md)
+- [With bulk backfills, live writes are what a change waits for](a-busy-node.md)
 - [Filters, formulas and a view's last join are computed on read](computing-on-read.md)
 - [Operators: updates stay pairs, joins keep no state, extremes are mostly inline](engine-operators.md)
 - [The exchange: a round for each level, and bytes even within a node](engine-exchange.md)

@@ -1,6 +1,6 @@
 # Fills: a cursor in the shard's state, upstream first
 
-*Superseded: cursors have given way to [bulk backfills](../ARCHITECTURE.md#one-migration).*
+*Superseded: cursors have given way to [bulk backfills](bulk-backfills.md).*
 
 **Problem.** A new store must get the rows that its source already has while that source keeps changing, go on after a
 crash, and not make any epoch so long that writes are late.

@@ -1,6 +1,6 @@
 # A fill keeps its cursor; a snapshot with a catch-up was no faster
 
-*Reversed. Both sides here ran inside epochs and row by row. We now make [bulk backfills](../ARCHITECTURE.md#one-migration) from a snapshot.*
+*Reversed. Both sides here ran inside epochs and row by row. We now make [bulk backfills](bulk-backfills.md) from a snapshot.*
 
 **Problem.** [The cursor](fill-cursors.md) tests each live change against the scan's position. The usual alternative scans a
 snapshot, logs the changes meanwhile, and then replays them. We did not know which is cheaper under traffic.

@@ -1,6 +1,6 @@
 # A fill's partial aggregates wait in a spool, and a large MIN or MAX is packed
 
-*Superseded: the spool has given way to [bulk backfills](../ARCHITECTURE.md#one-migration).*
+*Superseded: the spool has given way to [bulk backfills](bulk-backfills.md).*
 
 **Problem.** At 100M rows, change 04 took 22 of the 45 s of Larkspur's 14 changes, and 05 took 7. Both scan 52M rows into
 1.2M groups in random order, so every piece met nearly every group. In the profile of 04 the scan and its input were only

@@ -9,8 +9,8 @@ import java.util.stream.Stream;
 
 /**
  * Every store that the shards must keep, each after those that feed it. It is declarative: a shard that is handed a
- * dataflow creates the stores that it lacks, and frees the stores, accumulators and cursors that are no longer named.
- * Inputs have no state but a fill's cursor, so they may be exchanged at any epoch for others that give the same rows.
+ * dataflow creates the stores that it lacks, and frees the stores, accumulators and backfills that are no longer named.
+ * Inputs have no state but that of a backfill, so they may be exchanged at any epoch for others that give the same rows.
  */
 public record Dataflow(List<Store> stores) {
     public static final Dataflow EMPTY = new Dataflow(List.of());

@@ -1,2 +1,2 @@
-/** One shard's single-threaded part of an epoch: applying each level, running the inputs, and scanning for fills. */
+/** One shard's single-threaded part of an epoch: applying each level, running the inputs, and attaching backfills. */
 package dev.shunt.engine.shard;

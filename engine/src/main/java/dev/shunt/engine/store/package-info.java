@@ -10,6 +10,8 @@
  * window        partition, last row of a page -> the page's rows and their results
  * </pre>
  *
+ * <p>These entries lie over the {@linkplain dev.shunt.engine.segment segments} that the store's backfills built.
+ *
  * <p>Inputs add rows up as {@link PartialAggregate partials}, one for each entry that they touch. Partial aggregates cross the exchange, and
  * an {@link Operator} applies them. While two fills run a count may be negative for a time; readers see that as no row.
  */

@@ -26,7 +26,7 @@ final class Reclaimer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Reclaimer.class);
     /**
      * Less garbage than this part of the replica is left for the next compaction that happens to reach it. Compacting
-     * for it rewrites the whole replica, and every large fill drops a spool.
+     * for it rewrites the whole replica, and every large backfill drops a buffer.
      */
     private static final double WORTH_COMPACTING = 1.0 / 3;
 

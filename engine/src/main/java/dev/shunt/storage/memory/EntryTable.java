@@ -19,7 +19,7 @@ public final class EntryTable {
     private static final int FEWEST_INSERTS_JUDGED = 1 << 12;
     private static final int INSERTS_FOR_EACH_REUSE = 16;
 
-    /** A larger value counts as several, or a few blocks and spooled chunks could push all the groups out. */
+    /** A larger value counts as several, or a few blocks and buffered changes could push all the groups out. */
     private static final int BYTES_OF_AN_INSERT = 256;
 
     // An entry's mark is two flags under the low bits of the epoch that last used it.

@@ -14,7 +14,7 @@ import java.util.Optional;
 
 /**
  * Computes groups anew, but into a fork of those that they replace, and retracts what those hold. New and old cancel
- * in the fork's spool, so only the groups that differ are written, and the readers can be patched by just those.
+ * as the fork's backfill sorts them, so only the groups that differ are written, and the readers can be patched by just those.
  *
  * <p>Safety: the fork starts as the live groups and follows their changes. One fill retracts all that they hold and
  * another gives all that the new edges do, so it ends as the sum of the new edges, whatever the two mean.
