@@ -2,6 +2,7 @@ package dev.shunt.admin;
 
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
+import java.time.Duration;
 import java.util.List;
 
 /** What the coordinator knows of sources: they run on its node for as long as it leads, and it passes on commands. */
@@ -12,8 +13,8 @@ public interface SourceHost {
     /** Does not block, or wait for them to end: whoever runs them next fences them. */
     void stop();
 
-    /** Takes those of the live version. Does not block. */
-    List<SourceStatus> status(Catalog catalog, Dataflow dataflow);
+    /** Takes those of the live version, and the age of the oldest commit that cannot be read yet. Does not block. */
+    List<SourceStatus> status(Catalog catalog, Dataflow dataflow, Duration unpublishedFor);
 
     /** Blocks until the log has the change. */
     SourceApi.SourceChanges declare(SourceApi.DeclareSources request);

@@ -6,6 +6,7 @@ import dev.shunt.admin.SourceHost;
 import dev.shunt.admin.SourceStatus;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
+import java.time.Duration;
 import java.util.List;
 
 /** Sources run on real threads against real servers, so a simulated cluster has none. */
@@ -17,7 +18,7 @@ final class NoSources implements SourceHost {
     public void stop() {}
 
     @Override
-    public List<SourceStatus> status(Catalog catalog, Dataflow dataflow) {
+    public List<SourceStatus> status(Catalog catalog, Dataflow dataflow, Duration unpublishedFor) {
         return List.of();
     }
 

@@ -48,7 +48,7 @@ final class Runner {
     private volatile long revision;
 
     /** The log is told of it only every few seconds. */
-    private volatile long currentAtMillis;
+    private final Progress progress;
 
     private volatile boolean stopped;
 
@@ -56,6 +56,8 @@ final class Runner {
         this.name = name;
         this.database = database;
         this.register = register;
+        progress = new Progress(
+                register.read(name).record().map(SourceRecord::currentAtMillis).orElse(0L));
         thread = Thread.ofPlatform().name("source-" + name).daemon().unstarted(this::run);
     }
 
@@ -74,13 +76,13 @@ final class Runner {
         return !thread.isAlive();
     }
 
-    Optional<SourceStatus> status(Catalog catalog, Dataflow dataflow) {
+    Optional<SourceStatus> status(Catalog catalog, Dataflow dataflow, Duration unpublishedFor) {
         return register.read(name).record().map(record -> {
             ReaderActivity last = activity;
             boolean outdated =
                     record.revision() != revision || !catalog.tables().values().containsAll(last.tables());
             ReaderActivity now = record.removed() ? REMOVED : outdated ? STARTING : last;
-            long lagMillis = System.currentTimeMillis() - Math.max(currentAtMillis, record.currentAtMillis());
+            long lagMillis = progress.lag(System.currentTimeMillis(), unpublishedFor.toMillis());
             return new SourceStatus(
                     name,
                     record.spec().kind(),
@@ -89,7 +91,7 @@ final class Runner {
                     record.changes(),
                     record.rejected(),
                     now.lag(),
-                    Math.max(0, lagMillis) / 1000.0,
+                    lagMillis / 1000.0,
                     record.spec().tables().keySet().stream().sorted().toList(),
                     record.removed() ? List.of() : feeds(record.spec(), catalog, dataflow));
         });
@@ -122,6 +124,7 @@ final class Runner {
             show(STARTING);
             revision = record.revision();
         }
+        progress.advance(System.currentTimeMillis(), record.currentAtMillis());
         Catalog catalog = database.recentCatalog();
         try (var sink = new Sink(database, register, entry, this::show)) {
             sink.claim();
@@ -164,7 +167,7 @@ final class Runner {
             LOG.info("source {} is {}: {}", name, next.state(), next.detail());
         }
         activity = next;
-        currentAtMillis = Math.max(currentAtMillis, next.currentAtMillis());
+        progress.advance(System.currentTimeMillis(), next.currentAtMillis());
     }
 
     private void await(Duration atMost, BooleanSupplier hasChanged) {

@@ -21,6 +21,7 @@ import dev.shunt.sources.sink.Register;
 import dev.shunt.sources.sink.SourceRecord;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -71,13 +72,12 @@ public final class Sources implements SourceHost {
     }
 
     @Override
-    public List<SourceStatus> status(Catalog catalog, Dataflow dataflow) {
+    public List<SourceStatus> status(Catalog catalog, Dataflow dataflow, Duration unpublishedFor) {
         review();
         return register.names().stream()
-                .flatMap(name ->
-                        Optional.ofNullable(runners.get(name))
-                                .flatMap(runner -> runner.status(catalog, dataflow))
-                                .stream())
+                .flatMap(name -> Optional.ofNullable(runners.get(name))
+                        .flatMap(runner -> runner.status(catalog, dataflow, unpublishedFor))
+                        .stream())
                 .toList();
     }
 

@@ -18,6 +18,7 @@ import dev.shunt.topology.MembershipState;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
 import dev.shunt.topology.ShardId;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -45,8 +46,9 @@ final class StatusReporter {
         Catalog catalog = state.journal().live().catalog();
         List<NodeStatus> nodes =
                 term.shape().peers().stream().map(peer -> describe(peer, state)).toList();
-        List<SourceStatus> sources =
-                term.sources().status(catalog, state.journal().live().dataflow());
+        double lagSeconds = lag.seconds();
+        List<SourceStatus> sources = term.sources()
+                .status(catalog, state.journal().live().dataflow(), Duration.ofMillis(Math.round(lagSeconds * 1000)));
         boolean healthy = sources.stream().noneMatch(SourceStatus::hasFailed)
                 && roster.usable().containsAll(term.shape().nodes())
                 && term.shape().nodes().equals(term.shape().nodes(MembershipState.MEMBER))
@@ -66,7 +68,7 @@ final class StatusReporter {
                 catalog.relations().size() - catalog.tables().size(),
                 term.ledger().committed().position(),
                 term.ledger().latest().point().position(),
-                lag.seconds(),
+                lagSeconds,
                 state.generation().number(),
                 state.checkpoint().id().number(),
                 nodes,
