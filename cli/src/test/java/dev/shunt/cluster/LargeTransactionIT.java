@@ -35,6 +35,11 @@ class LargeTransactionIT {
             CREATE MATERIALIZED VIEW total AS SELECT count(*) AS items, sum(n) AS n FROM items;
             """;
 
+    /** With one shard, the view "costly" takes seconds over a million high keys, however many cores there are. */
+    private static final String SLOW_GRAPH = GRAPH + """
+            CREATE MATERIALIZED VIEW costly AS SELECT count(md5(repeat(id::text, (id / 1000000)::int * 200))) FROM items;
+            """;
+
     @TempDir
     static Path folder;
 
@@ -131,14 +136,45 @@ class LargeTransactionIT {
 
     @Test
     void othersWriteAndReadWhileALargeCopyIsAppliedAndTheirRowsWin(@TempDir Path ownFolder) throws Exception {
-        // With one shard, the view "costly" takes seconds over a million high keys, however many cores there are.
-        try (var slow = LocalCluster.start(ownFolder, 1, "--memory", "1g", "--shards", "1")) {
-            slow.apply(GRAPH + """
-                    CREATE MATERIALIZED VIEW costly AS SELECT count(md5(repeat(id::text, (id / 1000000)::int * 200))) FROM items;
-                    """);
+        try (LocalCluster slow = moveToASlowCluster(ownFolder)) {
+            writeAndReadDuringALargeCopy(slow);
+        }
+    }
+
+    @Test
+    void aDeleteCountsExactlyAfterASwapDuringALargeCopy(@TempDir Path ownFolder) throws Exception {
+        try (LocalCluster slow = moveToASlowCluster(ownFolder);
+                var threads = Executors.newSingleThreadExecutor();
+                Statement statement = other.createStatement()) {
+            Future<?> copy = threads.submit(() -> {
+                copy(large, 0, 5 * ROWS);
+                return null;
+            });
+            awaitCatchingUp(other, copy);
+            slow.apply(SLOW_GRAPH + "CREATE MATERIALIZED VIEW all_notes AS SELECT id FROM notes;");
+            assertThat(statement.executeUpdate("DELETE FROM items WHERE id IN (1, 2)"))
+                    .isEqualTo(1);
+            copy.get();
+        }
+    }
+
+    private LocalCluster moveToASlowCluster(Path ownFolder) throws Exception {
+        var slow = LocalCluster.start(ownFolder, 1, "--memory", "1g", "--shards", "1");
+        try {
+            slow.apply(SLOW_GRAPH);
             disconnect();
             connectAndFill(slow);
-            writeAndReadDuringALargeCopy(slow);
+            return slow;
+        } catch (Exception | AssertionError e) {
+            slow.close();
+            throw e;
+        }
+    }
+
+    private static void awaitCatchingUp(Connection reader, Future<?> copy) throws SQLException {
+        while (Postgres.query(reader, "SELECT 1 FROM shunt.freshness WHERE state = 'catching up'")
+                .isEmpty()) {
+            assertThat(copy.isDone()).as("the copy has ended unseen").isFalse();
         }
     }
 
@@ -154,10 +190,7 @@ class LargeTransactionIT {
                 copy(large, 0, rows);
                 return null;
             });
-            while (Postgres.query(reader, "SELECT 1 FROM shunt.freshness WHERE state = 'catching up'")
-                    .isEmpty()) {
-                assertThat(copy.isDone()).as("the copy has ended unseen").isFalse();
-            }
+            awaitCatchingUp(reader, copy);
             assertThat(Postgres.query(reader, "SELECT items FROM total, (SELECT count(*) FROM notes) n"))
                     .containsExactly(List.of("" + ROWS));
 

@@ -122,7 +122,7 @@ public final class Gateway implements Database, Worker.Readers {
 
     @Override
     public Optional<FoundKeys> findKeys(Store.Table table, List<byte[]> keys, CommitPoint atLeast) {
-        var lookup = new KeyLookup(transport, () -> pin(FindFrontier.latest(atLeast, false)), atLeast);
+        var lookup = new KeyLookup(transport, () -> pinReadable(table, atLeast), atLeast);
         return recentFrontier
                 .get()
                 .map(recent -> lookup.find(table, keys, recent))
@@ -189,6 +189,16 @@ public final class Gateway implements Database, Worker.Readers {
         return coordinator
                 .ask(ToCoordinator.ADMINISTER, new ToCoordinator.Command(command, request), COMMAND_PATIENCE)
                 .json();
+    }
+
+    /** Waits for a large load of the table if a failover or a swap has taken the point before that away. */
+    private ClusterSnapshot pinReadable(Store.Table table, CommitPoint atLeast) {
+        ClusterSnapshot latest = pin(FindFrontier.latest(atLeast, false));
+        if (KeyLookup.readable(latest.frontier(), table).isPresent()) {
+            return latest;
+        }
+        latest.close();
+        return pin(new FindFrontier(atLeast, false));
     }
 
     private ClusterSnapshot pin(FindFrontier request) {

@@ -60,13 +60,18 @@ record KeyLookup(Transport transport, Supplier<ClusterSnapshot> snapshots, Commi
         }
     }
 
-    private Optional<Database.FoundKeys> findAt(ToCoordinator.Frontier frontier, Store.Table table, List<byte[]> keys)
-            throws InterruptedException, ExecutionException {
+    /** The newest epoch in which the table is not in the middle of a large load. */
+    static Optional<Publication> readable(ToCoordinator.Frontier frontier, Store.Table table) {
         boolean loading = frontier.interim()
                 .filter(epoch -> epoch.unfinished().contains(table.id()))
                 .isPresent();
-        Optional<Publication> readable = (loading ? frontier.beforeLoad() : Optional.of(frontier.publication()))
-                .filter(epoch -> epoch.point().covers(atLeast));
+        return loading ? frontier.beforeLoad() : Optional.of(frontier.publication());
+    }
+
+    private Optional<Database.FoundKeys> findAt(ToCoordinator.Frontier frontier, Store.Table table, List<byte[]> keys)
+            throws InterruptedException, ExecutionException {
+        Optional<Publication> readable =
+                readable(frontier, table).filter(epoch -> epoch.point().covers(atLeast));
         return readable.isEmpty()
                 ? Optional.empty()
                 : Optional.of(new Database.FoundKeys(
