@@ -182,6 +182,9 @@ class LedgerTest {
         apply(TERM, new Step.Release(4));
         assertThat(retaining.stores()).hasSizeGreaterThan(1);
         assertThat(ledger.state().journal().dataflow()).isEqualTo(retaining);
+        assertThat(ledger.state().journal().live().dataflow().stores())
+                .as("what a roll-back would return to")
+                .hasSameSizeAs(retaining.stores());
     }
 
     @Test

@@ -11,7 +11,6 @@ import dev.shunt.simulation.client.Operator;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.world.Observer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -45,13 +44,6 @@ class TwoMigrationsTest {
         Pair(Change first, Feature second) {
             this.first = first;
             this.second = second;
-        }
-
-        /** On shards of the usual speed a patch may have no checkpoint in its middle, so those steps could not be struck. */
-        Rehearsal rehearsal(long seed) {
-            return first == Change.FORK
-                    ? new Rehearsal(seed, Setup.steady().withSlowestTask(Duration.ofMillis(120)), Definition.PLAIN)
-                    : first.rehearsal(seed);
         }
 
         Definition both() {
@@ -99,7 +91,7 @@ class TwoMigrationsTest {
     @ParameterizedTest(name = "{0}, from {1}, {2}: {3}")
     @MethodSource("faultsInTurn")
     void bothGoLiveWhateverStrikes(Pair pair, From from, MigrationStep step, Fault fault) {
-        Rehearsal rehearsal = pair.rehearsal(EveryStepTest.seed(pair, from, step, fault));
+        Rehearsal rehearsal = pair.first.rehearsal(EveryStepTest.seed(pair, from, step, fault));
         Operator operator = rehearsal.cluster.operator;
         MigrationReport first = beginFirst(pair, rehearsal);
         var due = new CompletableFuture<Void>();
@@ -140,6 +132,11 @@ class TwoMigrationsTest {
             assertThat(second.waitingFor()).extracting(Blocker::migration).containsExactly(first.id());
         } else {
             assertThat(second.phase()).isNotEqualTo(Phase.QUEUED);
+        }
+        if (EnumSet.of(Feature.DOUBLED_COUNT, Feature.NOTES).contains(pair.second)) {
+            assertThat(rehearsal.await(operator.follow(second)).phase())
+                    .as("a change with nothing to build, while the first still builds")
+                    .isEqualTo(Phase.DONE);
         }
         assertThat(rehearsal.await(operator.cancel(first.id())).phase()).isEqualTo(Phase.ROLLED_BACK);
         assertThat(rehearsal.await(operator.follow(second)).phase()).isEqualTo(Phase.DONE);
