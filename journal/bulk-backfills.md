@@ -35,7 +35,7 @@ not yet attached starts again. `history` counts those rows. We accepted both, as
 - **That the build would be the cost.** After this change the builds of all 12 changes take about a tenth of a node's processor time
   while they run. [Live writes](a-busy-node.md) take most of the rest, and a stage waits for their epochs twice.
 - **That a level would cost a poll and two empty epochs.** It cost 0.25 s, as an epoch of writes slipped in while each small backfill was
-  running. The migration now keeps its turn for 100 ms after it starts one.
+  running. The migration now keeps its turn for 100 ms after it starts one, which took Larkspur's change 12 from 4.9 to 2.0 s.
 
 ## What is still slow
 - A fork's patch, a check and a window are sorted in bulk, but then applied row by row, as the stores below must hear of them. Parcels'
