@@ -54,3 +54,18 @@ probe was still waiting for a connection. A broken connection now counts as a lo
   of all five (`scripts/audit remote --seed 41`). 32,356 writes and 452 COPYs were acknowledged, and 29,157 answers compared,
   with no violation. No node was named as spared, so the 10 s were not judged.
 - **3 billion rows on 40 machines**: see [benchmarks.md](../docs/benchmarks.md).
+
+## 5 January 2027: with the bulk build
+
+Each was run once, on 5 nodes at 2,000 changes/s, three at a time on a shared machine of 32 cores whose load average was
+between 30 and 160. So the times say little about speed.
+
+| `scripts/referee` | Commit | Seed | Wrong | Short | Lag, s | Tables compared |
+|---|---|--:|--:|--:|--:|--:|
+| `examples/parcels --faults` | `ac29bdc9` | 608804 | 0 | 0 | 5.4 | 501 |
+| `examples/larkspur --faults` | `ac29bdc9` | 614750 | 0 | 0 | 8.7 | 1,070 |
+| `examples/parcels --rows 5000000 --checks 0` | `ac29bdc9` | 597857 | 0 | 0 | 2.4 | 81 |
+| `examples/parcels` | `ac29bdc9` | 891690 | 0 | 0 | 2.5 | 509 |
+| `examples/larkspur` | `ac29bdc9` | 261756 | 0 | 0 | 1.8 | 1,078 |
+
+The run of 5M rows compared every table and view at the end, and no read during a change.
