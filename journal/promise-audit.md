@@ -195,3 +195,54 @@ is provoked with limits that nothing fits, so the audit says nothing of how good
 
 The checker's own two later edits (878fb96, a2f703f) had a separate review too. The first excuses only a
 change that exited with 0 and touched no row, and a test shows that any work fails it. The second only makes its fault sure to strike.
+
+## 2027-01-05: bulk backfills, writes beside a large load, slow nodes and sources
+
+Made by someone who wrote none of these. Each run is `scripts/audit local --seed SEED --aim migration,rebuild,hold,copy --dir DIR`
+and the arguments below; run 49 has `--aim copy`. The machine was shared, with a load average of 20 to 150 on 32 cores.
+Since `b6bdc7d` the checker has only gained the checks of a source, so it is as strict as it was. None of these runs changed it.
+
+On an idle cluster the audit's largest `COPY` ends before any read is served beside it. So some runs used a copy of the tree that was
+altered by hand, with one `COPY` in 8 huge and not one in 20. In *larger* it has 800,000 lines. In *slowed* a load counts as large from
+100,000 rows, shows at once, and is fed 2,000 rows at a time (run 52), 500 (run 53), or 500 and at most every 0.4 s (runs 55 and 60).
+Those four served 73, 289, 89 and 142 statements in the middle of a load.
+
+| # | Commit | Seed | Arguments | Answers | Result | Longest wait to write, and to see, s |
+|--:|---|--:|---|--:|---|---|
+| 47 | b6bdc7d | 1 | `stuttering_follower stuttering_coordinator slow_network_at_follower slow_network_at_coordinator old_disk_with_one_dead` | 18,349 | **Failed** (j), (l) | 5.6, 8.2 |
+| 48 | 8ed984c | 401 | `kill_coordinator freeze_coordinator cut_off kill_follower kill_all old_disk wiped_disk` | 11,023 | Passed, though (j) was not yet fixed | 2.9, 3.1 |
+| 49 | 8ed984c | 402 | `stuttering_follower kill_coordinator slow_network_at_coordinator old_disk_with_one_dead kill_all` | 11,347 | Passed, likewise | 3.0, 5.9 |
+| 50 | c652789, with the fix of (j) | 1 | as 47 | 17,086 | Passed | 4.5, 6.9 |
+| 51 | as 50, larger | 403 | `kill_coordinator kill_follower cut_off kill_all` | 6,501 | Passed | 2.7, 3.9 |
+| 52 | 3accea6, slowed | 404 | as 51 | 6,682 | Passed | 2.2, 3.7 |
+| 53 | 9132598, slowed | 405 | `kill_coordinator freeze_follower kill_all flicker` | 18,635 | **Failed** (l), (m) | 5.4, 12.9 |
+| 54 | as 50 | 406 | `--source kill_coordinator old_disk_in_a_majority slow_disk_at_coordinator wiped_disk mute` | 11,176 | **Failed** (k) | 3.0, 3.6 |
+| 55 | ac29bdc, slowed | 407 | `kill_coordinator kill_follower kill_all kill_coordinator` | 3,486 | Passed | 5.0, 6.3 |
+| 56 | ac29bdc, with the fix of (k) | 406 | as 54 | 8,552 | Passed | 8.3, 9.4 |
+| 57 | 5abb1c1 | 408 | `--source kill_coordinator freeze_coordinator old_disk kill_all` | 6,516 | Passed | 3.2, 4.4 |
+| 58 | 5abb1c1 | 409 | `stuttering_coordinator cut_off old_disk_with_one_dead wiped_disk` | 8,564 | Passed | 4.3, 4.3 |
+| 59 | 06689f2 | 410 | `--nodes 5 kill_coordinator freeze_follower slow_network_at_follower` | 11,162 | **Failed** (n) | 3.9, 12.5 |
+| 60 | 06689f2, slowed | 411 | `kill_coordinator kill_follower kill_all` | 3,156 | **Failed** (l) | 2.4, 5.0 |
+
+Runs 57 to 60 came after the last fix. No run after 47 found a wrong row or a lost write.
+
+**(j) A repeatable read saw two points. Fixed (3accea6).** During a large load it read the load's views from before it, and other tables at the
+newest point. No update was lost: the counters were newer than the point that they were judged by. A single statement was refused with
+`55000`, and by the code a view could lack its connection's own writes. Such reads now wait for the load, or fail with `40001` if the transaction
+has already seen the other point. `LargeTransactionIT` expected the `55000`, and now expects the wait; whoever made the fix changed it.
+
+**(k) A source's view was called 0.2 s behind, and lacked 7.6 s. Fixed (e878119).** The source had just caught up, and its commits were young
+but could not be read yet. `ProgressTest` has those figures. The window is short, so runs 56 and 57 are weak evidence.
+
+**(l) A `DELETE` gave the warning `01000` and not an exact count. Partly fixed (8e9f7d6).** It now waits if a swap or a failover has taken the point
+before a load away. It still warns when the connection's own older writes are behind the load, as [documented](../docs/clients.md#differences-from-postgresql);
+that is the only such case left in the code, so we take run 60 for it. The audit counts the warning as `CLEAR_ERRORS`. Waiting would stop such writers for the rest of the load.
+
+**(m) A load's own views were not fresh for 12.9 s. Open.** The slowed load took 21 s. The guarantees list this exception, but promise 2 has only that of a rebuild.
+
+**(n) With one slow network, a healthy node showed no new write for 12.5 s. Open.** The slow node was found after 5.8 s, and new reads avoided it from
+then on. Reads that had begun before took 11 to 29 s, and held up both readers of one node. Most likely they went on reading from the slow node,
+as nothing fails or moves a read when its node is found slow.
+
+**Not shown.** The audit has no view that is set aside, no two migrations that build at once, and no check of a `DELETE`'s count. Its backfills are
+of a few thousand rows. These runs had no full or damaged disk, no lost host and no power cut.
