@@ -75,14 +75,14 @@ public record Chronicle(Map<Long, List<Milestone>> steps) {
     }
 
     private static List<Kind> kinds(long migration, Step step, ClusterState before, ClusterState after) {
-        Optional<Journal.Running> now = after.journal().running(migration);
+        Optional<RunningMigration> now = after.journal().running(migration);
         if (before.journal().running(migration).isEmpty()) {
             if (after.journal().queue().find(migration).isPresent()) {
                 return before.journal().queue().find(migration).isPresent() ? List.of() : List.of(Kind.QUEUED);
             }
             return List.of(now.isPresent() ? Kind.BEGAN : Kind.LEFT_QUEUE);
         }
-        Journal.Running was = before.journal().running(migration).orElseThrow();
+        RunningMigration was = before.journal().running(migration).orElseThrow();
         var kinds = new ArrayList<Kind>();
         if (after.published().epoch().generation() != before.published().epoch().generation()) {
             kinds.add(Kind.RESUMED);

@@ -22,7 +22,7 @@ public record Claim(PlanFootprint footprint, boolean builds, boolean stopsViews,
     }
 
     /** Why it cannot begin yet. One that has swapped is in nobody's way, as plans are made from the version that it made. */
-    Optional<String> blockedBy(Journal.Running running) {
+    Optional<String> blockedBy(RunningMigration running) {
         if (running.swapped()) {
             return Optional.empty();
         }

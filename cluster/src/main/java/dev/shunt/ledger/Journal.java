@@ -4,12 +4,10 @@ import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Blocker;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
-import dev.shunt.change.TableWork;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.estimate.Countdown;
 import dev.shunt.ledger.MigrationHistory.Ended;
 import dev.shunt.merge.PastMigration;
 import dev.shunt.planner.GraphVersion;
@@ -51,7 +49,7 @@ public record Journal(
         GraphVersion live,
         Optional<GraphVersion> prior,
         boolean reverted,
-        List<Running> running,
+        List<RunningMigration> running,
         MigrationQueue queue,
         MigrationHistory history,
         long lastMigration,
@@ -68,145 +66,38 @@ public record Journal(
             1,
             Optional.empty());
 
-    public record Running(
-            Migration migration,
-            boolean swapped,
-            FillProgress progress,
-            int refusedSteps,
-            Optional<Standstill> standstill,
-            Optional<Long> heldAtMillis) {
-        /** The plan that is being carried out: the migration's own, or the way back from it. */
-        public Plan plan() {
-            return isUndoing() ? migration.plan().rebuild().orElseThrow().restoration() : migration.plan();
-        }
-
-        /** That plan, as a difference that can be made to any version which does not overlap it. */
-        public Rebase rebase() {
-            return new Rebase(plan(), migration.footprint(), isUndoing() ? List.of() : migration.edits());
-        }
-
-        /** Whether the shards keep its hidden state. */
-        private boolean isInTransition() {
-            return !swapped && (migration.hold() || migration.needsFilling());
-        }
-
-        boolean isBuilding() {
-            return isInTransition() && phase() != Phase.HELD;
-        }
-
-        /** For a rebuild, or the way back from one, as far as the checkpoints have recorded it. */
-        public Optional<Countdown> countdown() {
-            return standstill.map(stopped -> {
-                var countdown = new Countdown(migration.estimate(), plan().transition(), stopped.sinceMillis());
-                countdown.count(progress.rowsScannedByFill(), progress.rowsWrittenByStore());
-                return countdown;
-            });
-        }
-
-        public boolean isUndoing() {
-            return undoneBecause().isPresent();
-        }
-
-        private Optional<String> undoneBecause() {
-            return standstill.flatMap(Standstill::undoneBecause);
-        }
-
-        private Running with(FillProgress later) {
-            return new Running(migration, swapped, later, refusedSteps, standstill, heldAtMillis);
-        }
-
-        private Running heldAt(long atMillis) {
-            return new Running(migration, swapped, progress, refusedSteps, standstill, Optional.of(atMillis));
-        }
-
-        public Phase phase() {
-            if (isUndoing()) {
-                return Phase.ROLLING_BACK;
-            }
-            if (swapped) {
-                return Phase.SWAPPING;
-            }
-            return heldAtMillis.isPresent() ? Phase.HELD : Phase.FILLING;
-        }
-
-        /** Scan pacing is not in the log, so only a checkpoint can show that the fills are done for good. */
-        public boolean readyToSwap() {
-            return migration.hold()
-                    ? phase() == Phase.HELD
-                    : !swapped && (progress.finished() || !migration.needsFilling());
-        }
-
-        public MigrationReport report(long nowMillis) {
-            return report(nowMillis, List.of());
-        }
-
-        /** {@code unsaved} is what only the coordinator knows: how far the fills have come since the last checkpoint. */
-        public MigrationReport report(long nowMillis, List<FillProgress> unsaved) {
-            return report(
-                    phase(),
-                    undoneBecause().orElse(""),
-                    nowMillis,
-                    unsaved.stream()
-                            .filter(more -> progress.isOfSameFills(more) && !progress.finished())
-                            .findFirst()
-                            .map(more -> more.byTable(migration.plan()))
-                            .orElse(List.of()));
-        }
-
-        private MigrationReport report(Phase phase, String detail, long nowMillis, List<TableWork> unsaved) {
-            return new MigrationReport(
-                    migration.id(),
-                    migration.author(),
-                    phase,
-                    detail,
-                    migration.plan().tables(),
-                    progress.byTable(migration.plan()),
-                    unsaved,
-                    migration.estimate(),
-                    migration.startedAtMillis(),
-                    heldAtMillis.orElse(nowMillis) - migration.startedAtMillis(),
-                    progress.diskBytes(),
-                    refusedSteps,
-                    migration.hold(),
-                    migration.submission().message(),
-                    migration.submission().commit(),
-                    List.of(),
-                    migration.startedAtMillis() - migration.submission().atMillis(),
-                    migration.undoes());
-        }
-    }
-
     /** Grows whenever a migration is entered, swaps or ends: whenever the same request might get another answer. */
     public long revision() {
         long ended = lastMigration - running.size() - queue.entries().size();
         return lastMigration + live.number() + ended;
     }
 
-    public Optional<Running> running(long migration) {
+    public Optional<RunningMigration> running(long migration) {
         return running.stream()
-                .filter(current -> current.migration.id() == migration)
+                .filter(current -> current.migration().id() == migration)
                 .findFirst();
     }
 
     /** Those whose hidden state the shards are building. */
-    public List<Running> filling() {
-        return running.stream().filter(Running::isBuilding).toList();
+    public List<RunningMigration> filling() {
+        return running.stream().filter(RunningMigration::isBuilding).toList();
     }
 
     /** Those whose hidden state the shards are building or holding. */
-    public List<Running> inTransition() {
-        return running.stream().filter(Running::isInTransition).toList();
+    public List<RunningMigration> inTransition() {
+        return running.stream().filter(RunningMigration::isInTransition).toList();
     }
 
     /** The one that has swapped, while no epoch of its version has been published. */
-    public Optional<Running> swapping() {
-        return running.stream().filter(Running::swapped).findFirst();
+    public Optional<RunningMigration> swapping() {
+        return running.stream().filter(RunningMigration::swapped).findFirst();
     }
 
     /** Those whose new versions every epoch from now on can serve beside the live one, in a replay too. */
-    public List<Running> held() {
+    public List<RunningMigration> held() {
         return inTransition().stream()
-                .filter(current -> current.migration.hold() && current.progress.finished())
+                .filter(current ->
+                        current.migration().hold() && current.progress().finished())
                 .toList();
     }
 
@@ -220,7 +111,7 @@ public record Journal(
         var past = new ArrayList<>(history.wentLive());
         swapping()
                 .filter(current -> !current.isUndoing())
-                .map(Running::migration)
+                .map(RunningMigration::migration)
                 .ifPresent(last -> past.add(new PastMigration(
                         last.id(),
                         last.author(),
@@ -233,11 +124,11 @@ public record Journal(
     /** The disk that the running migrations were promised on a node, and have not used yet. */
     public long reservedDiskBytes(NodeId node) {
         return filling().stream()
-                .filter(current -> !current.progress.finished())
+                .filter(current -> !current.progress().finished())
                 .mapToLong(current -> Math.max(
                         0,
-                        current.migration.reservedDiskBytes()
-                                - current.progress.diskBytesByNode().getOrDefault(node, 0L)))
+                        current.migration().reservedDiskBytes()
+                                - current.progress().diskBytesByNode().getOrDefault(node, 0L)))
                 .sum();
     }
 
@@ -249,7 +140,7 @@ public record Journal(
     /** What the shards must keep now. */
     public Dataflow dataflow() {
         Dataflow dataflow = live.dataflow();
-        for (Running current : inTransition()) {
+        for (RunningMigration current : inTransition()) {
             dataflow = current.rebase().transitionOver(dataflow);
         }
         return dataflow;
@@ -258,13 +149,13 @@ public record Journal(
     /** The views that stand still under that dataflow. */
     public Optional<Freeze> freeze() {
         return inTransition().stream()
-                .flatMap(current -> current.standstill.map(standstill -> standstill.freeze(current.migration)).stream())
+                .flatMap(current -> current.freeze().stream())
                 .findFirst();
     }
 
     /** Whether a published epoch has all the stores, complete, of the version that a migration's swap would make. */
     boolean isReadableAt(Publication publication, long migration, GraphVersion next) {
-        Running current = running(migration).orElseThrow();
+        RunningMigration current = running(migration).orElseThrow();
         boolean complete = !current.isInTransition()
                 || publication.filled().contains(migration)
                 || publication.held().contains(migration);
@@ -280,14 +171,18 @@ public record Journal(
                 version,
                 migration -> running(migration).isPresent(),
                 freeze -> running.stream()
-                        .flatMap(current -> current.standstill.map(each -> each.freeze(current.migration)).stream())
+                        .flatMap(current -> current.freeze().stream())
                         .anyMatch(own -> own.isPublishedAs(freeze)));
     }
 
     /** As it would stand if the running rebuild had not begun. */
     Journal beforeFreeze() {
         return with(
-                running.stream().filter(current -> current.standstill.isEmpty()).toList(), queue, history);
+                running.stream()
+                        .filter(current -> current.standstill().isEmpty())
+                        .toList(),
+                queue,
+                history);
     }
 
     /** Every migration that is remembered: those that have ended, in that order, then the running, then the queued. */
@@ -335,7 +230,8 @@ public record Journal(
                 .plan()
                 .rebuild()
                 .map(_ -> new Standstill(committed, migration.startedAtMillis(), Optional.empty()));
-        var started = new Running(migration, false, FillProgress.none(migration.id()), 0, standstill, Optional.empty());
+        var started = new RunningMigration(
+                migration, false, FillProgress.none(migration.id()), 0, standstill, Optional.empty());
         return Optional.of(with(
                         Stream.concat(running.stream(), Stream.of(started)).toList(),
                         queue.without(migration.id()),
@@ -346,32 +242,27 @@ public record Journal(
 
     Journal progressed(FillProgress progress) {
         return beforeSwap(progress.migration())
-                .filter(current -> current.phase() != Phase.HELD && current.progress.isOfSameFills(progress))
-                .map(current -> with(current.with(current.progress.then(progress))))
+                .filter(current ->
+                        current.phase() != Phase.HELD && current.progress().isOfSameFills(progress))
+                .map(current -> with(current.with(current.progress().then(progress))))
                 .orElse(this);
     }
 
     Optional<Journal> swap(long migration) {
         return beforeSwap(migration)
                 .filter(current -> current.readyToSwap() && swapping().isEmpty())
-                .map(current -> with(new Running(
-                                current.migration,
-                                true,
-                                current.progress,
-                                current.refusedSteps,
-                                current.standstill,
-                                current.heldAtMillis))
+                .map(current -> with(current.swappedIn())
                         .withLive(
                                 versionAfter(current),
                                 keepsDefinitions(current) ? prior : Optional.of(live),
                                 keepsDefinitions(current)
                                         ? reverted
-                                        : current.migration.submission().revert(),
+                                        : current.migration().submission().revert(),
                                 firstFreeNumber));
     }
 
     /** With nothing else going on, it is the one that was planned. */
-    private GraphVersion versionAfter(Running current) {
+    private GraphVersion versionAfter(RunningMigration current) {
         GraphVersion planned = current.plan().next();
         return running.size() == 1 && planned.number() == live.number() + 1
                 ? planned
@@ -379,30 +270,24 @@ public record Journal(
     }
 
     /** Undoing a rebuild, or building views again that were set aside, does not change where a revert leads. */
-    private static boolean keepsDefinitions(Running current) {
-        return current.isUndoing() || current.migration.edits().isEmpty();
+    private static boolean keepsDefinitions(RunningMigration current) {
+        return current.isUndoing() || current.migration().edits().isEmpty();
     }
 
     Optional<Journal> rollBack(Step.RollBack step) {
         return beforeSwap(step.migration())
                 .filter(current -> !current.isUndoing())
-                .map(current -> current.standstill.isEmpty()
+                .map(current -> current.standstill().isEmpty()
                         ? end(current, Phase.ROLLED_BACK, step.reason(), step.atMillis())
-                        : with(new Running(
-                                current.migration,
-                                false,
-                                current.progress.turnedBack(),
-                                current.refusedSteps,
-                                current.standstill.map(standstill -> standstill.undone(step)),
-                                current.heldAtMillis)))
+                        : with(current.turnedBack(step)))
                 .or(() -> dequeue(step.migration(), Phase.ROLLED_BACK, step.reason(), step.atMillis()));
     }
 
     Journal published(Publication publication, long atMillis) {
-        List<Running> served = running.stream()
-                .map(current -> publication.held().contains(current.migration.id())
-                                && !current.swapped
-                                && current.heldAtMillis.isEmpty()
+        List<RunningMigration> served = running.stream()
+                .map(current -> publication.held().contains(current.migration().id())
+                                && !current.swapped()
+                                && current.heldAtMillis().isEmpty()
                         ? current.heldAt(atMillis)
                         : current)
                 .toList();
@@ -439,10 +324,11 @@ public record Journal(
     /** Every dataflow that is in force or may come to be. */
     public List<Dataflow> possibleDataflows() {
         var dataflows = new ArrayList<>(List.of(live.dataflow()));
-        for (Running current : running.stream().filter(each -> !each.swapped).toList()) {
-            Plan own = current.migration.plan();
+        for (RunningMigration current :
+                running.stream().filter(each -> !each.swapped()).toList()) {
+            Plan own = current.migration().plan();
             Stream.concat(Stream.of(own), own.rebuild().map(Rebuild::restoration).stream())
-                    .map(plan -> new Rebase(plan, current.migration.footprint(), List.of()))
+                    .map(plan -> new Rebase(plan, current.migration().footprint(), List.of()))
                     .forEach(plan -> dataflows.addAll(
                             List.of(plan.transitionOver(live.dataflow()), plan.nextOver(live.dataflow()))));
         }
@@ -454,14 +340,7 @@ public record Journal(
         if (running.isEmpty()) {
             return with(running, queue, history.withRefusedSteps(count));
         }
-        Running current = running.getLast();
-        return with(new Running(
-                current.migration,
-                current.swapped,
-                current.progress,
-                current.refusedSteps + count,
-                current.standstill,
-                current.heldAtMillis));
+        return with(running.getLast().withRefusedSteps(count));
     }
 
     /** Whether the number is the next one, or the one that this very request is queued under. */
@@ -470,41 +349,41 @@ public record Journal(
                 || queue.find(migration).map(QueuedMigration::submission).equals(Optional.of(submission));
     }
 
-    private Optional<Running> beforeSwap(long migration) {
-        return running(migration).filter(current -> !current.swapped);
+    private Optional<RunningMigration> beforeSwap(long migration) {
+        return running(migration).filter(current -> !current.swapped());
     }
 
-    private static Set<StoreId> storesReadBy(List<Running> migrations) {
+    private static Set<StoreId> storesReadBy(List<RunningMigration> migrations) {
         return migrations.stream()
-                .flatMap(current -> current.migration.footprint().readStores().stream())
+                .flatMap(current -> current.migration().footprint().readStores().stream())
                 .collect(Collectors.toSet());
     }
 
-    private Journal end(Running current, Phase phase, String detail, long atMillis) {
+    private Journal end(RunningMigration current, Phase phase, String detail, long atMillis) {
         var ended = new Ended(
-                current.migration.submission().token(),
+                current.migration().submission().token(),
                 current.report(phase, detail, atMillis, List.of()),
-                phase == Phase.DONE ? current.migration.edits() : List.of(),
+                phase == Phase.DONE ? current.migration().edits() : List.of(),
                 atMillis);
         return with(without(current), queue, history.with(ended));
     }
 
-    private List<Running> without(Running one) {
+    private List<RunningMigration> without(RunningMigration one) {
         return running.stream()
-                .filter(other -> other.migration.id() != one.migration.id())
+                .filter(other -> other.migration().id() != one.migration().id())
                 .toList();
     }
 
-    private Journal with(Running next) {
+    private Journal with(RunningMigration next) {
         return with(
                 running.stream()
-                        .map(each -> each.migration.id() == next.migration.id() ? next : each)
+                        .map(each -> each.migration().id() == next.migration().id() ? next : each)
                         .toList(),
                 queue,
                 history);
     }
 
-    private Journal with(List<Running> nowRunning, MigrationQueue nowQueued, MigrationHistory nowEnded) {
+    private Journal with(List<RunningMigration> nowRunning, MigrationQueue nowQueued, MigrationHistory nowEnded) {
         return new Journal(
                 live, prior, reverted, nowRunning, nowQueued, nowEnded, lastMigration, firstFreeNumber, graphId);
     }

@@ -21,7 +21,7 @@ public record MigrationQueue(List<QueuedMigration> entries) {
     }
 
     /** What the migration with this number and claim must wait for. It need not be in the queue yet. */
-    List<Blocker> blockersOf(long id, Claim claim, List<Journal.Running> running) {
+    List<Blocker> blockersOf(long id, Claim claim, List<RunningMigration> running) {
         var stalled = new HashSet<Long>();
         running.stream()
                 .filter(each -> each.migration().hold())
@@ -36,9 +36,9 @@ public record MigrationQueue(List<QueuedMigration> entries) {
     }
 
     /** @param stalled the holds, and the entries that wait for one, however indirectly */
-    private List<Blocker> blockersOf(long id, Claim claim, List<Journal.Running> running, Set<Long> stalled) {
+    private List<Blocker> blockersOf(long id, Claim claim, List<RunningMigration> running, Set<Long> stalled) {
         var blockers = new ArrayList<Blocker>();
-        for (Journal.Running other : running) {
+        for (RunningMigration other : running) {
             claim.blockedBy(other)
                     .ifPresent(reason -> blockers.add(new Blocker(
                             other.migration().id(), other.migration().author(), other.phase(), reason)));

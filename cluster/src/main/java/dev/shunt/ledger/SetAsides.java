@@ -82,7 +82,7 @@ public record SetAsides(List<SetAside> all) {
     /** As reads see them: due when the migration that is building their views again is expected to end. */
     public List<SetAside> published(Journal journal) {
         return journal.filling().stream()
-                .map(Journal.Running::migration)
+                .map(RunningMigration::migration)
                 .filter(migration -> all.stream()
                         .flatMap(group -> group.stores().stream())
                         .anyMatch(migration.footprint().readStores()::contains))

@@ -3,6 +3,7 @@ package dev.shunt.simulation;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.protocol.ToWorker;
 import java.util.List;
@@ -33,7 +34,7 @@ enum MigrationStep {
         List<MigrationReport> ended = journal.history().reports();
         boolean rolledBack = journal.running().isEmpty()
                 ? !ended.isEmpty() && ended.getLast().phase() == Phase.ROLLED_BACK
-                : journal.running().stream().anyMatch(Journal.Running::isUndoing);
+                : journal.running().stream().anyMatch(RunningMigration::isUndoing);
         return switch (this) {
             case BEGIN -> action instanceof Step.BeginMigration || action instanceof Step.Enqueue;
             case SCAN ->

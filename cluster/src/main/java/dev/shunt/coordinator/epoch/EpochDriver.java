@@ -15,6 +15,7 @@ import dev.shunt.ledger.Checkpoint;
 import dev.shunt.ledger.FillProgress;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Ledger;
+import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.SetAsides;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Stretch;
@@ -74,7 +75,7 @@ final class EpochDriver {
     }
 
     private record Transition(long migration, boolean undoing) {
-        static Transition of(Journal.Running running) {
+        static Transition of(RunningMigration running) {
             return new Transition(running.migration().id(), running.isUndoing());
         }
     }
@@ -257,7 +258,7 @@ final class EpochDriver {
     }
 
     /** One that is under way does not notice other migrations begin and end. */
-    private MigrationBuild buildOf(Journal.Running running) {
+    private MigrationBuild buildOf(RunningMigration running) {
         return builds.stream()
                 .filter(build -> build.isOf(running))
                 .findFirst()

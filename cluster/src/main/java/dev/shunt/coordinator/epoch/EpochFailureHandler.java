@@ -8,6 +8,7 @@ import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Verdict;
 import dev.shunt.loop.Futures;
@@ -134,7 +135,7 @@ final class EpochFailureHandler {
     /** Call it with every review. */
     void watchForStall() {
         Journal journal = term.state().journal();
-        Optional<Journal.Running> waiting = journal.running().stream()
+        Optional<RunningMigration> waiting = journal.running().stream()
                 .filter(current -> !stalled.contains(current.migration().id()) && current.phase() != Phase.HELD)
                 .filter(this::isStalled)
                 .findFirst();
@@ -161,7 +162,7 @@ final class EpochFailureHandler {
         }
     }
 
-    private boolean isStalled(Journal.Running waiting) {
+    private boolean isStalled(RunningMigration waiting) {
         long millis = term.loop().wallMillis()
                 - Math.max(waiting.migration().startedAtMillis(), term.ledger().publishedAtMillis());
         long generations = generationsSincePublication();
@@ -191,7 +192,7 @@ final class EpochFailureHandler {
     private CompletableFuture<?> blame(List<StoreId> stores, SetAside.Cause cause, String reason) {
         Journal journal = term.state().journal();
         Map<StoreId, Store> live = journal.live().dataflow().storesById();
-        List<Journal.Running> migrations = buildingOn(stores).stream()
+        List<RunningMigration> migrations = buildingOn(stores).stream()
                 .filter(current -> !current.isUndoing())
                 .toList();
         if (migrations.isEmpty()) {
@@ -214,7 +215,7 @@ final class EpochFailureHandler {
     }
 
     /** The migrations that build or hold anything that depends on these stores. */
-    private List<Journal.Running> buildingOn(List<StoreId> stores) {
+    private List<RunningMigration> buildingOn(List<StoreId> stores) {
         Journal journal = term.state().journal();
         Map<StoreId, Store> live = journal.live().dataflow().storesById();
         Map<StoreId, Store> planned = journal.dataflow().storesById();
@@ -226,7 +227,7 @@ final class EpochFailureHandler {
                 .toList();
     }
 
-    private CompletableFuture<?> rollBack(List<Journal.Running> migrations, Function<Plan, String> reason) {
+    private CompletableFuture<?> rollBack(List<RunningMigration> migrations, Function<Plan, String> reason) {
         return Futures.all(migrations.stream()
                 .map(current -> term.append(new Step.RollBack(
                         current.migration().id(),

@@ -6,7 +6,7 @@ import dev.shunt.engine.program.BackfillId;
 import dev.shunt.estimate.Countdown;
 import dev.shunt.estimate.Pacing;
 import dev.shunt.ledger.FillProgress;
-import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.RunningMigration;
 import dev.shunt.protocol.ToWorker.EpochReport;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 
 /** How far one migration's backfills have come in this generation. Others may be building in the same epochs. */
 final class MigrationBuild {
-    private final Journal.Running atStart;
+    private final RunningMigration atStart;
     private final List<BackfillId> backfills;
     private final Set<Integer> fills;
     private final Optional<Countdown> countdown;
@@ -31,7 +31,7 @@ final class MigrationBuild {
     /** The backfills are done, and what they found has been judged. */
     private boolean filled;
 
-    MigrationBuild(Journal.Running running, CommitPoint committed) {
+    MigrationBuild(RunningMigration running, CommitPoint committed) {
         atStart = running;
         backfills = BackfillId.allIn(running.plan().transition());
         fills = running.plan().transition().fills();
@@ -44,7 +44,7 @@ final class MigrationBuild {
     }
 
     /** The way back from a rebuild is another build of the same migration. */
-    boolean isOf(Journal.Running running) {
+    boolean isOf(RunningMigration running) {
         return running.migration().id() == migration() && running.isUndoing() == atStart.isUndoing();
     }
 

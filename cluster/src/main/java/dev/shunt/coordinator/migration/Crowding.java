@@ -4,8 +4,8 @@ import dev.shunt.change.Budget;
 import dev.shunt.change.Estimate;
 import dev.shunt.estimate.Forecast;
 import dev.shunt.estimate.Judge;
-import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
+import dev.shunt.ledger.RunningMigration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,12 +18,12 @@ import java.util.TreeMap;
  * <p>Builds take turns on the processors, so each delays another by no more than the lesser of their two remaining works.
  * A short one therefore fits beside a long one that has a little room in its window.
  */
-record Crowding(List<Journal.Running> building, Forecast forecast, Budget budget, long freeDiskBytes, long nowMillis) {
+record Crowding(List<RunningMigration> building, Forecast forecast, Budget budget, long freeDiskBytes, long nowMillis) {
     /** For each migration that it must wait for, the reason, in words that complete "as ...". */
     Map<Long, String> migrationsInTheWay() {
         Optional<String> forAll = ownWindow().or(this::disk).or(this::upkeep);
         var reasons = new TreeMap<Long, String>();
-        for (Journal.Running other : building) {
+        for (RunningMigration other : building) {
             forAll.or(() -> windowOf(other.migration()))
                     .ifPresent(reason -> reasons.put(other.migration().id(), reason));
         }
@@ -34,7 +34,7 @@ record Crowding(List<Journal.Running> building, Forecast forecast, Budget budget
         double bound = forecast.estimate().upperSeconds()
                 + delayOf(
                         ownWork(),
-                        building.stream().map(Journal.Running::migration).toList());
+                        building.stream().map(RunningMigration::migration).toList());
         return budget.windowMillis()
                 .filter(window -> window < 1000 * bound)
                 .map(_ -> "beside it this one could pass its window");
@@ -42,7 +42,7 @@ record Crowding(List<Journal.Running> building, Forecast forecast, Budget budget
 
     private Optional<String> windowOf(Migration other) {
         List<Migration> third = building.stream()
-                .map(Journal.Running::migration)
+                .map(RunningMigration::migration)
                 .filter(each -> each.id() != other.id())
                 .toList();
         double work = workLeft(other);

@@ -13,6 +13,7 @@ import dev.shunt.estimate.Sizes;
 import dev.shunt.impact.GraphComparison;
 import dev.shunt.impact.Outline;
 import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.RunningMigration;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Rebase;
@@ -83,7 +84,7 @@ public final class Explanations {
     private static Optional<Plan> allRunning(Journal journal) {
         List<Rebase> unswapped = journal.running().stream()
                 .filter(running -> !running.swapped())
-                .map(Journal.Running::migration)
+                .map(RunningMigration::migration)
                 .map(migration -> new Rebase(migration.plan(), migration.footprint(), migration.edits()))
                 .toList();
         return unswapped.isEmpty() ? Optional.empty() : Optional.of(Rebase.together(unswapped, journal.live()));

@@ -13,6 +13,7 @@ import dev.shunt.estimate.Forecast;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.MigrationQueue;
 import dev.shunt.ledger.QueuedMigration;
+import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Submission;
 import java.util.Comparator;
@@ -169,7 +170,7 @@ public final class MigrationIntake {
     /** A request to hold must not end up live, and one to go live must not wait for a promotion that may never come. */
     private ApplyReply attach(ApplyRequest request, long id, Submission other, Journal journal) {
         boolean awaitsPromotion = other.hold()
-                && journal.running(id).filter(Journal.Running::swapped).isEmpty();
+                && journal.running(id).filter(RunningMigration::swapped).isEmpty();
         if (awaitsPromotion == request.plan().options().hold()) {
             return ApplyReply.of(migrations.report(id));
         }

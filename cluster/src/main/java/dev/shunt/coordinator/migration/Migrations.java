@@ -11,6 +11,7 @@ import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.MigrationHistory;
+import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -67,7 +68,7 @@ public final class Migrations {
                 .journal()
                 .running(migration)
                 .filter(running -> running.phase() == Phase.HELD)
-                .map(Journal.Running::migration);
+                .map(RunningMigration::migration);
         if (held.isEmpty()) {
             return watch(migration).thenApply(ApplyReply::of);
         }
@@ -84,7 +85,7 @@ public final class Migrations {
     public void review() {
         Journal journal = term.state().journal();
         log.follow(journal);
-        Optional<Journal.Running> ready = journal.running().stream()
+        Optional<RunningMigration> ready = journal.running().stream()
                 .filter(running -> running.readyToSwap() && !running.migration().hold())
                 .findFirst();
         if (!swapping && journal.swapping().isEmpty() && ready.isPresent()) {

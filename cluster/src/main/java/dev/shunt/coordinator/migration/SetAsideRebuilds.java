@@ -11,6 +11,7 @@ import dev.shunt.database.CommitPoint;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.SetAsides;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Submission;
@@ -61,7 +62,7 @@ public final class SetAsideRebuilds {
             attempts = 0;
             triedAt = term.state().published().point();
         }
-        Optional<Journal.Running> own = journal.running().stream()
+        Optional<RunningMigration> own = journal.running().stream()
                 .filter(running -> isOwn(running.migration().submission()))
                 .findFirst();
         own.filter(_ -> requestsUnderWay == 0).ifPresent(rebuild -> makeWay(rebuild, journal));
@@ -76,7 +77,7 @@ public final class SetAsideRebuilds {
         }
     }
 
-    private void makeWay(Journal.Running rebuild, Journal journal) {
+    private void makeWay(RunningMigration rebuild, Journal journal) {
         journal.queue().entries().stream()
                 .filter(queued -> !rebuild.swapped()
                         && !queued.claim().footprint().edited().isEmpty())

@@ -3,6 +3,7 @@ package dev.shunt.coordinator.traffic;
 import dev.shunt.codec.Codec;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.RunningMigration;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Rebase;
 import dev.shunt.planner.SideBySide;
@@ -71,7 +72,7 @@ public final class Layouts {
 
     private Issued find(FetchLayout request) {
         Journal journal = term.state().journal();
-        List<Journal.Running> held = journal.held().stream()
+        List<RunningMigration> held = journal.held().stream()
                 .filter(running -> request.held().contains(running.migration().id()))
                 .toList();
         var name = new FetchLayout(
@@ -84,7 +85,7 @@ public final class Layouts {
         var stamp = new VersionLayout.Stamp(term.number(), ++lastStamp);
         CompletableFuture<VersionLayout> layout;
         if (!held.isEmpty()) {
-            List<Rebase> holds = held.stream().map(Journal.Running::rebase).toList();
+            List<Rebase> holds = held.stream().map(RunningMigration::rebase).toList();
             layout = CompletableFuture.supplyAsync(
                             () -> SideBySide.of(graph, Rebase.together(holds, graph)), background)
                     .thenApply(both -> new VersionLayout(stamp, both.catalog(), both.dataflow()));

@@ -7,8 +7,8 @@ import dev.shunt.change.Estimate;
 import dev.shunt.estimate.Forecast;
 import dev.shunt.estimate.Pacing;
 import dev.shunt.ledger.FillProgress;
-import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
+import dev.shunt.ledger.RunningMigration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -57,7 +57,7 @@ class CrowdingTest {
                 10 * GB,
                 itsWindow,
                 0);
-        var running = new Journal.Running(other, false, FillProgress.none(1), 0, Optional.empty(), Optional.empty());
+        var running = new RunningMigration(other, false, FillProgress.none(1), 0, Optional.empty(), Optional.empty());
         var budget = new Budget(ownWindow, Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty());
         return new Crowding(List.of(running), own, budget, 15 * GB, 0)
                 .migrationsInTheWay()

@@ -5,7 +5,7 @@ import dev.shunt.engine.program.Backfill;
 import dev.shunt.engine.program.Program;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.FillProgress;
-import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.RunningMigration;
 import dev.shunt.planner.Plan;
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.ToWorker;
@@ -99,7 +99,7 @@ public final class ScanAudit implements Observer {
         ClusterState state = commit.after();
         startByGeneration.putIfAbsent(
                 state.generation().number(), state.checkpoint().id());
-        List<Journal.Running> filling = state.journal().filling();
+        List<RunningMigration> filling = state.journal().filling();
         List<Dataflow> transitions =
                 filling.stream().map(running -> running.plan().transition()).toList();
         if (!transitions.equals(compiled)) {

@@ -1,0 +1,144 @@
+package dev.shunt.ledger;
+
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
+import dev.shunt.change.TableWork;
+import dev.shunt.database.Freeze;
+import dev.shunt.estimate.Countdown;
+import dev.shunt.planner.Plan;
+import dev.shunt.planner.Rebase;
+import java.util.List;
+import java.util.Optional;
+
+/** A migration that has begun and not ended. The {@link Journal} has its phases, and decides when it passes between them. */
+public record RunningMigration(
+        Migration migration,
+        boolean swapped,
+        FillProgress progress,
+        int refusedSteps,
+        Optional<Standstill> standstill,
+        Optional<Long> heldAtMillis) {
+    /** The plan that is being carried out: the migration's own, or the way back from it. */
+    public Plan plan() {
+        return isUndoing() ? migration.plan().rebuild().orElseThrow().restoration() : migration.plan();
+    }
+
+    /** That plan, as a difference that can be made to any version which does not overlap it. */
+    public Rebase rebase() {
+        return new Rebase(plan(), migration.footprint(), isUndoing() ? List.of() : migration.edits());
+    }
+
+    /** Whether the shards keep its hidden state. */
+    boolean isInTransition() {
+        return !swapped && (migration.hold() || migration.needsFilling());
+    }
+
+    boolean isBuilding() {
+        return isInTransition() && phase() != Phase.HELD;
+    }
+
+    /** For a rebuild, or the way back from one, as far as the checkpoints have recorded it. */
+    public Optional<Countdown> countdown() {
+        return standstill.map(stopped -> {
+            var countdown = new Countdown(migration.estimate(), plan().transition(), stopped.sinceMillis());
+            countdown.count(progress.rowsScannedByFill(), progress.rowsWrittenByStore());
+            return countdown;
+        });
+    }
+
+    public boolean isUndoing() {
+        return undoneBecause().isPresent();
+    }
+
+    Optional<String> undoneBecause() {
+        return standstill.flatMap(Standstill::undoneBecause);
+    }
+
+    RunningMigration with(FillProgress later) {
+        return new RunningMigration(migration, swapped, later, refusedSteps, standstill, heldAtMillis);
+    }
+
+    RunningMigration heldAt(long atMillis) {
+        return new RunningMigration(migration, swapped, progress, refusedSteps, standstill, Optional.of(atMillis));
+    }
+
+    RunningMigration swappedIn() {
+        return new RunningMigration(migration, true, progress, refusedSteps, standstill, heldAtMillis);
+    }
+
+    /** For a rebuild that has not swapped. */
+    RunningMigration turnedBack(Step.RollBack step) {
+        return new RunningMigration(
+                migration,
+                false,
+                progress.turnedBack(),
+                refusedSteps,
+                standstill.map(stopped -> stopped.undone(step)),
+                heldAtMillis);
+    }
+
+    RunningMigration withRefusedSteps(int more) {
+        return new RunningMigration(migration, swapped, progress, refusedSteps + more, standstill, heldAtMillis);
+    }
+
+    /** The views that stand still for it, if it is a rebuild. */
+    Optional<Freeze> freeze() {
+        return standstill.map(stopped -> stopped.freeze(migration));
+    }
+
+    public Phase phase() {
+        if (isUndoing()) {
+            return Phase.ROLLING_BACK;
+        }
+        if (swapped) {
+            return Phase.SWAPPING;
+        }
+        return heldAtMillis.isPresent() ? Phase.HELD : Phase.FILLING;
+    }
+
+    /** Scan pacing is not in the log, so only a checkpoint can show that the fills are done for good. */
+    public boolean readyToSwap() {
+        return migration.hold()
+                ? phase() == Phase.HELD
+                : !swapped && (progress.finished() || !migration.needsFilling());
+    }
+
+    public MigrationReport report(long nowMillis) {
+        return report(nowMillis, List.of());
+    }
+
+    /** {@code unsaved} is what only the coordinator knows: how far the fills have come since the last checkpoint. */
+    public MigrationReport report(long nowMillis, List<FillProgress> unsaved) {
+        return report(
+                phase(),
+                undoneBecause().orElse(""),
+                nowMillis,
+                unsaved.stream()
+                        .filter(more -> progress.isOfSameFills(more) && !progress.finished())
+                        .findFirst()
+                        .map(more -> more.byTable(migration.plan()))
+                        .orElse(List.of()));
+    }
+
+    MigrationReport report(Phase phase, String detail, long nowMillis, List<TableWork> unsaved) {
+        return new MigrationReport(
+                migration.id(),
+                migration.author(),
+                phase,
+                detail,
+                migration.plan().tables(),
+                progress.byTable(migration.plan()),
+                unsaved,
+                migration.estimate(),
+                migration.startedAtMillis(),
+                heldAtMillis.orElse(nowMillis) - migration.startedAtMillis(),
+                progress.diskBytes(),
+                refusedSteps,
+                migration.hold(),
+                migration.submission().message(),
+                migration.submission().commit(),
+                List.of(),
+                migration.startedAtMillis() - migration.submission().atMillis(),
+                migration.undoes());
+    }
+}
