@@ -103,7 +103,7 @@ class QueriesAsViewsTest {
     private static List<Object[]> rows(Sample sample, String table) {
         var rows = new ArrayList<Object[]>();
         try (RowCursor cursor =
-                new QueryRunner().run(sample.query("TABLE \"" + table + "\"").rows(), List.of(), sample.memory())) {
+                new QueryRunner().run(sample.query(Sample.everyRowOf(table)).rows(), List.of(), sample.memory())) {
             for (Object[] row = cursor.next(); row != null; row = cursor.next()) {
                 rows.add(row);
             }

@@ -30,9 +30,13 @@ record Sample(Connection postgres, MemorySnapshot memory) implements AutoCloseab
         for (TableDefinition table : new GraphReader()
                 .read(List.of(new SourceFile("tables.sql", tables)))
                 .tables()) {
-            memory.putText(table, Postgres.query(postgres, "TABLE \"" + table.name() + "\""));
+            memory.putText(table, Postgres.query(postgres, everyRowOf(table.name())));
         }
         return new Sample(postgres, memory);
+    }
+
+    static String everyRowOf(String table) {
+        return "TABLE \"" + table.replace(".", "\".\"") + "\"";
     }
 
     static String resource(String name) {

@@ -73,3 +73,7 @@ INSERT INTO e VALUES (1, 2) ON CONFLICT (id) DO UPDATE SET a = »a + 1
 UPDATE t SET a = »sum(a)
 UPDATE t SET a = »s
 DELETE FROM t WHERE »nope
+SELECT »staging.t.id FROM t
+SELECT »public.t.id FROM t AS t
+SELECT »public.t.* FROM staging.t
+DELETE FROM staging.t WHERE »public.t.id = 1

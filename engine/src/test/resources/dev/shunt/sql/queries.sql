@@ -165,3 +165,9 @@ SELECT a, NULL::text AS z FROM t LIMIT 0
 -- Everyday types
 SELECT s::char(3) AS k, (d AT TIME ZONE 'Europe/Paris')::time AS h, date_trunc('month', d), min(a::real), max(ARRAY[a]), count(DISTINCT to_jsonb(n)) FROM t GROUP BY 1, 2, 3
 SELECT t.id, u.id FROM t JOIN u ON t.s::char(5) = u.v AND md5(t.s)::uuid = md5(u.v)::uuid AND u.ts::timestamptz >= t.d
+-- A schema before a column's table means that very table
+SELECT id FROM staging.t WHERE NOT EXISTS (SELECT 1 FROM t WHERE public.t.id = staging.t.id)
+SELECT id, (SELECT sum(a) FROM staging.t WHERE staging.t.id = public.t.id) FROM t
+SELECT t.id, l.* FROM t, LATERAL (SELECT public.t.* FROM staging.t WHERE t.id = 9) l
+WITH t AS (SELECT id FROM u) SELECT id FROM public.t WHERE EXISTS (SELECT 1 FROM t WHERE t.id = public.t.id)
+SELECT id FROM t WHERE EXISTS (SELECT 1 FROM u AS t WHERE t.id = public.t.id)

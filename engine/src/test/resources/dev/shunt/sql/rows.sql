@@ -5,3 +5,4 @@ INSERT INTO u VALUES (1, 1, 1, 'apple', 0.5, '2024-01-31 10:20:30'), (2, 1, NULL
   (4, NULL, 2, 'b', -1.25, '2023-01-01 23:59:59.5'), (9, 4, 1, 'x', 8, '2024-01-31');
 INSERT INTO w VALUES (1, 1, 1), (1, 2, NULL), (2, 1, 2), (2, 2, 2), (3, 0, 5), (0, 3, 1);
 INSERT INTO "Odd Name" VALUES (1, 'one', 2, 3);
+INSERT INTO staging.t VALUES (1, 11), (9, 99);

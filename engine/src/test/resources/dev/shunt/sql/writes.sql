@@ -14,3 +14,5 @@ UPDATE t x SET s = v FROM u, w WHERE u.id = x.id AND k = u.id AND j = 1
 DELETE FROM t
 DELETE FROM t x WHERE a NOT IN (SELECT k FROM w) OR b > (SELECT avg(b) FROM t)
 DELETE FROM t USING w WHERE k = a
+DELETE FROM t WHERE EXISTS (SELECT 1 FROM staging.t WHERE staging.t.id = public.t.id)
+UPDATE staging.t SET a = (SELECT sum(a) FROM t WHERE public.t.id = staging.t.id)

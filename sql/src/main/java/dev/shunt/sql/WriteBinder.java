@@ -151,7 +151,8 @@ final class WriteBinder {
                     : new OnConflict.DoNothing();
         }
         var excluded = new From.Alias(new Name(clause.offset(), "excluded"), List.of());
-        var terms = new TermBinder(targetWith(List.of(new From.Table(written.name(), true, Optional.of(excluded)))));
+        var terms = new TermBinder(
+                targetWith(List.of(new From.Table(written.name(), written.lastPart(), true, Optional.of(excluded)))));
         return new OnConflict.DoUpdate(
                 changedRow(clause.assignments(), terms, Clause.ON_CONFLICT),
                 terms.condition(clause.where(), Clause.ON_CONFLICT));

@@ -49,10 +49,7 @@ public final class FromBinder {
             case From.Table table -> table(table);
             case From.Invoked invoked -> function(invoked, lateral);
             case From.Derived derived ->
-                aliased(
-                        QueryBinder.bind(derived.query(), derived.lateral() ? lateral : environment),
-                        derived.alias(),
-                        List.of());
+                aliased(QueryBinder.bind(derived.query(), derived.lateral() ? lateral : environment), derived.alias());
             case From.Join join -> join(bind(join.left(), lateral), join, lateral);
             case From.AliasedJoin(From join, From.Alias alias) -> {
                 FromClause inner = bind(join, lateral);
@@ -60,7 +57,7 @@ public final class FromBinder {
                 var columns = new Relation.Project(
                         inner.relation(), entries.stream().map(Entry::value).toList());
                 List<String> names = entries.stream().map(Entry::name).toList();
-                yield aliased(new BoundQuery(alias.name().offset(), columns, names), alias, List.of());
+                yield aliased(new BoundQuery(alias.name().offset(), columns, names), alias);
             }
         };
     }
@@ -73,9 +70,9 @@ public final class FromBinder {
 
     private FromClause table(From.Table table) {
         Name name = table.name();
-        From.Alias alias = table.alias().orElse(new From.Alias(name, List.of()));
+        From.Alias alias = table.alias().orElse(new From.Alias(table.lastPart(), List.of()));
         if (!table.qualified() && environment.commonTables().containsKey(name.text())) {
-            return aliased(environment.commonTables().get(name.text()), alias, List.of());
+            return aliased(environment.commonTables().get(name.text()), alias);
         }
         Schema schema = environment.binding().schema();
         List<Field> fields = schema.fields(name.text()).orElseThrow(() -> noSuchRelation(name, ""));
@@ -84,7 +81,8 @@ public final class FromBinder {
         List<String> names = fields.stream().map(Field::name).toList();
         List<Integer> key =
                 schema.table(name.text()).map(TableDefinition::primaryKey).orElse(List.of());
-        return aliased(new BoundQuery(name.offset(), scan, names), alias, key);
+        Optional<String> unaliased = table.alias().isEmpty() ? Optional.of(name.text()) : Optional.empty();
+        return aliased(new BoundQuery(name.offset(), scan, names), alias, unaliased, key);
     }
 
     /** A function that returns no set gives one row. */
@@ -117,7 +115,7 @@ public final class FromBinder {
             columns.add(number);
             names.add("ordinality");
         }
-        FromClause result = aliased(new BoundQuery(call.offset(), pipeline.project(columns), names), alias, List.of());
+        FromClause result = aliased(new BoundQuery(call.offset(), pipeline.project(columns), names), alias);
         return scalar && !invoked.numbered()
                 ? new FromClause(
                         result.relation(),
@@ -125,12 +123,19 @@ public final class FromBinder {
                 : result;
     }
 
-    private static FromClause aliased(BoundQuery query, From.Alias alias, List<Integer> key) {
+    private static FromClause aliased(BoundQuery query, From.Alias alias) {
+        return aliased(query, alias, Optional.empty(), List.of());
+    }
+
+    private static FromClause aliased(BoundQuery query, From.Alias alias, Optional<String> table, List<Integer> key) {
         List<Expression> columns = Relations.columns(query.relation());
         List<Entry> entries = Namespace.entries(query.renamed(alias.columns()).names(), columns);
         return new FromClause(
                 query.relation(),
                 Namespace.of(
-                        alias.name(), entries, key.stream().map(columns::get).toList()));
+                        alias.name(),
+                        table,
+                        entries,
+                        key.stream().map(columns::get).toList()));
     }
 }

@@ -4,6 +4,7 @@ import dev.shunt.algebra.TableDefinition;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.sql.decorrelate.Relations;
+import dev.shunt.sql.syntax.Expr;
 import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.value.Lists;
@@ -22,15 +23,21 @@ public record Namespace(List<Entry> columns, List<Range> ranges) {
 
     public record Entry(String name, Expression value) {}
 
-    /** A table under its alias. {@code key} is its primary key, if it has one. The name of a {@code scalar} one, which is a function's, stands for its only column. */
-    public record Range(Name name, List<Entry> columns, List<Expression> key, boolean scalar) {}
+    /**
+     * A table under its alias.
+     *
+     * @param table the whole name of the table or view, if it is one and has no alias. Only then can a schema qualify it
+     * @param key its primary key, if it has one
+     * @param scalar whether it is a function whose name stands for its only column
+     */
+    public record Range(Name name, Optional<String> table, List<Entry> columns, List<Expression> key, boolean scalar) {}
 
-    static Namespace of(Name name, List<Entry> columns, List<Expression> key) {
-        return new Namespace(columns, List.of(new Range(name, columns, key, false)));
+    static Namespace of(Name name, Optional<String> table, List<Entry> columns, List<Expression> key) {
+        return new Namespace(columns, List.of(new Range(name, table, columns, key, false)));
     }
 
     static Namespace ofScalar(Name name, List<Entry> column) {
-        return new Namespace(column, List.of(new Range(name, column, List.of(), true)));
+        return new Namespace(column, List.of(new Range(name, Optional.empty(), column, List.of(), true)));
     }
 
     static List<Entry> entries(List<String> names, List<Expression> values) {
@@ -48,6 +55,12 @@ public record Namespace(List<Entry> columns, List<Range> ranges) {
 
     Optional<Range> range(String name) {
         return ranges.stream().filter(range -> range.name().text().equals(name)).findFirst();
+    }
+
+    Optional<Range> range(Expr.Qualifier qualifier) {
+        return range(qualifier.name())
+                .filter(range ->
+                        qualifier.table().isEmpty() || qualifier.table().equals(range.table()));
     }
 
     static Optional<Expression> find(List<Entry> entries, String name, int offset) {
@@ -71,6 +84,7 @@ public record Namespace(List<Entry> columns, List<Range> ranges) {
         List<Range> moved = ranges.stream()
                 .map(range -> new Range(
                         range.name(),
+                        range.table(),
                         shifted(range.columns(), offset),
                         Relations.shift(range.key(), offset),
                         range.scalar()))

@@ -63,9 +63,10 @@ public final class SelectScope {
     Expression column(Expr.Reference reference) {
         int offset = reference.offset();
         String name = reference.column();
+        Optional<Expr.Qualifier> qualifier = reference.table().map(this::effective);
         for (SelectScope owner : visibleBlocks()) {
             Namespace names = owner.source.names();
-            Optional<Range> range = reference.table().flatMap(names::range);
+            Optional<Range> range = qualifier.flatMap(names::range);
             if (range.isPresent() || reference.table().isEmpty()) {
                 List<Entry> entries = range.map(Range::columns).orElse(names.columns());
                 Optional<Expression> value = Namespace.find(entries, name, offset);
@@ -73,7 +74,7 @@ public final class SelectScope {
                     return borrow(owner, value.get(), offset);
                 }
                 if (range.isPresent()) {
-                    throw noSuchColumn(reference.table().get() + "." + name, reference, entries);
+                    throw noSuchColumn(qualifier.get().name() + "." + name, reference, entries);
                 }
             }
         }
@@ -96,8 +97,9 @@ public final class SelectScope {
             }
             return borrow(this, Namespace.shown(source.names().columns()), star.offset());
         }
+        Expr.Qualifier qualifier = effective(star.table().get());
         for (SelectScope owner : visibleBlocks()) {
-            Optional<Range> range = owner.source.names().range(star.table().get());
+            Optional<Range> range = owner.source.names().range(qualifier);
             if (range.isPresent()) {
                 return borrow(owner, Namespace.shown(range.get().columns()), star.offset());
             }
@@ -177,6 +179,18 @@ public final class SelectScope {
         return mentions.getOrDefault(column, 0);
     }
 
+    /**
+     * Earlier releases ignored a column's schema, so a live view may name one that fits no table in its query. That view must
+     * go on loading, so in a definition such a schema is still passed over.
+     */
+    private Expr.Qualifier effective(Expr.Qualifier written) {
+        boolean passedOver = written.table().isPresent()
+                && binding().isDefinition()
+                && visibleBlocks().stream()
+                        .allMatch(owner -> owner.source.names().range(written).isEmpty());
+        return passedOver ? new Expr.Qualifier(written.name(), Optional.empty()) : written;
+    }
+
     private List<SelectScope> visibleBlocks() {
         var blocks = new ArrayList<SelectScope>();
         for (Optional<SelectScope> next = Optional.of(this);
@@ -213,7 +227,14 @@ public final class SelectScope {
                 reference.offset(), SqlState.UNDEFINED_COLUMN, "column " + shown + " does not exist" + hint);
     }
 
-    private SourceError noSuchRange(String name, int offset) {
+    private SourceError noSuchRange(Expr.Qualifier qualifier, int offset) {
+        String name = qualifier.name();
+        if (qualifier.table().isPresent()) {
+            return new SourceError(
+                    offset,
+                    SqlState.UNDEFINED_TABLE,
+                    "no FROM-clause entry is the table \"" + qualifier.table().get() + "\" without an alias");
+        }
         List<String> candidates = source.names().ranges().stream()
                 .map(range -> range.name().text())
                 .toList();

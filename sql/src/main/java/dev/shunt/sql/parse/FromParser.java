@@ -110,10 +110,9 @@ final class FromParser {
             throw SourceError.unsupported(name.offset(), "the function " + name.text() + "() in FROM");
         }
         queries.noteInput(name, qualified);
-        Optional<From.Alias> alias = alias().or(() ->
-                Optional.of(new From.Alias(parts.getLast(), List.of())).filter(_ -> qualified));
+        Optional<From.Alias> alias = alias();
         tokens.refuse("tablesample");
-        return new From.Table(name, qualified, alias);
+        return new From.Table(name, parts.getLast(), qualified, alias);
     }
 
     private Optional<From.Alias> alias() {

@@ -2,6 +2,7 @@ package dev.shunt.sql.parse;
 
 import dev.shunt.sql.scan.TokenKind;
 import dev.shunt.sql.syntax.Expr;
+import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.sql.syntax.TypeName;
 import java.util.ArrayList;
@@ -116,22 +117,29 @@ final class OperandParser {
         if (tokens.peek(1).is("(")) {
             return invocations.invocation(tokens.name());
         }
-        // A table is known in a query by its last name alone.
-        while (tokens.peek(1).is(".") && tokens.peek(3).is(".")) {
-            tokens.name();
-            tokens.next();
+        var parts = new ArrayList<>(List.of(tokens.name()));
+        while (tokens.accept(".")) {
+            if (tokens.accept("*")) {
+                return new Expr.Star(offset, qualifier(parts));
+            }
+            if (tokens.peek().kind() == TokenKind.WORD && tokens.peek(1).is("(")) {
+                throw SourceError.unsupported(
+                        offset, "a function of schema \"" + parts.getLast().text() + "\"");
+            }
+            parts.add(tokens.label());
         }
-        String first = tokens.name().text();
-        if (!tokens.accept(".")) {
-            return new Expr.Reference(offset, Optional.empty(), first);
+        String column = parts.removeLast().text();
+        return new Expr.Reference(offset, qualifier(parts), column);
+    }
+
+    private static Optional<Expr.Qualifier> qualifier(List<Name> parts) {
+        if (parts.isEmpty()) {
+            return Optional.empty();
         }
-        if (tokens.accept("*")) {
-            return new Expr.Star(offset, Optional.of(first));
-        }
-        if (tokens.peek().kind() == TokenKind.WORD && tokens.peek(1).is("(")) {
-            throw SourceError.unsupported(offset, "a function of schema \"" + first + "\"");
-        }
-        return new Expr.Reference(offset, Optional.of(first), tokens.label().text());
+        Optional<String> table = parts.size() == 1
+                ? Optional.empty()
+                : Optional.of(Tokens.joined(Tokens.withoutDatabase(parts)).text());
+        return Optional.of(new Expr.Qualifier(parts.getLast().text(), table));
     }
 
     private Expr cast(int offset) {

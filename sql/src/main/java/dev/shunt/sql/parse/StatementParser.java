@@ -104,10 +104,7 @@ public final class StatementParser {
     }
 
     private static From.Table target(List<Name> name, Supplier<Optional<From.Alias>> alias) {
-        return new From.Table(
-                Tokens.joined(name),
-                true,
-                alias.get().or(() -> Optional.of(new From.Alias(name.getLast(), List.of()))));
+        return new From.Table(Tokens.joined(name), name.getLast(), true, alias.get());
     }
 
     private From.Alias alias() {

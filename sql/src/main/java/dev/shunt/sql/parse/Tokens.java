@@ -132,7 +132,13 @@ final class Tokens {
         while (parts.size() < 3 && accept(".")) {
             parts.add(label());
         }
-        return parts.size() == 3 && !parts.getFirst().text().equals("held") ? parts.subList(1, 3) : parts;
+        return withoutDatabase(parts);
+    }
+
+    static List<Name> withoutDatabase(List<Name> parts) {
+        int count = parts.size();
+        int kept = count >= 3 && parts.get(count - 3).text().equals("held") ? 3 : Math.min(2, count);
+        return parts.subList(count - kept, count);
     }
 
     /** As one name, in which any schema but "public" stands before a dot. */

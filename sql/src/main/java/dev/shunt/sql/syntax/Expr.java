@@ -18,9 +18,16 @@ public sealed interface Expr {
     /** {@code $1} has number 1. */
     record Placeholder(int offset, int number) implements Expr {}
 
-    record Reference(int offset, Optional<String> table, String column) implements Expr {}
+    /**
+     * What stands before a column's name.
+     *
+     * @param table the whole name of a table or view, as in {@link From.Table}, if a schema was written
+     */
+    record Qualifier(String name, Optional<String> table) {}
 
-    record Star(int offset, Optional<String> table) implements Expr {}
+    record Reference(int offset, Optional<Qualifier> table, String column) implements Expr {}
+
+    record Star(int offset, Optional<Qualifier> table) implements Expr {}
 
     record Default(int offset) implements Expr {}
 

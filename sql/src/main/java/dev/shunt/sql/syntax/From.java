@@ -6,7 +6,7 @@ import java.util.Optional;
 /** One item of a FROM clause. */
 public sealed interface From {
     /** A {@code qualified} name cannot mean a WITH query. Any schema but "public" is part of the name, before a dot. */
-    record Table(Name name, boolean qualified, Optional<Alias> alias) implements From {}
+    record Table(Name name, Name lastPart, boolean qualified, Optional<Alias> alias) implements From {}
 
     /** A function, which sees the items to its left. {@code numbered} is WITH ORDINALITY. */
     record Invoked(Expr.Invocation call, boolean numbered, Optional<Alias> alias) implements From {}
