@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -85,6 +86,17 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
             close();
             throw e;
         }
+    }
+
+    /** Until it is closed. {@code replicated} says whether shards have replicas on other nodes. */
+    public void startScrubbing(BooleanSupplier replicated) {
+        Scrubber scrubber = scrubber(replicated);
+        var _ = resources.submit(scrubber::keepScrubbing);
+        var _ = resources.submit(scrubber::keepRetrying);
+    }
+
+    Scrubber scrubber(BooleanSupplier replicated) {
+        return new Scrubber(resources.rocks(), replicas.values(), replicated);
     }
 
     @Override

@@ -50,7 +50,7 @@ public interface ShardReplicas {
     /**
      * Fetches the checkpoint files that this node's replica lacks. If the other node no longer has them, replaces the
      * replica with a copy of that one's, keeping the staged files, which carry it onward. The old replica stays until the
-     * copy is whole and flushed, and also if the copy turns out to be older.
+     * copy is whole and flushed, and also if the copy turns out to be older. So does one that is damaged.
      */
     CompletableFuture<Void> repair(ShardId shard, NodeId from);
 

@@ -16,10 +16,12 @@ import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StateReader;
 import dev.shunt.storage.StorageException;
+import dev.shunt.topology.NodeId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,6 +63,94 @@ class DamageTest {
 
         rig.node(B).repair(SHARD, A).join();
         readAll(rig.lead(B), how);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".*sst", "MANIFEST.*", ".*staged"})
+    void aFileThatReadsWronglyForAWhileLosesNothing(String name) throws IOException {
+        rig.write(0, ROWS);
+        rig.checkpoint();
+        rig.write(ROWS, ROWS + 100);
+        rig.save();
+        rig.recorded = rig.next();
+        rig.stop(A);
+        Path file = rig.files(A, name).getFirst();
+        Rig.flipMiddleByte(file);
+        rig.start(A);
+        assertThatThrownBy(() -> assertRows(rig.lead(A), SPACE, ROWS + 100)).isInstanceOf(RuntimeException.class);
+        rig.node(A).install(rig.recorded).join();
+        assertThat(rig.node(A).holds(SHARD, rig.recorded)).isFalse();
+
+        rig.stop(A);
+        assertThat(file).exists();
+        Rig.flipMiddleByte(file);
+        rig.start(A);
+        assertRows(rig.lead(A), SPACE, ROWS + 100);
+    }
+
+    @Test
+    void aDamagedReplicaGivesWayOnlyToACopyThatIsSoundAndCurrent() throws IOException {
+        rig.write(0, 10);
+        rig.checkpoint(B, C);
+        rig.write(10, ROWS);
+        rig.checkpoint(B);
+        Path ofA = damageAndFindOut(A);
+        Path ofB = damageAndFindOut(B);
+
+        for (NodeId source : List.of(A, C)) {
+            assertThatThrownBy(() -> rig.node(B).repair(SHARD, source).join()).isInstanceOf(CompletionException.class);
+        }
+        assertThat(ofA).exists();
+        assertThat(ofB).exists();
+
+        rig.stop(A);
+        Rig.flipMiddleByte(ofA);
+        rig.start(A);
+        rig.node(B).repair(SHARD, A).join();
+        assertRows(rig.lead(B), SPACE, ROWS);
+        assertThat(ofB).doesNotExist();
+    }
+
+    @Test
+    void aBadBlockThatNobodyReadsIsFoundButDoesNotStopTheLastCopy() throws Exception {
+        rig.write(0, ROWS);
+        rig.checkpoint(B);
+        rig.node(B).scrubber(() -> true).scrub();
+        assertThat(rig.node(B).holds(SHARD, rig.recorded)).isTrue();
+        Rig.flipMiddleByte(rig.files(B, ".*sst").getFirst());
+
+        rig.node(B).scrubber(() -> false).scrub();
+        rig.node(B).keepInstalledFiles(Set.of(SHARD));
+        rig.node(B).scrubber(() -> true).scrub();
+        assertThat(rig.node(B).holds(SHARD, rig.recorded)).isTrue();
+
+        rig.node(B).keepInstalledFiles(Set.of());
+        rig.node(B).scrubber(() -> true).scrub();
+        assertThat(rig.node(B).holds(SHARD, rig.recorded)).isFalse();
+    }
+
+    @Test
+    void aDamagedReplicaCountsAgainOnceAllOfItCanBeRead() throws Exception {
+        rig.write(0, ROWS);
+        rig.checkpoint();
+        Path file = damageAndFindOut(A);
+        rig.node(A).scrubber(() -> false).retry();
+        assertThat(rig.node(A).holds(SHARD, rig.recorded)).isFalse();
+
+        Rig.flipMiddleByte(file);
+        rig.node(A).scrubber(() -> false).retry();
+        assertThat(rig.node(A).holds(SHARD, rig.recorded)).isTrue();
+        assertRows(rig.lead(A), SPACE, ROWS);
+    }
+
+    private Path damageAndFindOut(NodeId node) throws IOException {
+        rig.stop(node);
+        Path file = rig.files(node, ".*sst").getFirst();
+        Rig.flipMiddleByte(file);
+        rig.start(node);
+        assertThatThrownBy(() -> assertRows(rig.lead(node), SPACE, ROWS)).isInstanceOf(StorageException.class);
+        rig.node(node).install(rig.recorded).join();
+        return file;
     }
 
     private static void readAll(StateReader reader, String how) {

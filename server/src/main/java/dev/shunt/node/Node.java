@@ -94,6 +94,7 @@ public final class Node {
         var replicas =
                 new DiskReplicas(folder.shards(), transport, memory.shardHeapBytes(), memory.shardNativeBytes(), cores);
         var newestShape = new AtomicReference<>(shape);
+        replicas.startScrubbing(() -> newestShape.get().replicaCount() > 1);
         var loadFiles = new LoadFiles(transport, new FolderLoadDisk(folder.loads()), background);
         var gateway = new Gateway(
                 incarnation,

@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A replica's database, if it has one. Each that replaces another gets a higher number, so that after a crash in
- * between the right one is known. For one thread at a time, but for {@link #isDamaged}.
+ * between the right one is known. A damaged one is not used, but its files stay until it is replaced: they may be the
+ * last copy, and the error may pass. For one thread at a time, but for {@link #isDamaged}.
  */
 final class DatabaseSlot {
     private static final Logger LOG = LoggerFactory.getLogger(DatabaseSlot.class);
@@ -48,33 +49,49 @@ final class DatabaseSlot {
         return database == null ? CheckpointId.ORIGIN : database.checkpoint();
     }
 
-    /** Opens the newest database on disk, if there is one and it is not open yet. */
+    /** Opens the newest database on disk, if there is one, and it is neither open nor known to be damaged. */
     void open() throws IOException {
-        if (database != null) {
-            return;
+        if (database == null && !isDamaged()) {
+            open(false);
         }
+    }
+
+    /** Uses a damaged database again if all of it can now be read. */
+    void retry() throws IOException {
+        close();
+        open(true);
+    }
+
+    private void open(boolean verify) throws IOException {
         List<Path> found = onDisk();
         if (found.isEmpty()) {
             return;
         }
-        for (Path replaced : found.subList(0, found.size() - 1)) {
-            resources.scratch().discard(replaced);
-        }
-        AtomicBoolean flag = new AtomicBoolean();
-        damaged = flag;
+        // What goes wrong before the database is in use is thrown, and need not be reported.
+        AtomicBoolean flag = new AtomicBoolean(true);
         try {
             database = ShardDatabase.open(resources.rocks(), found.getLast(), failure -> report(flag, failure));
+            if (verify) {
+                database.verify();
+            }
         } catch (StorageException e) {
+            close();
             if (!e.isDamage()) {
                 throw e;
             }
-            discard();
+            report(damaged, e);
+            return;
+        }
+        flag.set(false);
+        damaged = flag;
+        for (Path replaced : found.subList(0, found.size() - 1)) {
+            resources.scratch().discard(replaced);
         }
     }
 
     private void report(AtomicBoolean flag, StorageException failure) {
         if (!flag.getAndSet(true)) {
-            LOG.error("The replica is damaged and is discarded. {}", failure.getMessage());
+            LOG.error("The replica is damaged. It is kept, but not used. {}", failure.getMessage());
             onDamage.run();
         }
     }
@@ -82,13 +99,24 @@ final class DatabaseSlot {
     /** The database, which is created empty if there is none. */
     ShardDatabase get() throws IOException {
         open();
+        if (isDamaged()) {
+            throw new StorageException("The replica in " + folder + " is damaged", null, true);
+        }
         if (database == null) {
-            try (Scratch.Place empty = resources.scratch().newPlace()) {
-                ShardDatabase.create(resources.rocks(), empty.path());
-                replaceWith(empty.path());
-            }
+            replaceWithEmpty();
         }
         return database;
+    }
+
+    List<Path> files() {
+        return database == null ? List.of() : database.files();
+    }
+
+    void replaceWithEmpty() throws IOException {
+        try (Scratch.Place empty = resources.scratch().newPlace()) {
+            ShardDatabase.create(resources.rocks(), empty.path());
+            replaceWith(empty.path());
+        }
     }
 
     /** Moves a whole and flushed database in. */
@@ -97,7 +125,7 @@ final class DatabaseSlot {
         Disk.createFolder(folder);
         Disk.move(replacement, folder.resolve(PREFIX + (found.isEmpty() ? 1 : number(found.getLast()) + 1)));
         close();
-        open();
+        open(false);
         if (database == null) {
             throw new StorageException("The new database in " + folder + " is damaged");
         }
@@ -108,6 +136,7 @@ final class DatabaseSlot {
         for (Path path : onDisk()) {
             resources.scratch().discard(path);
         }
+        forgetDamage();
     }
 
     void close() {
@@ -117,7 +146,7 @@ final class DatabaseSlot {
         }
     }
 
-    /** For once a damaged database is gone, and nobody is told any more that it holds something. */
+    /** For once the files are gone. */
     void forgetDamage() {
         damaged = new AtomicBoolean();
     }

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +44,9 @@ public final class Replica {
     private volatile boolean keepsInstalledFiles;
     /** The last state that was led, which may be closed by now, or null. */
     private volatile LeaderState state;
+
+    /** The newest checkpoint that the log is known to have recorded. */
+    private volatile CheckpointId newestRecorded = CheckpointId.ORIGIN;
 
     private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(null);
     private boolean closed;
@@ -79,6 +83,11 @@ public final class Replica {
         }
     }
 
+    /** Whether another replica of the shard is behind or away, so that this one may be the last. */
+    public boolean hasPeerBehind() {
+        return keepsInstalledFiles;
+    }
+
     public boolean isPresent() {
         return present;
     }
@@ -89,6 +98,7 @@ public final class Replica {
     }
 
     public CompletableFuture<Void> install(CheckpointId recorded) {
+        learn(recorded);
         return run(() -> {
             try {
                 advanceTo(recorded);
@@ -98,15 +108,24 @@ public final class Replica {
                 }
             }
             Holdings now = currentHoldings();
-            for (StagedFile file : now.staged().values()) {
-                if (now.isNeedless(file, recorded, repairs.get() > 0 ? KEPT_DURING_REPAIR : KEPT_WHILE_BEHIND)) {
+            boolean mending = repairs.get() > 0 || hasDamage();
+            for (StagedFile file : Stream.concat(now.staged().values().stream(), staged.damaged().stream())
+                    .toList()) {
+                if (now.isNeedless(file, recorded, mending ? KEPT_DURING_REPAIR : KEPT_WHILE_BEHIND)) {
                     staged.remove(file);
                 }
             }
         });
     }
 
+    private synchronized void learn(CheckpointId recorded) {
+        if (recorded.number() > newestRecorded.number()) {
+            newestRecorded = recorded;
+        }
+    }
+
     public CompletableFuture<ShardState> lead(CheckpointId recorded) {
+        learn(recorded);
         return call(() -> {
             closeState();
             if (!advanceTo(recorded)) {
@@ -120,6 +139,14 @@ public final class Replica {
     /** Returns whether the replica is at the checkpoint afterwards. */
     private boolean advanceTo(CheckpointId recorded) throws IOException {
         slot.open();
+        if (slot.isDamaged()) {
+            // It gives way only to files that lead from the empty state to all that it held.
+            if (recorded.number() < newestRecorded.number() || !reaches(CheckpointId.ORIGIN, recorded)) {
+                return false;
+            }
+            closeState();
+            slot.replaceWithEmpty();
+        }
         Optional<List<StagedFile>> path = currentHoldings().pathTo(recorded);
         for (StagedFile file : path.orElse(List.of())) {
             if (!staged.verify(file)) {
@@ -133,6 +160,14 @@ public final class Replica {
             }
         }
         return path.isPresent();
+    }
+
+    /** Whether sound staged files lead from one checkpoint to another. */
+    private boolean reaches(CheckpointId from, CheckpointId to) {
+        return new Holdings(from, staged.byId())
+                .pathTo(to)
+                .filter(files -> files.stream().allMatch(staged::verify))
+                .isPresent();
     }
 
     /** Beyond half the replica's size, a whole copy costs little more than the files would. */
@@ -184,6 +219,9 @@ public final class Replica {
                 throw new StorageException("There is no replica in " + folder);
             }
             slot.open();
+            if (slot.isDamaged()) {
+                throw new StorageException("The replica in " + folder + " is damaged");
+            }
             boolean whole = !installed.linkInto(target, other, slot.checkpoint());
             if (whole) {
                 slot.get().export(target);
@@ -193,12 +231,30 @@ public final class Replica {
         });
     }
 
-    /** For when another node was sent something damaged. Reads the whole database, and discards it if it is damaged. */
+    /** For when there is a sign of damage. Reads the whole database, and stops using it if that is so. */
     public CompletableFuture<Void> verify() {
         return run(() -> {
             installed.clear();
             if (present) {
                 slot.get().verify();
+            }
+        });
+    }
+
+    /** The database's files just now. A compaction may delete them at any time. */
+    public CompletableFuture<List<Path>> files() {
+        return call(slot::files);
+    }
+
+    /** Reads again whatever was found damaged, unless a copy is on its way, and uses what is sound after all. */
+    public CompletableFuture<Void> retry() {
+        return run(() -> {
+            if (repairs.get() == 0) {
+                staged.retry();
+                if (slot.isDamaged()) {
+                    closeState();
+                    slot.retry();
+                }
             }
         });
     }
@@ -217,6 +273,7 @@ public final class Replica {
             if (Files.exists(folder)) {
                 resources.scratch().discard(folder);
             }
+            slot.forgetDamage();
         });
     }
 
@@ -231,16 +288,16 @@ public final class Replica {
     /** Every task ends by dealing with damage, so an empty one will do. */
     private void onDamage() {
         run(() -> {}).exceptionally(failure -> {
-            LOG.warn("Cannot discard the damaged replica in {}", folder, failure);
+            LOG.warn("Cannot close the damaged replica in {}", folder, failure);
             return null;
         });
     }
 
-    private void settle() throws IOException {
+    private void settle() {
         boolean damaged = slot.isDamaged();
         if (damaged) {
             closeState();
-            slot.discard();
+            slot.close();
         }
         if (damaged || closed || !keepsInstalledFiles) {
             installed.clear();
@@ -251,9 +308,10 @@ public final class Replica {
         }
         holdings = currentHoldings();
         present = Files.exists(folder);
-        if (damaged) {
-            slot.forgetDamage();
-        }
+    }
+
+    private boolean hasDamage() {
+        return slot.isDamaged() || !staged.damaged().isEmpty();
     }
 
     private Holdings currentHoldings() {
@@ -305,6 +363,7 @@ public final class Replica {
     /** While one is open, the replica keeps the staged files that will carry a copy onward. */
     public final class Repair implements AutoCloseable {
         private final int discardsAtStart = discards.get();
+        private final CheckpointId recordedAtStart = newestRecorded;
 
         private Repair() {
             repairs.incrementAndGet();
@@ -323,6 +382,11 @@ public final class Replica {
                     }
                 }
                 slot.open();
+                if (slot.isDamaged()
+                        && export.installed().number() < recordedAtStart.number()
+                        && !reaches(export.installed(), recordedAtStart)) {
+                    throw new StorageException("The copy is too old to replace the damaged replica in " + folder);
+                }
                 if (export.whole()
                         && export.installed().number() >= slot.checkpoint().number()) {
                     closeState();

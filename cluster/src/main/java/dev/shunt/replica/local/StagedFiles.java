@@ -6,8 +6,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +20,8 @@ final class StagedFiles {
 
     private final Path folder;
     private final Map<CheckpointId, StagedFile> files = new HashMap<>();
+    /** They do not count, but stay on disk: each may be the last copy, and the error may pass. */
+    private final Set<StagedFile> damaged = new HashSet<>();
 
     StagedFiles(Path folder) {
         this.folder = folder;
@@ -41,24 +46,49 @@ final class StagedFiles {
     void add(StagedFile file, Path fromFolder) throws IOException {
         Disk.createFolder(folder);
         Disk.move(file.in(fromFolder), file.in(folder));
+        damaged.remove(file);
         StagedFile earlier = files.put(file.id(), file);
         if (earlier != null && !earlier.equals(file)) {
             Files.deleteIfExists(earlier.in(folder));
         }
     }
 
-    /** Reads a file, and removes it if it is damaged. */
-    boolean verify(StagedFile file) throws IOException {
-        if (file.isIntactIn(folder)) {
+    /** Reads a file, and stops counting it if it is damaged. */
+    boolean verify(StagedFile file) {
+        if (isIntact(file)) {
             return true;
         }
-        LOG.error("{} is damaged and is discarded", file.in(folder));
-        remove(file);
+        LOG.error("{} is damaged. It is kept, but not used", file.in(folder));
+        files.remove(file.id(), file);
+        damaged.add(file);
         return false;
+    }
+
+    List<StagedFile> damaged() {
+        return List.copyOf(damaged);
+    }
+
+    /** Counts the damaged files again that can now be read. */
+    void retry() {
+        for (StagedFile file : damaged()) {
+            if (isIntact(file) && files.putIfAbsent(file.id(), file) == null) {
+                damaged.remove(file);
+            }
+        }
+    }
+
+    private boolean isIntact(StagedFile file) {
+        try {
+            return file.isIntactIn(folder);
+        } catch (IOException e) {
+            LOG.warn("Cannot read {}: {}", file.in(folder), e.toString());
+            return false;
+        }
     }
 
     void remove(StagedFile file) throws IOException {
         files.remove(file.id(), file);
+        damaged.remove(file);
         Files.deleteIfExists(file.in(folder));
     }
 
@@ -76,5 +106,6 @@ final class StagedFiles {
     /** For when the whole folder is gone. */
     void forget() {
         files.clear();
+        damaged.clear();
     }
 }

@@ -12,6 +12,7 @@ import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
 
 /** One replica's RocksDB. One thread uses it at a time, while any may read its {@linkplain #version versions}. */
 public final class ShardDatabase implements AutoCloseable {
@@ -111,6 +112,24 @@ public final class ShardDatabase implements AutoCloseable {
             database.verifyChecksum();
         } catch (RocksDBException e) {
             throw failures.of("verify", e);
+        }
+    }
+
+    /** The files that hold its rows just now. */
+    public List<Path> files() {
+        return database.getLiveFilesMetaData().stream()
+                .map(file -> Path.of(file.path(), file.fileName()))
+                .toList();
+    }
+
+    /** Whether every block of one of the {@link #files} can be read. Any thread may ask. */
+    public static boolean isSound(RocksEnvironment environment, Path file) {
+        try (SstFileReader reader = new SstFileReader(environment.options())) {
+            reader.open(file.toString());
+            reader.verifyChecksum();
+            return true;
+        } catch (RocksDBException _) {
+            return false;
         }
     }
 

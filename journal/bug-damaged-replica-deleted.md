@@ -1,0 +1,21 @@
+# D3: one bad block deleted a replica, even the last
+
+**How it showed.** One byte of one file read wrongly. On a single node, one `SELECT` deleted that shard for good. On three nodes with
+a different bad block each, all three copies were gone within a second.
+
+**Cause.** `Replica.settle` and `DatabaseSlot.open` discarded a database at the first damage, whoever else held the shard. `StagedFiles` did the
+same to a checkpoint's file, behind which the log may have been trimmed. Nothing read a follower's files, so bad blocks piled up unseen.
+
+**Fix.**
+- A damaged database or staged file stops counting and is sent to nobody, but stays on disk.
+- It gives way only to a verified copy that reaches the checkpoint which was recorded when the repair began.
+- It is tried again at a restart, and every 30 s, when it counts only if all of it can be read.
+- `Scrubber` reads every file in the background, and a replica with a bad block is copied anew. If another replica of the shard is behind, or
+  there is none, it only logs an error: it must not stop a cluster for a block that nobody reads.
+
+Sound blocks of several damaged replicas are not put together. If all stay damaged, the cluster waits with their files untouched.
+
+**Test.** `DamageTest`: `aFileThatReadsWronglyForAWhileLosesNothing`, `aDamagedReplicaGivesWayOnlyToACopyThatIsSoundAndCurrent`, and the two after it.
+
+**Cost.** A damaged replica keeps its room while its copy arrives. The scrubber reads 8 MB/s on average, from five minutes after a start, and
+rests for an hour between rounds. No format or message changes.
