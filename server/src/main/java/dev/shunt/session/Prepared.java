@@ -34,7 +34,7 @@ public final class Prepared {
     private final Command command;
     private final long parsedBytes;
     private final Span text;
-    /** Present for a query that needs the system tables: what is bound in its place. */
+    /** Present for a query that needs the system tables: what is bound in its place, if it cannot be bound itself. */
     private final Optional<SystemQuery> systemQuery;
 
     private List<Type> parameterTypes;
@@ -167,11 +167,17 @@ public final class Prepared {
     }
 
     private BoundStatement bindBy(BiFunction<Span, Catalog, BoundStatement> binder, Catalog catalog) {
-        Catalog names = systemQuery.isPresent() ? SystemCatalog.beside(catalog) : catalog;
-        if (systemQuery
-                .filter(rewritten -> !rewritten.sql().equals(sql().text()))
-                .isEmpty()) {
+        if (systemQuery.isEmpty()) {
+            return binder.apply(sql(), catalog);
+        }
+        Catalog names = SystemCatalog.beside(catalog);
+        try {
+            // The catalogs' dialect only gives a meaning to what has none as it is written.
             return binder.apply(sql(), names);
+        } catch (LocatedException error) {
+            if (systemQuery.get().sql().equals(sql().text())) {
+                throw error;
+            }
         }
         try {
             return systemQuery

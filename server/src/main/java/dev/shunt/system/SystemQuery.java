@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * A query of the system's tables, as it is to be bound.
+ * A query of the system's tables or functions, with the catalogs' dialect rewritten.
  *
  * @param actions by the column whose values are their arguments. They are done as rows leave the query, and not inside it,
  *     where an expression may be evaluated early, twice or for rows that a filter then drops

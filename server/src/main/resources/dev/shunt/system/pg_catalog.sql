@@ -1,14 +1,14 @@
--- The part of PostgreSQL's catalogs that psql and the drivers read. An OID is a BIGINT, and an array is its text.
+-- The part of PostgreSQL's catalogs that psql and the drivers read. An OID is a BIGINT, and a vector is its text.
 
 CREATE MATERIALIZED VIEW "pg_catalog.pg_database" AS
   SELECT 1::bigint AS oid, 'shunt' AS datname, 10 AS datdba, 6 AS encoding, 'c' AS datlocprovider,
     false AS datistemplate, true AS datallowconn, -1 AS datconnlimit, 1663 AS dattablespace, 'C' AS datcollate,
-    'C' AS datctype, NULL AS daticulocale, NULL AS datcollversion, NULL AS datacl;
+    'C' AS datctype, NULL AS daticulocale, NULL AS datcollversion, NULL::text[] AS datacl;
 
 CREATE MATERIALIZED VIEW "pg_catalog.pg_tablespace" AS SELECT 1663::bigint AS oid, 'pg_default' AS spcname;
 
 CREATE MATERIALIZED VIEW "pg_catalog.pg_namespace" AS
-  SELECT oid::bigint, nspname, 10 AS nspowner, NULL AS nspacl, 2615 AS tableoid
+  SELECT oid::bigint, nspname, 10 AS nspowner, NULL::text[] AS nspacl, 2615 AS tableoid
   FROM (VALUES (11, 'pg_catalog'), (2200, 'public'), (2201, 'information_schema'), (2202, 'shunt'), (2203, 'held'))
     AS schemas (oid, nspname)
   WHERE nspname = 'public' OR nspname IN (SELECT schema FROM shunt.relations)
@@ -24,8 +24,8 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_class" AS
     CASE relkind WHEN 'i' THEN 403 ELSE 0 END AS relam, 0 AS reltablespace, 0 AS relpages, -1::float8 AS reltuples,
     0 AS reltoastrelid, has_key AS relhasindex, false AS relisshared, 'p' AS relpersistence, relkind,
     0 AS relchecks, false AS relhasrules, false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity,
-    false AS relforcerowsecurity, true AS relispopulated, 'd' AS relreplident, false AS relispartition, NULL AS relacl,
-    NULL AS reloptions, NULL AS relpartbound, 0 AS relfrozenxid, 0 AS relminmxid, 0 AS relfilenode, 1259 AS tableoid
+    false AS relforcerowsecurity, true AS relispopulated, 'd' AS relreplident, false AS relispartition, NULL::text[] AS relacl,
+    NULL::text[] AS reloptions, NULL AS relpartbound, 0 AS relfrozenxid, 0 AS relminmxid, 0 AS relfilenode, 1259 AS tableoid
   FROM (SELECT oid, schema, name, CASE kind WHEN 'table' THEN 'r' WHEN 'view' THEN 'm' ELSE 'v' END, key_oid IS NOT NULL
         FROM shunt.relations
         UNION ALL
@@ -39,7 +39,7 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_type" AS
   SELECT oid::bigint, name AS typname, 11 AS typnamespace, 10 AS typowner, length AS typlen, 'b' AS typtype,
     category AS typcategory, ',' AS typdelim, 0 AS typrelid, element AS typelem, array_type AS typarray,
     CASE category WHEN 'A' THEN 'array_in' ELSE name || 'in' END AS typinput,
-    false AS typnotnull, 0 AS typbasetype, -1 AS typtypmod, 0 AS typcollation, NULL AS typdefault, NULL AS typacl,
+    false AS typnotnull, 0 AS typbasetype, -1 AS typtypmod, 0 AS typcollation, NULL AS typdefault, NULL::text[] AS typacl,
     true AS typisdefined, 'p' AS typstorage, 'i' AS typalign, length > 0 AS typbyval, 0 AS typndims, 1247 AS tableoid
   FROM shunt.types;
 
@@ -48,8 +48,8 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_attribute" AS
     ordinal AS attnum, 0 AS attndims,
     coalesce(header + coalesce(type_precision * 65536 + type_scale, type_precision), -1) AS atttypmod, 'p' AS attstorage,
     '' AS attcompression, not_null AS attnotnull, default_value IS NOT NULL AS atthasdef, '' AS attidentity,
-    '' AS attgenerated, false AS attisdropped, true AS attislocal, 0 AS attinhcount, 0 AS attcollation, NULL AS attacl,
-    'i' AS attalign, NULL AS attoptions, NULL AS attfdwoptions, false AS atthasmissing, NULL AS attmissingval
+    '' AS attgenerated, false AS attisdropped, true AS attislocal, 0 AS attinhcount, 0 AS attcollation, NULL::text[] AS attacl,
+    'i' AS attalign, NULL::text[] AS attoptions, NULL::text[] AS attfdwoptions, false AS atthasmissing, NULL AS attmissingval
   FROM (SELECT * FROM shunt.columns
         UNION ALL
         SELECT key_oid, n, c.name, base_type, type_precision, type_scale, false, NULL
@@ -73,7 +73,7 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_index" AS
 CREATE MATERIALIZED VIEW "pg_catalog.pg_constraint" AS
   SELECT key_oid AS oid, name || '_pkey' AS conname, n.oid AS connamespace, 'p' AS contype, false AS condeferrable,
     false AS condeferred, true AS convalidated, r.oid AS conrelid, key_oid AS conindid, 0 AS conparentid, 0 AS confrelid,
-    ' ' AS confupdtype, ' ' AS confdeltype, '{' || key_positions || '}' AS conkey, NULL AS confkey,
+    ' ' AS confupdtype, ' ' AS confdeltype, string_to_array(key_positions, ',')::smallint[] AS conkey, NULL::smallint[] AS confkey,
     ' ' AS confmatchtype, true AS conislocal, 0 AS contypid, 2606 AS tableoid
   FROM shunt.relations r JOIN pg_catalog.pg_namespace n ON nspname = schema
   WHERE key_oid IS NOT NULL;
@@ -98,7 +98,7 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_stat_activity" AS
 CREATE MATERIALIZED VIEW "pg_catalog.pg_roles" AS
   SELECT 10::bigint AS oid, 'shunt' AS rolname, true AS rolsuper, true AS rolinherit, true AS rolcreaterole,
     false AS rolcreatedb, true AS rolcanlogin, false AS rolreplication, -1 AS rolconnlimit,
-    NULL::timestamptz AS rolvaliduntil, false AS rolbypassrls, NULL AS rolconfig;
+    NULL::timestamptz AS rolvaliduntil, false AS rolbypassrls, NULL::text[] AS rolconfig;
 
 CREATE MATERIALIZED VIEW "pg_catalog.pg_stat_user_tables" AS
   SELECT oid AS relid, schema AS schemaname, name AS relname, estimated_rows AS n_live_tup

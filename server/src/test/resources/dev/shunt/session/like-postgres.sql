@@ -176,6 +176,26 @@ CLOSE c
 COMMIT
 CLOSE ALL
 
+-- Arrays mean the same beside a name that starts with pg_, a function of the connection, and a system table.
+INSERT INTO item VALUES (1, 'Smith, J|Doe, A', 2)
+SELECT qty AS pg_rating FROM item WHERE 1.5 = ANY ('{1.50,3}')
+SELECT actor FROM item, unnest(string_to_array(name, '|')) actor WHERE current_user <> 'nobody'
+SELECT count(*) AS pg_count FROM unnest(string_to_array(repeat('a,', 99) || 'a', ',')) x
+SELECT (ARRAY[name, 'b'])[1] AS first, ('{"a": 1}'::jsonb)['a'] AS a, current_setting('DateStyle') FROM item
+SELECT cardinality(string_to_array(name, '|')), nspname FROM item, pg_namespace WHERE nspname = 'public'
+SELECT (string_to_array(name, '|'))[1] AS first, array_to_string(ARRAY[name, 'b'], ';') FROM item JOIN pg_class c ON c.oid = 'item'::regclass
+SELECT actor, n FROM item, unnest(string_to_array(name, '|')) WITH ORDINALITY AS a (actor, n) WHERE 'item'::regclass IN (SELECT oid FROM pg_class)
+SELECT unnest(string_to_array(name, '|')), pg_catalog.quote_ident('a') FROM item WHERE 1.5 = ANY ('{1.50,3}'::numeric[])
+SELECT pg_proc FROM (SELECT id AS pg_proc, 'f' AS contype FROM item) i JOIN pg_class c ON pg_proc = 1 AND c.oid = 'item'::regclass
+SELECT contype, pg_catalog.quote_ident('a') FROM (SELECT 'f'::text AS contype FROM item) i WHERE contype = 'f'
+WITH pg_language AS (SELECT id FROM item) SELECT id FROM pg_language
+
+-- The catalogs' own arrays. A vector is subscripted from 0.
+SELECT indkey, indkey[0] AS first, 3 = ANY (indkey) AS has, array_lower(indkey, 1), array_upper(indkey, 1), array_to_string(indkey, ';') FROM pg_index WHERE indrelid = 'pair'::regclass
+SELECT k, n, s FROM pg_index i, unnest(i.indkey) WITH ORDINALITY AS u (k, n), generate_subscripts(i.indkey, 1) s WHERE indrelid = 'pair'::regclass
+SELECT conkey, conkey[1] AS first, array_position(conkey, 1::smallint) FROM pg_constraint WHERE conrelid = 'pair'::regclass
+SELECT ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = 'pair'::regclass AND attnum > 0 ORDER BY attnum DESC) AS names
+
 -- What drivers send as they connect and as they return to a pool.
 SET client_encoding = '''utf-8'''
 SET TIME ZONE INTERVAL '+05:30' HOUR TO MINUTE

@@ -10,11 +10,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 
-/** Tells the queries that need the system tables from all others, and rewrites them. */
+/** Tells the queries that may need the system tables from all others, and rewrites what only the catalogs have. */
 public final class CatalogDialect {
-    private static final String NAMES = "pg_\\w+|information_schema|current_(catalog|schema|user|role)|session_user";
+    private static final String NAMES = "pg_catalog|information_schema|current_(catalog|schema|user|role)|session_user";
     private static final String FUNCTIONS =
-            "current_(database|schemas|setting)|set_config|version|to_regclass|has_\\w+_privilege";
+            "pg_\\w+|current_(database|schemas|setting)|set_config|version|to_regclass|has_\\w+_privilege";
     private static final Pattern HINT = Pattern.compile(NAMES + "|shunt|" + FUNCTIONS, Pattern.CASE_INSENSITIVE);
     private static final Pattern NAME = Pattern.compile(NAMES);
     private static final Pattern FUNCTION = Pattern.compile(FUNCTIONS);
@@ -32,7 +32,7 @@ public final class CatalogDialect {
         }
         try {
             List<Piece> pieces = Piece.parse(query);
-            if (!namesTheSystem(pieces)) {
+            if (!namesTheSystem(pieces) && Selects.tables(pieces).noneMatch(table -> table.startsWith("pg_"))) {
                 return Optional.empty();
             }
             var actions = new TreeMap<Integer, String>();

@@ -32,7 +32,14 @@ final class EmptyCatalogs {
             return false;
         }
         int where = Piece.find(select, from, piece -> piece.isAny(Selects.AFTER_FROM));
-        return joinsOne(select.subList(from, where)) || asksForForeignKeys(select.subList(where, select.size()));
+        List<Piece> tables = select.subList(from, where);
+        return joinsOne(tables)
+                || (Selects.tables(tables).anyMatch("pg_constraint"::equals)
+                        && asksForForeignKeys(select.subList(where, select.size())));
+    }
+
+    static boolean areReadBy(List<Piece> query) {
+        return Selects.tables(query).anyMatch(NAMES::contains);
     }
 
     /** A SELECT of no rows with the same names. What a star stands for is left out. */
@@ -51,7 +58,8 @@ final class EmptyCatalogs {
         }
         for (int at = 1; at < from.size() && !from.get(at).is("left"); at++) {
             Piece before = from.get(at - 1);
-            if (from.get(at).name().filter(NAMES::contains).isPresent()
+            if ((Selects.standsAsTable(from, at)
+                            && from.get(at).name().filter(NAMES::contains).isPresent())
                     || ((before.is("from") || before.is("join"))
                             && from.get(at) instanceof Piece.Group group
                             && giveNoRows(group.pieces()))) {

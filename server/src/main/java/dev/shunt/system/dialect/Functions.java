@@ -22,7 +22,8 @@ final class Functions {
     }
 
     static boolean exists(String name) {
-        return BODIES.stringPropertyNames().stream().anyMatch(signature -> signature.startsWith(name + "/"));
+        return BODIES.stringPropertyNames().stream()
+                .anyMatch(signature -> signature.startsWith(name + "/") || signature.startsWith(name + "_of_vector/"));
     }
 
     static Piece require(String name, String... arguments) {

@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 
-/** Rewrites calls, casts, subscripts and operators, from left to right. Each looks back at what has been written. */
+/** Rewrites the calls, casts and vectors of the catalogs, from left to right. Each looks back at what has been written. */
 final class OperandRewriter {
     private static final Set<String> KEYWORDS = Set.of(
             "select",
@@ -52,18 +52,20 @@ final class OperandRewriter {
             "intersect",
             "except");
     private static final String KEYWORD_LIST = "pg_get_keywords";
-    private static final int LONGEST_ARRAY = 32;
-
-    private static final Set<String> BARE_FUNCTIONS =
-            Set.of("current_schema", "current_catalog", "current_user", "current_role", "session_user", "user");
     private static final Set<String> ENDS_OF_FROM =
             Set.of("select", "on", "where", "group", "having", "order", "limit");
     private static final Set<String> BEFORE_A_SET =
             Set.of("in", "exists", "any", "all", "from", "join", "lateral", "as", "union", "intersect", "except");
 
-    /** An array's text says nothing of its type. These are the catalogs' columns, and the literals, that hold numbers. */
-    private static final Pattern NUMBERS =
-            Pattern.compile("(?is).*(key|option|indclass|collation|types|'\\{[\\d,]*\\}')[\\s\")]*");
+    /** The catalogs' vectors, also under the drivers' aliases. They are texts such as "1 2", since they print so. */
+    private static final Pattern VECTOR =
+            Pattern.compile("(?i)[\\s(]*(\"?\\w+\"?\\s*\\.\\s*)*\"?(\\w+_)?ind(key|option)\"?[\\s)]*");
+
+    /** The functions to which it does not matter that a vector is subscripted from 0. */
+    private static final Set<String> OF_ELEMENTS =
+            Set.of("unnest", "cardinality", "array_length", "array_to_string", "_pg_expandarray");
+
+    private static final Set<String> QUANTIFIERS = Set.of("any", "some", "all");
 
     private final Deque<Piece> rest;
     private final List<Piece> written = new ArrayList<>();
@@ -100,43 +102,23 @@ final class OperandRewriter {
             written.add(symbol.getLast());
         } else if (piece.is(".") && !written.isEmpty() && written.getLast() instanceof Piece.Group) {
             field(takeName());
-        } else if (piece.is("recursive")) {
+        } else if (piece.is("recursive") && EmptyCatalogs.areReadBy(List.copyOf(rest))) {
             // Clients recurse only through catalogs that are empty here, and the parts that read those have been
             // replaced.
-        } else if (piece.isAny(BARE_FUNCTIONS)
-                && !(rest.peek() instanceof Piece.Group)
-                && !follows(".")
-                && !follows("as")) {
-            written.add(Functions.require(piece.name().orElseThrow()));
         } else {
             written.add(piece);
-        }
-    }
-
-    /** {@code = ANY}, of an array that is spelt out or of one that is a value. */
-    private void anyOf(List<Piece> array) {
-        drop(2);
-        if (array.size() == 2
-                && array.getFirst().is("array")
-                && array.getLast() instanceof Piece.Group(boolean round, List<Piece> elements)
-                && !round) {
-            written.add(new Piece.Done("IN (" + Piece.join(rewrite(elements)) + ")"));
-        } else if (array.size() == 1
-                && array.getFirst() instanceof Piece.Token token
-                && token.kind() == TokenKind.PLACEHOLDER) {
-            written.add(new Piece.Done("= ANY (" + token.sql() + ")"));
-        } else {
-            written.add(Functions.require("shunt_contains", Piece.join(rewrite(array)), takeOperand()));
         }
     }
 
     private void group(Piece.Group raw) {
         String name = written.isEmpty() ? "" : written.getLast().name().orElse("");
         boolean query = raw.isQuery();
-        if (!raw.round() && name.equals("array")) {
-            written.add(new Piece.Group(false, rewrite(raw.pieces())));
+        if (!raw.round() && followsVector()) {
+            written.add(Functions.require("shunt_subscript", takeOperand(), Piece.join(rewrite(raw.pieces()))));
+        } else if (!raw.round() && name.equals("typname")) {
+            written.add(Functions.require("shunt_character", takeOperand(), Piece.join(rewrite(raw.pieces()))));
         } else if (!raw.round()) {
-            subscript(Piece.join(rewrite(raw.pieces())));
+            written.add(new Piece.Group(false, rewrite(raw.pieces())));
         } else if (name.equals("cast")) {
             explicitCast(raw.pieces());
         } else if (follows("in") && EmptyCatalogs.giveNoRows(raw.pieces())) {
@@ -150,40 +132,28 @@ final class OperandRewriter {
                 && !inFrom) {
             // Unlike a column of a SELECT, this takes whatever type is expected.
             written.add(new Piece.Done("NULL"));
-        } else if (name.equals("any")
-                && !query
-                && written.size() > 2
-                && written.get(written.size() - 2).is("=")) {
-            anyOf(raw.pieces());
         } else {
             List<Piece> inside = rewrite(raw.pieces());
-            call(
-                            name,
-                            raw,
-                            (query ? List.of(inside) : Piece.items(inside))
-                                    .stream().map(Piece::join).toList())
-                    .ifPresentOrElse(
-                            result -> replaceCall(name, result), () -> written.add(new Piece.Group(true, inside)));
+            List<String> arguments = (query ? List.of(inside) : Piece.items(inside))
+                    .stream().map(Piece::join).toList();
+            call(name, arguments, inside);
         }
     }
 
-    /** A series is only served as far as it can count the elements of an array. */
-    private Optional<Piece> call(String name, Piece.Group raw, List<String> arguments) {
-        if (!arguments.isEmpty()
-                && NUMBERS.matcher(arguments.getFirst()).matches()
-                && Functions.exists(name + "_number")) {
-            return Functions.call(name + "_number", arguments);
+    /** The name has been written, and need not be a function's. */
+    private void call(String name, List<String> arguments, List<Piece> inside) {
+        boolean ofVector =
+                !arguments.isEmpty() && VECTOR.matcher(arguments.getFirst()).matches();
+        if (ofVector && (OF_ELEMENTS.contains(name) || QUANTIFIERS.contains(name))) {
+            List<String> converted = Lists.concatenate(
+                    List.of(Functions.require("shunt_elements", arguments.getFirst())
+                            .sql()),
+                    arguments.subList(1, arguments.size()));
+            call(name, converted, List.of(new Piece.Done(String.join(", ", converted))));
+            return;
         }
-        if (!name.equals("generate_series") || arguments.size() != 2) {
-            return Functions.call(name, arguments);
-        }
-        String first = arguments.getFirst();
-        String last = arguments.getLast();
-        boolean fromOne = first.equals("1") || raw.pieces().getFirst().is("array_lower");
-        boolean brief = last.matches("\\d\\d?")
-                ? Integer.parseInt(last) <= LONGEST_ARRAY
-                : raw.pieces().stream().anyMatch(piece -> piece.is("array_upper"));
-        return fromOne && brief ? Functions.call("shunt_positions", List.of(last)) : Optional.empty();
+        Functions.call(ofVector && Functions.exists(name + "_of_vector") ? name + "_of_vector" : name, arguments)
+                .ifPresentOrElse(result -> replaceCall(name, result), () -> written.add(new Piece.Group(true, inside)));
     }
 
     /** In FROM, a function's alias also names its one column. */
@@ -193,8 +163,10 @@ final class OperandRewriter {
             written.add(result);
             return;
         }
-        boolean givesRows = Set.of("unnest", "generate_series", KEYWORD_LIST).contains(name);
-        written.add(givesRows ? result : new Piece.Done("(SELECT " + result.sql() + ")"));
+        if (!follows("lateral")) {
+            written.add(new Piece.Done("LATERAL"));
+        }
+        written.add(name.equals(KEYWORD_LIST) ? result : new Piece.Done("(SELECT " + result.sql() + ")"));
         if (!rest.isEmpty() && rest.peek().is("as")) {
             rest.remove();
         }
@@ -231,17 +203,13 @@ final class OperandRewriter {
         return !written.isEmpty() && written.getLast().is(spelling);
     }
 
-    private void subscript(String position) {
-        String array = takeOperand();
-        Piece element = Functions.require("shunt_subscript", array, position);
-        written.add(!NUMBERS.matcher(array).matches() ? element : new Piece.Done("(" + element.sql() + "::int)"));
+    private boolean followsVector() {
+        return !written.isEmpty() && VECTOR.matcher(written.getLast().sql()).matches();
     }
 
     /** The only record is that of an expanded array: an element {@code x}, and its place {@code n}. */
     private void field(String name) {
-        written.add(new Piece.Done("("
-                + Functions.require("shunt_nth", takeOperand(), name.equals("x") ? "1" : "2")
-                        .sql() + "::int)"));
+        written.add(new Piece.Done("((" + takeOperand() + ")[" + (name.equals("x") ? 1 : 2) + "])"));
     }
 
     private void collate(String collation) {
@@ -252,9 +220,13 @@ final class OperandRewriter {
 
     private void cast() {
         String type = takeName();
-        if (rest.peek() instanceof Piece.Group(boolean round, List<Piece> bounds) && !round && bounds.isEmpty()) {
-            // An array stays its text.
+        boolean array =
+                rest.peek() instanceof Piece.Group(boolean round, List<Piece> bounds) && !round && bounds.isEmpty();
+        if (array && followsVector()) {
+            // It is still subscripted from 0, as no other array is.
             rest.remove();
+        } else if (array && OID_TYPES.contains(type)) {
+            written.add(new Piece.Done(":: bigint"));
         } else if (type.equals("regclass") && !isLiteral() && isCastToOid()) {
             written.add(Functions.require("shunt_relation", takeOperand()));
         } else if (!OID_TYPES.contains(type)) {

@@ -1,16 +1,17 @@
 package dev.shunt.system.dialect;
 
+import dev.shunt.value.Lists;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Rewrites that take a whole SELECT. They do not look inside brackets, but for calls in the select list. */
+/** Rewrites that take a whole SELECT. They do not look inside brackets. */
 final class Selects {
     static final Set<String> SET_OPERATORS = Set.of("union", "intersect", "except");
     static final Set<String> AFTER_FROM = Set.of("where", "group", "having", "order", "limit");
-    private static final Set<String> REPEATING = Set.of("unnest", "generate_subscripts");
-    private static final String EXPAND = "_pg_expandarray";
+    private static final Set<String> BEFORE_A_TABLE = Set.of("from", "join", "table");
 
     private Selects() {}
 
@@ -29,23 +30,11 @@ final class Selects {
     }
 
     private static List<Piece> block(List<Piece> select) {
-        int from = Piece.find(select, 0, piece -> piece.is("from"));
-        if (from == select.size()) {
-            return named(select);
-        }
-        int afterFrom = Piece.find(select, from, piece -> piece.isAny(AFTER_FROM));
         if (EmptyCatalogs.giveNoRows(select)) {
             return EmptyCatalogs.standIn(select);
         }
-        var arrays = new ArrayList<String>();
-        var result = new ArrayList<>(expanded(named(select.subList(0, from)), arrays));
-        result.addAll(select.subList(from, afterFrom));
-        if (!arrays.isEmpty()) {
-            result.addAll(Piece.parse(", LATERAL (SELECT n FROM shunt.numbers WHERE numbers.n <= cardinality("
-                    + arrays.getFirst() + ")) AS \"#expanded\" (\"#place\")"));
-        }
-        result.addAll(select.subList(afterFrom, select.size()));
-        return result;
+        int from = Piece.find(select, 0, piece -> piece.is("from"));
+        return Lists.concatenate(named(select.subList(0, from)), select.subList(from, select.size()));
     }
 
     /** A column that is a call keeps the function's name, though the call is about to be replaced. */
@@ -68,28 +57,37 @@ final class Selects {
         return result;
     }
 
-    /** Expanding an array in the select list repeats the row for each element. It becomes a join with their places. */
-    private static List<Piece> expanded(List<Piece> pieces, List<String> arrays) {
-        var result = new ArrayList<Piece>();
-        for (Piece piece : pieces) {
-            if (!(piece instanceof Piece.Group group) || group.isQuery()) {
-                result.add(piece);
-            } else if (result.size() >= 3 && result.getLast().is(EXPAND)) {
-                arrays.add(Piece.join(group.pieces()));
-                result.subList(result.size() - 3, result.size()).clear();
-                result.addAll(Piece.parse("(shunt_nth(" + arrays.getLast() + ", \"#place\") || ',' || \"#place\")"));
-            } else if (!result.isEmpty()
-                    && result.getLast().isAny(REPEATING)
-                    && !group.pieces().isEmpty()) {
-                String array = Piece.join(Piece.items(group.pieces()).getFirst());
-                arrays.add(array);
-                String call = result.removeLast().is("unnest") ? "shunt_element" : "shunt_position";
-                result.addAll(Piece.parse(call + "(" + array + ", \"#place\")"));
-            } else {
-                result.add(new Piece.Group(group.round(), expanded(group.pieces(), arrays)));
+    /** The names that stand where a table does, at any depth. */
+    static Stream<String> tables(List<Piece> pieces) {
+        return tables(pieces, false);
+    }
+
+    private static Stream<String> tables(List<Piece> pieces, boolean startsInFrom) {
+        var tables = new ArrayList<String>();
+        boolean inFrom = startsInFrom;
+        for (int at = 0; at < pieces.size(); at++) {
+            Piece piece = pieces.get(at);
+            inFrom = piece.isAny(BEFORE_A_TABLE) || (inFrom && !piece.is("select") && !piece.isAny(AFTER_FROM));
+            boolean table = inFrom && standsAsTable(pieces, at);
+            if (piece instanceof Piece.Group group) {
+                tables(group.pieces(), table).forEach(tables::add);
+            } else if (table) {
+                piece.name().ifPresent(tables::add);
             }
         }
-        return result;
+        return tables.stream();
+    }
+
+    /** Of a piece in a FROM clause. */
+    static boolean standsAsTable(List<Piece> pieces, int at) {
+        if (at == 0) {
+            return true;
+        }
+        Piece before = pieces.get(at - 1);
+        return before.isAny(BEFORE_A_TABLE)
+                || before.is(",")
+                || before.is("only")
+                || (before.is(".") && at > 1 && pieces.get(at - 2).name().equals(Optional.of("pg_catalog")));
     }
 
     static Stream<Piece> flattened(List<Piece> pieces) {

@@ -58,6 +58,10 @@ final class InvocationBinder {
             return clock(call);
         }
         if (FunctionNames.VARYING.contains(name)) {
+            Optional<Expr> ofSession = SessionFunctions.meaning(call, binding);
+            if (ofSession.isPresent()) {
+                return terms.bind(ofSession.get());
+            }
             binding.refuseInDefinition(call.offset(), name + "()");
             throw SourceError.unsupported(call.offset(), name + "()");
         }

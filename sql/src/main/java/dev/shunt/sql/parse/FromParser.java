@@ -83,6 +83,7 @@ final class FromParser {
             return new From.Derived(query, lateral, alias);
         }
         if ((tokens.peek().isName() && tokens.peek(1).is("("))
+                || tokens.sees("current_schema", "(")
                 || (tokens.sees("pg_catalog", ".") && tokens.peek(3).is("("))) {
             Expr written = terms.tighterThan(Precedence.CAST);
             if (!(written instanceof Expr.Invocation call)) {

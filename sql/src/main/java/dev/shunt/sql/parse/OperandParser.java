@@ -117,6 +117,10 @@ final class OperandParser {
         if (tokens.peek(1).is("(")) {
             return invocations.invocation(tokens.name());
         }
+        return column(offset);
+    }
+
+    private Expr column(int offset) {
         var parts = new ArrayList<>(List.of(tokens.name()));
         while (tokens.accept(".")) {
             if (tokens.accept("*")) {
