@@ -90,7 +90,7 @@ public final class LogDisk {
                 .reduce(base, (earlier, later) -> later.index() > earlier.index() ? later : earlier);
 
         boolean voteLost = persistedVote.isEmpty() && Files.exists(intact());
-        boolean lost = dropped.stream().anyMatch(segment -> segment.heldEntriesAfter(last.index()))
+        boolean lost = all.stream().anyMatch(segment -> segment.heldEntriesAfter(last.index()))
                 || damaged.stream().anyMatch(file -> Snapshots.lastIndexOf(file) > last.index())
                 || voteLost;
         if (lost) {
@@ -100,6 +100,14 @@ public final class LogDisk {
         if (voteLost && Files.exists(persistedVote())) {
             // A copy, because the file itself shows that this disk has been used.
             damaged.add(Files.copy(persistedVote(), folder.resolve("raft-meta"), REPLACE_EXISTING));
+        }
+        for (LogSegment segment : log) {
+            if (segment.damaged()) {
+                // A copy, because its sound start stays in use.
+                damaged.add(
+                        Files.copy(segment.path(), folder.resolve(segment.path().getFileName()), REPLACE_EXISTING));
+                Durable.sync(damaged.getLast());
+            }
         }
         if (!damaged.isEmpty() || dropped.stream().anyMatch(segment -> lost || segment.damaged())) {
             dropped.forEach(segment -> damaged.add(segment.path()));
@@ -122,18 +130,18 @@ public final class LogDisk {
                 .max(Comparator.comparingLong(LogEntryProto::getIndex));
     }
 
-    /** The unbroken run of sound segments that holds the entry {@code base} or starts right after it, if there is one. */
+    /** The segments with the unbroken run of sound entries that holds the entry {@code base} or starts right after it, if there is one. */
     private static List<LogSegment> logThatContinues(LogPosition base, List<LogSegment> all) {
         var run = new ArrayList<LogSegment>();
         for (LogSegment segment : all) {
-            if (!run.isEmpty()
-                    && (segment.damaged() || segment.start() != run.getLast().next())) {
+            boolean useless = segment.damaged() && segment.entries().isEmpty();
+            if (!run.isEmpty() && (useless || segment.start() != run.getLast().next())) {
                 if (run.getLast().next() > base.index()) {
                     break;
                 }
                 run.clear();
             }
-            if (!segment.damaged()) {
+            if (!useless) {
                 run.add(segment);
             }
         }

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
@@ -42,6 +42,8 @@ record LogSegment(
     static final String OPEN_PREFIX = "log_inprogress_";
     private static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-(\\d+))");
     private static final byte[] HEADER = "RaftLog1".getBytes(US_ASCII);
+    /** The least that a disk writes as a whole. */
+    private static final int SECTOR_BYTES = 512;
 
     static List<LogSegment> readAll(Path folder) throws IOException {
         var segments = new ArrayList<LogSegment>();
@@ -63,7 +65,7 @@ record LogSegment(
         return damaged ? end > index : !entries.isEmpty() && next() - 1 > index;
     }
 
-    /** Cuts off what a crash left half written, and flushes what it left in the page cache. */
+    /** Cuts off what is half written or damaged, and flushes what a crash left in the page cache. */
     void settle() throws IOException {
         if (entries.isEmpty()) {
             Files.delete(path);
@@ -71,6 +73,9 @@ record LogSegment(
         }
         try (FileChannel channel = FileChannel.open(path, WRITE)) {
             channel.truncate(soundBytes).force(true);
+        }
+        if (damaged && end != Long.MAX_VALUE) {
+            Durable.publish(path, path.resolveSibling("log_" + start + "-" + (next() - 1)));
         }
     }
 
@@ -93,7 +98,11 @@ record LogSegment(
             offset = (int) endOfEntryAt(bytes, offset);
         }
         boolean damaged = open
-                ? hasDataFrom(bytes, hasHeader ? endOfEntryAt(bytes, offset) : offset)
+                ? !isTorn(
+                        bytes,
+                        hasHeader ? offset : 0,
+                        hasHeader ? endOfEntryAt(bytes, offset) : offset,
+                        start + entries.size())
                 : start + entries.size() - 1 != end;
         return new LogSegment(path, start, end, entries, offset, voters, damaged);
     }
@@ -125,9 +134,46 @@ record LogSegment(
         }
     }
 
-    /** A crash leaves only zeros behind the entry that it interrupted. */
-    private static boolean hasDataFrom(byte[] bytes, long offset) {
-        return offset < bytes.length
-                && IntStream.range((int) offset, bytes.length).anyMatch(i -> bytes[i] != 0);
+    /**
+     * Whether a crash explains why the entry {@code index}, which lies between two offsets, cannot be read. A crash leaves
+     * zeros for what it did not write: all the rest, or any of the sectors. But if a whole entry follows a hole, that may as
+     * well have been flushed and acknowledged, and the hole have come later.
+     */
+    private static boolean isTorn(byte[] bytes, int from, long to, long index) throws IOException {
+        boolean hole = isZeros(bytes, to, bytes.length);
+        for (long at = from; !hole && (at == from || at < to); at = endOfSector(at)) {
+            hole = isZeros(bytes, at, endOfSector(at));
+        }
+        for (int at = from + 1; hole && at < bytes.length; at++) {
+            if (seemsAnEntryAfter(index, bytes, at) && entryAt(bytes, at).isPresent()) {
+                return false;
+            }
+        }
+        return hole;
+    }
+
+    /** Spares nearly every offset a checksum. An entry starts with its length, its term and its index. */
+    private static boolean seemsAnEntryAfter(long index, byte[] bytes, int offset) throws IOException {
+        CodedInputStream input = CodedInputStream.newInstance(bytes, offset, bytes.length - offset);
+        try {
+            if (input.readRawVarint64() <= 0 || input.readRawVarint64() != LogEntryProto.TERM_FIELD_NUMBER << 3) {
+                return false;
+            }
+            input.readRawVarint64();
+            long ahead = input.readRawVarint64() == LogEntryProto.INDEX_FIELD_NUMBER << 3
+                    ? input.readRawVarint64() - index
+                    : 0;
+            return ahead > 0 && ahead < bytes.length;
+        } catch (InvalidProtocolBufferException _) {
+            return false;
+        }
+    }
+
+    private static long endOfSector(long offset) {
+        return (offset / SECTOR_BYTES + 1) * SECTOR_BYTES;
+    }
+
+    private static boolean isZeros(byte[] bytes, long from, long to) {
+        return LongStream.range(from, Math.min(to, bytes.length)).allMatch(i -> bytes[(int) i] == 0);
     }
 }

@@ -1,0 +1,155 @@
+package dev.shunt.log;
+
+import static dev.shunt.testing.Eventually.eventually;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.log.disk.LogDisk;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.zip.CRC32C;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class TornLogTest {
+    private static final int SECTOR = 512;
+
+    @TempDir
+    Path folder;
+
+    private LogDisk disk;
+    private Path segments;
+
+    @BeforeEach
+    void format() throws IOException {
+        disk = new LogDisk(folder.resolve("alone"));
+        disk.format();
+        segments = Disks.files(disk.ratisFolder(), "raft-meta").getFirst().getParent();
+    }
+
+    @Test
+    void whicheverSectorsOfTheLastAppendAreLostTheEntriesBeforeItStay() throws IOException {
+        int flushed = segment(0, 4).length;
+        byte[] whole = segment(0, 5);
+        int sectors = (whole.length - 1) / SECTOR - flushed / SECTOR + 1;
+        for (int lost = 1; lost < 1 << sectors; lost++) {
+            byte[] torn = Arrays.copyOf(whole, whole.length + 4096);
+            for (int sector = 0; sector < sectors; sector++) {
+                int start = (flushed / SECTOR + sector) * SECTOR;
+                if ((lost >> sector & 1) == 1) {
+                    Arrays.fill(torn, Math.max(start, flushed), start + SECTOR, (byte) 0);
+                }
+            }
+            Files.write(segments.resolve("log_inprogress_0"), torn);
+
+            assertRepairedUpTo(4, true);
+        }
+    }
+
+    @Test
+    void aNewSegmentMayLoseItsHeader() throws IOException {
+        Files.write(segments.resolve("log_0-4"), segment(0, 4));
+        byte[] torn = segment(5, 5);
+        Arrays.fill(torn, 0, SECTOR, (byte) 0);
+        Files.write(segments.resolve("log_inprogress_5"), torn);
+
+        assertRepairedUpTo(4, true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"log_inprogress_0", "log_0-9"})
+    void aHoleBeforeWholeEntriesIsALossOfThoseAlone(String name) throws IOException {
+        byte[] bytes = segment(0, 9);
+        int start = (segment(0, 4).length / SECTOR + 1) * SECTOR;
+        Arrays.fill(bytes, start, start + SECTOR, (byte) 0);
+        Files.write(segments.resolve(name), bytes);
+
+        assertRepairedUpTo(4, false);
+        assertThat(folder.resolve("alone/damaged").resolve(name)).hasBinaryContent(bytes);
+    }
+
+    @Test
+    void aLengthThatHasGrownDoesNotHideTheEntriesBehindIt() throws IOException {
+        byte[] bytes = segment(0, 6);
+        bytes[segment(0, 4).length + 1] |= 64;
+        Files.write(segments.resolve("log_inprogress_0"), bytes);
+
+        assertRepairedUpTo(4, false);
+    }
+
+    @Test
+    void garbageOverTheLastEntriesIsNotTakenForATornAppend() throws IOException {
+        byte[] bytes = segment(0, 6);
+        Arrays.fill(bytes, segment(0, 4).length, bytes.length, (byte) 7);
+        Files.write(segments.resolve("log_inprogress_0"), bytes);
+
+        assertRepairedUpTo(4, false);
+    }
+
+    @Test
+    void aSoleVoterThatIsVouchedForGoesOnFromTheSoundStartOfAClosedSegment() throws Exception {
+        try (var rig = new LogRig(folder, 1, 1)) {
+            rig.writeLittle();
+            rig.log(0).append(Ledger.entry(1_000, 20_000)).join();
+            rig.stop(0);
+            Path open = Disks.files(rig.diskOf(0), "log_inprogress_0").getFirst();
+            long last = new LogDisk(rig.diskOf(0)).repair().last().index();
+            Disks.flipMiddleByte(Files.move(open, open.resolveSibling("log_0-" + last)));
+
+            rig.start(0);
+            eventually(() -> assertThat(rig.stalemateSeenBy(0))
+                    .hasValueSatisfying(
+                            stalemate -> assertThat(stalemate.survivors()).hasSize(1)));
+            rig.recovery(0).vouchFor(rig.stalemateSeenBy(0).orElseThrow()).join();
+            rig.writeLittle();
+            rig.assertHealthy(0);
+        }
+    }
+
+    /** A second start must find the same. */
+    private void assertRepairedUpTo(long index, boolean intact) throws IOException {
+        for (int start = 0; start < 2; start++) {
+            LogDisk.Contents contents = disk.repair();
+            assertThat(contents.last().index()).isEqualTo(index);
+            assertThat(contents.intact()).isEqualTo(intact);
+        }
+    }
+
+    /** As Ratis writes it, with entries of about three sectors. */
+    private static byte[] segment(int first, int last) throws IOException {
+        var file = new ByteArrayOutputStream();
+        file.write("RaftLog1".getBytes(US_ASCII));
+        for (int index = first; index <= last; index++) {
+            byte[] data = new byte[3 * SECTOR];
+            new Random(index).nextBytes(data);
+            var entry = new ByteArrayOutputStream();
+            LogEntryProto.newBuilder()
+                    .setTerm(1)
+                    .setIndex(index)
+                    .setStateMachineLogEntry(
+                            StateMachineLogEntryProto.newBuilder().setLogData(ByteString.copyFrom(data)))
+                    .build()
+                    .writeDelimitedTo(entry);
+            var checksum = new CRC32C();
+            checksum.update(entry.toByteArray());
+            entry.writeTo(file);
+            file.write(ByteBuffer.allocate(Integer.BYTES)
+                    .putInt((int) checksum.getValue())
+                    .array());
+        }
+        return file.toByteArray();
+    }
+}
