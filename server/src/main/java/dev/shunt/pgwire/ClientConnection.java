@@ -157,8 +157,7 @@ final class ClientConnection implements Client {
             LOG.error("A statement failed unexpectedly", e);
             error = new SqlException(SqlState.INTERNAL_ERROR, "internal error: " + e);
         }
-        session.fail();
-        replies.error(error);
+        replies.error(session.fail(error));
         return false;
     }
 }

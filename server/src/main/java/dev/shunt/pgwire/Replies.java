@@ -16,6 +16,7 @@ import dev.shunt.sql.LocatedException;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Supervision;
 import dev.shunt.value.Zone;
 import java.util.List;
 import java.util.Optional;
@@ -87,6 +88,12 @@ final class Replies {
 
     /** Gives the number sent. */
     long dataRows(Result.Rows result, Formats formats, Zone zone, long limit) {
+        return result.committed()
+                ? Supervision.exempt(() -> sendRows(result, formats, zone, limit))
+                : sendRows(result, formats, zone, limit);
+    }
+
+    private long sendRows(Result.Rows result, Formats formats, Zone zone, long limit) {
         formats.requireFor(result.fields().size());
         List<WireType> types =
                 result.fields().stream().map(field -> WireType.of(field.type())).toList();

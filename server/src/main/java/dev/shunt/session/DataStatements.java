@@ -74,7 +74,7 @@ final class DataStatements {
     }
 
     BoundStatement bindRecent(Prepared statement) {
-        return statement.bind(catalogFor(statement), settings.timeZone());
+        return statement.bind(catalogFor(statement), settings);
     }
 
     Result.Rows query(Prepared statement, List<Object> parameters) {
@@ -110,8 +110,7 @@ final class DataStatements {
         Snapshot snapshot = readable(transaction.snapshotForQuery(), statement, parameters);
         boolean kept = false;
         try {
-            if (!(statement.bind(snapshot.catalog(), settings.timeZone(), parameters)
-                    instanceof BoundStatement.Query query)) {
+            if (!(statement.bind(snapshot.catalog(), settings, parameters) instanceof BoundStatement.Query query)) {
                 throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "only a SELECT can be used here");
             }
             Snapshot tables = admit(namesIn(query.rows()), snapshot);
@@ -129,16 +128,24 @@ final class DataStatements {
     }
 
     Result modify(Prepared statement, List<Object> parameters) {
+        return resultOf(write(statement, parameters));
+    }
+
+    private Affected write(Prepared statement, List<Object> parameters) {
         transaction.requireWritable();
         Catalog catalog = catalogFor(statement);
         Affected affected = new BlindWrites(transaction, catalog, parameters)
-                .attempt(statement.bind(catalog, settings.timeZone(), parameters))
+                .attempt(statement.bind(catalog, settings, parameters))
                 .orElseGet(() -> readAndModify(statement, parameters));
         if (!affected.isExact()) {
             client.warn(
                     SqlState.WARNING,
                     "the table cannot be read just now, so the count is of the keys that were named, and not of their rows");
         }
+        return affected;
+    }
+
+    private static Result resultOf(Affected affected) {
         return affected.fields()
                 .<Result>map(fields -> Result.Rows.of(fields, affected.returnedRows(), affected.tag()))
                 .orElseGet(() -> new Result.Done(affected.tag()));
@@ -147,10 +154,12 @@ final class DataStatements {
     /** For a statement that is its whole transaction. The client has seen nothing of it, so it can be run again. */
     Result modifyAndCommit(Prepared statement, List<Object> parameters) {
         for (int attempt = 1; ; attempt++) {
-            Result result = modify(statement, parameters);
+            Affected affected = write(statement, parameters);
+            affected.reserveToSend();
             Optional<SqlException> refusal = transaction.commit();
             if (refusal.isEmpty()) {
-                return result;
+                Result result = resultOf(affected);
+                return result instanceof Result.Rows rows ? rows.asCommitted() : result;
             } else if (attempt == MAX_ATTEMPTS) {
                 throw refusal.get();
             }
@@ -162,7 +171,9 @@ final class DataStatements {
     Result copyFrom(Command.CopyFrom copy) {
         transaction.requireWritable();
         // The data cannot be asked for twice, so a stale catalog would cost more than the round trip does.
-        var loader = new CopyLoader(copy, transaction.currentCatalog(), settings.timeZone());
+        Catalog catalog = transaction.currentCatalog();
+        var loader = new CopyLoader(
+                copy, copy.table().in(settings.searchPath().over(catalog)), catalog, settings.timeZone());
         if (copy.binary()) {
             return new Result.Done("COPY " + loader.load(client.requestBinaryRows(loader.columnTypes()), transaction));
         }
@@ -209,7 +220,7 @@ final class DataStatements {
 
     private Affected readAndModify(Prepared statement, List<Object> parameters) {
         try (Snapshot snapshot = readable(transaction.snapshotForWrite(), statement, parameters)) {
-            BoundStatement bound = statement.bind(snapshot.catalog(), settings.timeZone(), parameters);
+            BoundStatement bound = statement.bind(snapshot.catalog(), settings, parameters);
             return new ReadingWrites(transaction, runner, admit(namesReadBy(bound), snapshot), parameters).run(bound);
         }
     }
@@ -220,9 +231,13 @@ final class DataStatements {
             transaction.makeRoom(
                     (long) BOUND_BYTES_PER_CHARACTER * statement.sql().length());
         }
+        if (settings.searchPath().canShadow()) {
+            // The commit would not notice that a table has been made which hides the one that was written.
+            return transaction.currentCatalog();
+        }
         Catalog recent = transaction.recentCatalog();
         try {
-            statement.bind(recent, settings.timeZone());
+            statement.bind(recent, settings);
             return recent;
         } catch (SqlException e) {
             Catalog current = transaction.currentCatalog();
@@ -241,7 +256,7 @@ final class DataStatements {
         }
         BoundStatement bound;
         try {
-            bound = statement.bind(latest.catalog(), settings.timeZone(), parameters);
+            bound = statement.bind(latest.catalog(), settings, parameters);
         } catch (RuntimeException e) {
             latest.close();
             throw e;

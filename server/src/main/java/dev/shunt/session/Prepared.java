@@ -40,6 +40,7 @@ public final class Prepared {
     private List<Type> parameterTypes;
     private Catalog boundAgainst;
     private Zone boundIn;
+    private SearchPath boundBy;
     private BoundStatement bound;
 
     /** The columns that the client has been told of, and may rely on from then on. */
@@ -121,25 +122,30 @@ public final class Prepared {
         return command;
     }
 
-    BoundStatement bind(Catalog catalog, Zone zone) {
-        if (!catalog.equals(boundAgainst) || !zone.equals(boundIn)) {
-            bound = bindBy((sql, schema) -> Binder.bind(sql, schema, zone, parameterTypes), catalog);
+    BoundStatement bind(Catalog catalog, Settings settings) {
+        Zone zone = settings.timeZone();
+        SearchPath path = settings.searchPath();
+        if (!catalog.equals(boundAgainst) || !zone.equals(boundIn) || !path.equals(boundBy)) {
+            bound = bindBy((sql, schema) -> Binder.bind(sql, path.over(schema), zone, parameterTypes), catalog);
             parameterTypes = bound.parameterTypes();
             boundAgainst = catalog;
             boundIn = zone;
+            boundBy = path;
         }
         return bound;
     }
 
     /** Binds it for running with these values. */
-    BoundStatement bind(Catalog catalog, Zone zone, List<Object> values) {
-        BoundStatement general = bind(catalog, zone);
+    BoundStatement bind(Catalog catalog, Settings settings, List<Object> values) {
+        BoundStatement general = bind(catalog, settings);
         if (values.size() < parameterTypes.size()) {
             throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + parameterTypes.size());
         }
         promise(general);
         return general.needsValues()
-                ? bindBy((sql, schema) -> Binder.bindValues(sql, schema, zone, parameterTypes, values), catalog)
+                ? bindBy(
+                        (sql, schema) -> Binder.bindValues(sql, boundBy.over(schema), boundIn, parameterTypes, values),
+                        catalog)
                 : general;
     }
 

@@ -14,8 +14,19 @@ public sealed interface Result {
 
     record Done(String tag) implements Result {}
 
-    /** {@code tag} takes the number of rows that were sent. */
-    record Rows(List<Field> fields, RowCursor rows, LongFunction<String> tag) implements Result {
+    /**
+     * @param tag takes the number of rows that were sent
+     * @param committed whether they are those of a write that is committed already, so that nothing may stop them
+     */
+    record Rows(List<Field> fields, RowCursor rows, LongFunction<String> tag, boolean committed) implements Result {
+        Rows(List<Field> fields, RowCursor rows, LongFunction<String> tag) {
+            this(fields, rows, tag, false);
+        }
+
+        Rows asCommitted() {
+            return new Rows(fields, rows, tag, true);
+        }
+
         static Rows of(List<Field> fields, Iterator<Object[]> rows, String tag) {
             var cursor = new RowCursor() {
                 @Override

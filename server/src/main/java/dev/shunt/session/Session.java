@@ -188,6 +188,7 @@ public final class Session implements AutoCloseable {
 
     /** The caller does all its work on a message in here. */
     public void supervise(Runnable work) {
+        block.commitReported();
         cancellation.supervise(work);
     }
 
@@ -196,8 +197,9 @@ public final class Session implements AutoCloseable {
         return block.keptBytes();
     }
 
-    public void fail() {
-        block.fail();
+    /** Gives the error as the client is to hear of it. */
+    public SqlException fail(SqlException error) {
+        return block.fail(error);
     }
 
     public void cancel() {
@@ -212,6 +214,7 @@ public final class Session implements AutoCloseable {
 
     private void admit(Prepared statement) {
         activity().running(statement.shown());
+        block.commitReported();
         block.admit(statement.command());
         // The database would refuse the commit, but the client should hear before it has sent all its rows.
         if (statement.command() instanceof Command.Modify || statement.command() instanceof Command.CopyFrom) {

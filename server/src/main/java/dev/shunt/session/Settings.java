@@ -60,6 +60,10 @@ public final class Settings {
         return Zone.ofSetting(get(Setting.TIME_ZONE));
     }
 
+    SearchPath searchPath() {
+        return SearchPath.of(get(Setting.SEARCH_PATH), get(Setting.SESSION_AUTHORIZATION));
+    }
+
     /** How long the client may be silent while it has a transaction open. It can shorten that, but not lengthen it. */
     public Duration idleTransactionLimit() {
         var asked = Duration.ofMillis(Long.parseLong(get(Setting.IDLE_TIMEOUT)));

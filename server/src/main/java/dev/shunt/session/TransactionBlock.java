@@ -104,11 +104,17 @@ final class TransactionBlock {
         }
     }
 
-    void fail() {
+    void commitReported() {
+        transaction.commitReported();
+    }
+
+    /** Gives the error as the client is to hear of it. */
+    SqlException fail(SqlException error) {
         state = state == State.EXPLICIT || state == State.FAILED ? State.FAILED : State.NONE;
         if (savepoints.isEmpty()) {
             discard();
         }
+        return transaction.reportable(error);
     }
 
     /** Ends the transaction, whatever its state. */

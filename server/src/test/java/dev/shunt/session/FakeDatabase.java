@@ -204,12 +204,12 @@ public final class FakeDatabase implements Database {
 
     @Override
     public Load beginLoad(LongConsumer memory) {
-        return new ListLoad();
+        return new ListLoad(memory);
     }
 
     @Override
     public ScratchMap scratchMap(LongConsumer memory) {
-        return new TreeScratchMap(new TreeMap<>(Arrays::compareUnsigned));
+        return new TreeScratchMap(new TreeMap<>(Arrays::compareUnsigned), memory);
     }
 
     public int openLoads() {
@@ -226,10 +226,11 @@ public final class FakeDatabase implements Database {
         return command + ":" + request;
     }
 
-    private record TreeScratchMap(NavigableMap<byte[], byte[]> entries) implements ScratchMap {
+    private record TreeScratchMap(NavigableMap<byte[], byte[]> entries, LongConsumer memory) implements ScratchMap {
         @Override
         public void put(byte[] key, byte[] value) {
             entries.put(key, value);
+            memory.accept(1);
         }
 
         @Override
@@ -251,14 +252,17 @@ public final class FakeDatabase implements Database {
     private final class ListLoad implements Load {
         private final List<RowChange> changes = new ArrayList<>();
         private final List<Write.KeyRead> reads = new ArrayList<>();
+        private final LongConsumer memory;
         private long bytes;
 
-        ListLoad() {
+        ListLoad(LongConsumer memory) {
+            this.memory = memory;
             openLoads.incrementAndGet();
         }
 
         @Override
         public void add(RowChange change) {
+            memory.accept(1);
             bytes += change.key().length + change.row().length;
             if (bytes > MAX_WRITE_BYTES) {
                 throw new SqlException(SqlState.LIMIT_EXCEEDED, "the load is too large");
@@ -282,8 +286,8 @@ public final class FakeDatabase implements Database {
         }
 
         @Override
-        public Rerun rerun(LongConsumer memory) {
-            return new Rerun(new ListLoad(), flushedSnapshot());
+        public Rerun rerun(LongConsumer rerunMemory) {
+            return new Rerun(new ListLoad(rerunMemory), flushedSnapshot());
         }
 
         @Override

@@ -9,4 +9,9 @@ public interface Schema {
     Optional<List<Field>> fields(String name);
 
     Optional<TableDefinition> table(String name);
+
+    /** What a name without a schema stands for. If that is nothing, it gives a name that does not exist. */
+    default String resolve(String bareName) {
+        return bareName;
+    }
 }

@@ -43,8 +43,8 @@ final class WriteBinder {
     WriteBinder(Binding binding, List<Query.CommonTable> with, From.Table written) {
         this.binding = binding;
         this.environment = QueryBinder.declare(with, Environment.of(binding));
-        this.written = written;
-        this.target = WriteTarget.named(written.name(), binding);
+        this.written = written.in(binding.schema());
+        this.target = WriteTarget.named(this.written.name(), binding);
     }
 
     BoundStatement insert(Statement.Insert insert) {

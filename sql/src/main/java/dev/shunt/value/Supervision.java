@@ -16,6 +16,17 @@ public final class Supervision {
 
     private static final ScopedValue<Supervisor> CURRENT = ScopedValue.newInstance();
 
+    private static final Supervisor NOBODY = new Supervisor() {
+        @Override
+        public void check() {}
+
+        @Override
+        public void reserve(long bytes) {}
+
+        @Override
+        public void release() {}
+    };
+
     /** Its methods stop the query by throwing {@link Abort}. */
     public interface Supervisor {
         void check();
@@ -49,6 +60,11 @@ public final class Supervision {
         } finally {
             supervisor.release();
         }
+    }
+
+    /** For work that must not fail any more. It is not stopped, and what it needs must have been reserved before. */
+    public static <T> T exempt(Supplier<T> work) {
+        return call(NOBODY, work);
     }
 
     /** For every loop that can run long. */

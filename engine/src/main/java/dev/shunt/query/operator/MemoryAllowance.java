@@ -60,7 +60,11 @@ public final class MemoryAllowance {
 
     /** Call it before a row is encoded, which takes several times the room of its values. */
     public static void reserveToSend(Object[] row) {
-        long bytes = sizeOf(row);
+        reserveToSend(sizeOf(row));
+    }
+
+    /** The same, for a row whose {@link #sizeOf size} is known. */
+    public static void reserveToSend(long bytes) {
         if (bytes >= 2 * STEP_BYTES) {
             Supervision.reserve(COPIES_TO_SEND * bytes);
         }

@@ -45,7 +45,7 @@ final class LiteralWriteBinder {
         this.lexer = lexer;
         this.typing = new Typing(zone);
         this.operands = new LiteralOperands(lexer, typing, parameterTypes);
-        this.table = schema.table(lexer.tableName())
+        this.table = schema.table(lexer.tableName().in(schema))
                 .filter(found -> !ClockTables.has(found.name()))
                 .orElseThrow(lexer::unexpected);
     }

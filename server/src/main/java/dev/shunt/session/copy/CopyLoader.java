@@ -35,9 +35,10 @@ public final class CopyLoader {
     /** The column whose field is being read, or null. */
     private Target current;
 
-    public CopyLoader(Command.CopyFrom copy, Catalog catalog, Zone zone) {
+    /** {@code tableName} is as the catalog has it. */
+    public CopyLoader(Command.CopyFrom copy, String tableName, Catalog catalog, Zone zone) {
         this.zone = zone;
-        table = writable(copy.table(), catalog);
+        table = writable(tableName, catalog);
         format = copy.format();
         fields = new FieldReader(format);
         List<ColumnDefinition> columns = table.definition().columns();

@@ -41,7 +41,7 @@ public sealed interface Command {
     record Harmless(String tag) implements Command {}
 
     /** No columns means all. */
-    record CopyFrom(String table, List<String> columns, CopyFormat format, boolean binary) implements Command {}
+    record CopyFrom(WrittenName table, List<String> columns, CopyFormat format, boolean binary) implements Command {}
 
     record Begin(List<Assignment> modes) implements Command {}
 

@@ -30,7 +30,7 @@ final class CopyParser {
             lexer.expect("to");
             return new Command.CopyTo(query, formatOf("stdout"));
         }
-        String table = lexer.tableName();
+        WrittenName table = lexer.tableName();
         List<String> columns = lexer.at('(') ? lexer.parenthesized(lexer::name) : List.of();
         if (lexer.accept("from")) {
             CopyFormat format = formatOf("stdin");
@@ -40,7 +40,9 @@ final class CopyParser {
         String selected = columns.isEmpty()
                 ? "*"
                 : columns.stream().map(CopyParser::quoted).collect(Collectors.joining(", "));
-        return new Command.CopyTo(Span.of("SELECT " + selected + " FROM " + quoted(table)), formatOf("stdout"));
+        String schema = table.qualified() && !table.text().contains(".") ? "public." : "";
+        return new Command.CopyTo(
+                Span.of("SELECT " + selected + " FROM " + schema + quoted(table.text())), formatOf("stdout"));
     }
 
     private Span parenthesizedQuery() {
@@ -147,7 +149,7 @@ final class CopyParser {
         return value.charAt(0);
     }
 
-    private static String quoted(String name) {
+    static String quoted(String name) {
         return '"' + name.replace("\"", "\"\"") + '"';
     }
 }

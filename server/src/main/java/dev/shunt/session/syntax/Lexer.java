@@ -106,9 +106,11 @@ public final class Lexer {
     }
 
     /** A table's name, with its schema before a dot unless that is public. */
-    public String tableName() {
+    public WrittenName tableName() {
         String name = name();
-        return !accept('.') ? name : name.equals("public") ? name() : name + "." + name();
+        return accept('.')
+                ? new WrittenName(name.equals("public") ? name() : name + "." + name(), true)
+                : new WrittenName(name, false);
     }
 
     /** One or more items with commas between. */

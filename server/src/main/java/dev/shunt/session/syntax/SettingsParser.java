@@ -48,7 +48,8 @@ final class SettingsParser {
         lexer.require(!needsOperator || lexer.accept('=') || lexer.accept("to"));
         Optional<String> value = lexer.accept("default") || lexer.accept("local")
                 ? Optional.empty()
-                : Optional.of(String.join(", ", lexer.list(this::value)));
+                : Optional.of(
+                        String.join(", ", lexer.list(setting.equals("search_path") ? this::schema : this::value)));
         return new Command.Assign("SET", List.of(new Assignment(setting, value)), local);
     }
 
@@ -137,6 +138,12 @@ final class SettingsParser {
             lexer.expect("minute");
         }
         return Double.toString((double) offset.micros() / TimeUnit.HOURS.toMicros(1));
+    }
+
+    /** In quotes if it would otherwise be read back as something else. */
+    private String schema() {
+        String name = value();
+        return name.matches("[a-z_][a-z0-9_]*") ? name : CopyParser.quoted(name);
     }
 
     private String value() {

@@ -61,6 +61,9 @@ public final class Transaction {
 
     private boolean lastCommitWasStale;
 
+    /** Whether the statement that is running has committed some writes. */
+    private boolean justCommitted;
+
     /** The last transaction's load, if its commit met a conflict. */
     private Optional<Load> conflicted = Optional.empty();
 
@@ -312,6 +315,7 @@ public final class Transaction {
             conflicted = buffer.load().filter(_ -> outcome instanceof Database.Outcome.Conflict);
             return switch (outcome) {
                 case Database.Outcome.Committed(CommitPoint point) -> {
+                    justCommitted = true;
                     lastCommit = point;
                     tables.values()
                             .forEach(table -> lastWrites.put(table.store().id(), point));
@@ -330,6 +334,19 @@ public final class Transaction {
         } finally {
             discard();
         }
+    }
+
+    /** The client has been told of the last commit, so errors from here on are about something else. */
+    public void commitReported() {
+        justCommitted = false;
+    }
+
+    /** What to tell the client of an error. With any state but one, it would take it that nothing was committed. */
+    public SqlException reportable(SqlException error) {
+        return justCommitted
+                ? new SqlException(
+                        SqlState.OUTCOME_UNKNOWN, "the transaction was committed, but then: " + error.getMessage())
+                : error;
     }
 
     /**

@@ -23,6 +23,9 @@ import java.util.function.LongConsumer;
 /**
  * A transaction's changes, in order, and the keys that it depends on. Once they are many they go to a {@link Load}, and
  * not into memory. A table's changes are indexed by key only if the transaction goes on to read that table.
+ *
+ * <p>Any step can fail halfway, as for want of memory. The load and the indexes are then not trusted again: only a
+ * rollback to a mark whose entries are all in memory, which drops them, makes the buffer usable.
  */
 public final class WriteBuffer implements AutoCloseable {
     /** The heap that one entry takes beyond its bytes: a record, array headers and a place in a list. */
@@ -40,6 +43,9 @@ public final class WriteBuffer implements AutoCloseable {
 
     /** The last mark before it became a load. The entries up to there stay in memory too. */
     private Mark markInMemory = new Mark(0, 0);
+
+    /** False during a step, and so after one that has failed. */
+    private boolean intact = true;
 
     private long readCount;
     private long count;
@@ -78,7 +84,7 @@ public final class WriteBuffer implements AutoCloseable {
 
     /** Throws if the changes up to the mark have left memory with later ones, as a load cannot be cut short. */
     void rollBackTo(Mark mark) {
-        if (mark.changes == count) {
+        if (intact && mark.changes == count) {
             return;
         }
         if (load.isPresent() && (mark.changes > changes.size() || mark.reads > reads.size())) {
@@ -94,6 +100,7 @@ public final class WriteBuffer implements AutoCloseable {
         markInMemory = new Mark(count, readCount);
         outdatedIndexes.addAll(indexes.values());
         indexes.clear();
+        intact = true;
     }
 
     /** The number of changes. */
@@ -102,6 +109,7 @@ public final class WriteBuffer implements AutoCloseable {
     }
 
     public void add(RowChange change) {
+        beginStep();
         changedTables.add(change.table());
         OwnRows index = indexes.get(change.table());
         if (index != null) {
@@ -114,9 +122,11 @@ public final class WriteBuffer implements AutoCloseable {
             changes.add(change);
             charge(change.key().length + change.row().length);
         }
+        intact = true;
     }
 
     void add(Write.KeyRead read) {
+        beginStep();
         readCount++;
         if (load.isPresent()) {
             load.get().dependOn(read);
@@ -124,10 +134,12 @@ public final class WriteBuffer implements AutoCloseable {
             reads.add(read);
             charge(read.key().length);
         }
+        intact = true;
     }
 
     /** The table's changes by key, with those that are added later. Empty if there are none yet. */
     public Optional<OwnRows> changesOf(StoreId table) {
+        beginStep();
         if (changedTables.contains(table) && !indexes.containsKey(table)) {
             var index = new OwnRows(database.scratchMap(memory));
             indexes.put(table, index);
@@ -140,6 +152,7 @@ public final class WriteBuffer implements AutoCloseable {
             };
             load.ifPresentOrElse(sent -> sent.recall(keep), () -> changes.forEach(keep));
         }
+        intact = true;
         return Optional.ofNullable(indexes.get(table));
     }
 
@@ -150,6 +163,7 @@ public final class WriteBuffer implements AutoCloseable {
 
     /** {@code tables} are the definitions that the rows were checked against. */
     public Database.Outcome commit(List<Catalog.Writable> tables, Optional<SourceOffset> sourceOffset) {
+        requireIntact();
         return load.isPresent()
                 ? load.get().commit(tables, sourceOffset)
                 : database.commit(new Write(tables, changes, reads, sourceOffset));
@@ -160,6 +174,18 @@ public final class WriteBuffer implements AutoCloseable {
         indexes.values().forEach(OwnRows::close);
         outdatedIndexes.forEach(OwnRows::close);
         load.ifPresent(Load::close);
+    }
+
+    private void beginStep() {
+        requireIntact();
+        intact = false;
+    }
+
+    private void requireIntact() {
+        if (!intact) {
+            throw new SqlException(
+                    SqlState.IN_FAILED_TRANSACTION, "an earlier write of this transaction has failed; roll it back");
+        }
     }
 
     private void charge(int entryBytes) {

@@ -1,6 +1,7 @@
 package dev.shunt.session.write;
 
 import dev.shunt.algebra.Field;
+import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.session.transaction.Transaction;
 import dev.shunt.sql.BoundStatement;
 import dev.shunt.value.RowCodec;
@@ -19,6 +20,7 @@ public final class Affected {
     private final RowExpressions returned;
     private final List<byte[]> encodedRows = new ArrayList<>();
     private long count;
+    private long widestBytes;
     private boolean exact = true;
 
     /** {@code verb} is the command tag without its count. */
@@ -37,7 +39,9 @@ public final class Affected {
     void add(Object[] row) {
         count++;
         if (returning.isPresent()) {
-            byte[] encoded = RowCodec.encode(returned.apply(row));
+            Object[] values = returned.apply(row);
+            widestBytes = Math.max(widestBytes, MemoryAllowance.sizeOf(values));
+            byte[] encoded = RowCodec.encode(values);
             transaction.charge(encoded.length + ROW_OVERHEAD_BYTES);
             encodedRows.add(encoded);
         }
@@ -55,6 +59,11 @@ public final class Affected {
 
     public boolean isExact() {
         return exact;
+    }
+
+    /** Takes the room in which the returned rows can be sent, one after another. */
+    public void reserveToSend() {
+        MemoryAllowance.reserveToSend(widestBytes);
     }
 
     public String tag() {

@@ -46,7 +46,11 @@ public final class FromBinder {
     /** {@code lateral} also sees the items to the left. */
     private FromClause bind(From item, Environment lateral) {
         return switch (item) {
-            case From.Table table -> table(table);
+            case From.Table table ->
+                table(
+                        isCommonTable(table)
+                                ? table
+                                : table.in(environment.binding().schema()));
             case From.Invoked invoked -> function(invoked, lateral);
             case From.Derived derived ->
                 aliased(QueryBinder.bind(derived.query(), derived.lateral() ? lateral : environment), derived.alias());
@@ -71,7 +75,7 @@ public final class FromBinder {
     private FromClause table(From.Table table) {
         Name name = table.name();
         From.Alias alias = table.alias().orElse(new From.Alias(table.lastPart(), List.of()));
-        if (!table.qualified() && environment.commonTables().containsKey(name.text())) {
+        if (isCommonTable(table)) {
             return aliased(environment.commonTables().get(name.text()), alias);
         }
         Schema schema = environment.binding().schema();
@@ -83,6 +87,11 @@ public final class FromBinder {
                 schema.table(name.text()).map(TableDefinition::primaryKey).orElse(List.of());
         Optional<String> unaliased = table.alias().isEmpty() ? Optional.of(name.text()) : Optional.empty();
         return aliased(new BoundQuery(name.offset(), scan, names), alias, unaliased, key);
+    }
+
+    private boolean isCommonTable(From.Table table) {
+        return !table.qualified()
+                && environment.commonTables().containsKey(table.name().text());
     }
 
     /** A function that returns no set gives one row. */

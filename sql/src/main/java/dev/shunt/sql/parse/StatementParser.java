@@ -104,7 +104,7 @@ public final class StatementParser {
     }
 
     private static From.Table target(List<Name> name, Supplier<Optional<From.Alias>> alias) {
-        return new From.Table(Tokens.joined(name), name.getLast(), true, alias.get());
+        return new From.Table(Tokens.joined(name), name.getLast(), name.size() > 1, alias.get());
     }
 
     private From.Alias alias() {

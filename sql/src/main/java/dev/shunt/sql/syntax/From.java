@@ -1,12 +1,20 @@
 package dev.shunt.sql.syntax;
 
+import dev.shunt.algebra.Schema;
 import java.util.List;
 import java.util.Optional;
 
 /** One item of a FROM clause. */
 public sealed interface From {
     /** A {@code qualified} name cannot mean a WITH query. Any schema but "public" is part of the name, before a dot. */
-    record Table(Name name, Name lastPart, boolean qualified, Optional<Alias> alias) implements From {}
+    record Table(Name name, Name lastPart, boolean qualified, Optional<Alias> alias) implements From {
+        /** With the name that the search path gives it. */
+        public Table in(Schema schema) {
+            return qualified
+                    ? this
+                    : new Table(new Name(name.offset(), schema.resolve(name.text())), lastPart, true, alias);
+        }
+    }
 
     /** A function, which sees the items to its left. {@code numbered} is WITH ORDINALITY. */
     record Invoked(Expr.Invocation call, boolean numbered, Optional<Alias> alias) implements From {}

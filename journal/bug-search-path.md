@@ -1,0 +1,14 @@
+# W15: search_path was accepted and ignored
+
+**How it showed.** With `search_path = staging`, `DELETE FROM orders` emptied `public.orders`.
+
+**Cause.** Nothing read the setting, which had been harmless until there were schemas.
+
+**Fix.** The three ways to a table (the binder, the quick binder of literal writes, and `COPY`) ask `Schema.resolve` for a bare name, and a
+session answers by its `SearchPath`. A prepared statement is bound again when the path changes. A graph's files are not affected.
+
+**Test.** `SearchPathTest`.
+
+**Cost.** A client whose path lacks `public` no longer finds that schema's tables by bare names, as in PostgreSQL. With several schemas of which
+`public` is not the first, a new table can hide an old one, so each write asks for the current catalog. That waits for the connection's last
+write to be published: for ingest, use a path of one schema.

@@ -1,0 +1,77 @@
+package dev.shunt.session;
+
+import dev.shunt.algebra.Field;
+import dev.shunt.algebra.Schema;
+import dev.shunt.algebra.TableDefinition;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+
+/** The schemas in which a statement's bare names are looked for, in order. */
+record SearchPath(List<String> schemas) {
+    private static final String PUBLIC = "public";
+    private static final String SYSTEM = "pg_catalog";
+    private static final Pattern ENTRY = Pattern.compile("\"((?:[^\"]|\"\")*+)\"|[^\\s,]+");
+
+    static SearchPath of(String setting, String user) {
+        return new SearchPath(ENTRY.matcher(setting)
+                .results()
+                .map(SearchPath::unquoted)
+                .map(schema -> schema.equals("$user") ? user : schema)
+                .toList());
+    }
+
+    /** Whether a migration can turn a bare name to another table, while the one that it meant stays as it is. */
+    boolean canShadow() {
+        return schemas.size() > 1 && !schemas.getFirst().equals(PUBLIC);
+    }
+
+    Schema over(Schema names) {
+        return new Searched(this, names);
+    }
+
+    private static String unquoted(MatchResult entry) {
+        return entry.group(1) == null
+                ? entry.group().toLowerCase(Locale.ROOT)
+                : entry.group(1).replace("\"\"", "\"");
+    }
+
+    private static String in(String schema, String name) {
+        return schema.equals(PUBLIC) ? name : schema + "." + name;
+    }
+
+    private record Searched(SearchPath path, Schema names) implements Schema {
+        @Override
+        public String resolve(String bareName) {
+            // A catalog's own spelling of a qualified name, in one pair of quotes.
+            if (bareName.contains(".")) {
+                return bareName;
+            }
+            for (String schema : path.schemas) {
+                if (names.fields(in(schema, bareName)).isPresent()) {
+                    return in(schema, bareName);
+                }
+            }
+            if (names.fields(in(SYSTEM, bareName)).isPresent()) {
+                return in(SYSTEM, bareName);
+            }
+            return in(
+                    path.schemas.contains(PUBLIC)
+                            ? PUBLIC
+                            : path.schemas.stream().findFirst().orElse(""),
+                    bareName);
+        }
+
+        @Override
+        public Optional<List<Field>> fields(String name) {
+            return names.fields(name);
+        }
+
+        @Override
+        public Optional<TableDefinition> table(String name) {
+            return names.table(name);
+        }
+    }
+}
