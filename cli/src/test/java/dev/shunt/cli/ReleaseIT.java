@@ -53,6 +53,9 @@ class ReleaseIT {
                     .hasMessageContaining("The command line is of an older release");
             succeed(shunt, "down", "--dir", data);
 
+            // Beside a sound copy, an edited file would only be damage.
+            Files.delete(Path.of(data, "node-0", "founding"));
+            Files.delete(Path.of(data, "node-0", "founding.copy"));
             Path identity = Path.of(data, "node-0", "identity");
             Files.writeString(identity, Files.readString(identity).replaceFirst("\\d+", "9999"));
             assertThat(run(up).err()).contains("is of a newer release: it has disk format 9999");

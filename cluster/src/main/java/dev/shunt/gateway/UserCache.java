@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * The users as this node last heard of them. It falls back on those while no coordinator answers, so that a failover
- * keeps nobody from logging in. That gives nothing away: without a coordinator a node can neither read nor write.
+ * keeps nobody from logging in. Whatever reads or changes anything must {@link #confirm} them first.
  */
 final class UserCache implements UserSource {
     /** Below the time that the command line allows for a login. */
@@ -30,8 +30,7 @@ final class UserCache implements UserSource {
     @Override
     public Users noOlderThan(Duration age) {
         long now = System.nanoTime();
-        Optional<Heard> known = newest.get();
-        if (known.isEmpty() || now - known.get().askedAtNanos >= age.toNanos()) {
+        if (isOlderThan(age)) {
             coordinator
                     .attempt(ToCoordinator.USERS, null)
                     .ifPresent(call -> call.thenAccept(users -> hear(new Heard(users, now)))
@@ -44,6 +43,20 @@ final class UserCache implements UserSource {
                         SqlState.CLUSTER_UNAVAILABLE,
                         "the cluster is unavailable: this node has yet to hear from a coordinator who the users are"))
                 .users;
+    }
+
+    @Override
+    public void confirm(Duration age, Duration patience) {
+        long now = System.nanoTime();
+        if (isOlderThan(age)) {
+            hear(new Heard(coordinator.ask(ToCoordinator.USERS, null, patience), now));
+        }
+    }
+
+    private boolean isOlderThan(Duration age) {
+        return newest.get()
+                .filter(known -> System.nanoTime() - known.askedAtNanos < age.toNanos())
+                .isEmpty();
     }
 
     private void hear(Heard heard) {

@@ -1,27 +1,38 @@
 package dev.shunt.security;
 
+import dev.shunt.security.scram.ScramVerifier;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** A client that was let in. It may be kept for long, as its role is looked up each time that it is needed. */
 public sealed interface Login {
     String name();
 
-    /** Empty once the user has been dropped. */
+    /** Empty once the user has been dropped, or has another password. */
     Optional<Role> role();
 
     /** Throws unless this user may do {@code action}, which is named in the error. */
     default void require(Role needed, String action) {
-        Role held = role().orElseThrow(() ->
-                new SqlException(SqlState.INVALID_AUTHORIZATION, "user \"" + name() + "\" has been dropped"));
+        Role held = role().orElseThrow(() -> new SqlException(
+                SqlState.INVALID_AUTHORIZATION, "user \"" + name() + "\" has been dropped, or has a new password"));
         if (!held.includes(needed)) {
             throw new SqlException(
                     SqlState.INSUFFICIENT_PRIVILEGE,
                     "permission denied: %s needs the role %s, and user \"%s\" has the role %s"
                             .formatted(action, needed.sqlName(), name(), held.sqlName()));
         }
+    }
+
+    /**
+     * As {@link #require}, but never by what a node remembers from before an outage. A statement that was let in on that would
+     * wait for the coordinator, and then run with rights that are long gone.
+     */
+    default void requireConfirmed(Role needed, String action, Duration patience) {
+        require(needed, action);
     }
 
     /** The founder, on a node that has no credentials and so listens only on loopback. */
@@ -37,17 +48,45 @@ public sealed interface Login {
         }
     }
 
-    /** One that knew the password of the account created in version {@code since}. */
-    record Proved(String name, long since, UserSource source) implements Login {
+    /** One that knew an account's password. It lasts for as long as the account has that password. */
+    final class Proved implements Login {
         /** How long a connection that is open can keep a role that has been taken away. */
         private static final Duration REVOCATION_DELAY = Duration.ofSeconds(1);
+
+        private final Users.Account proved;
+        private final UserSource source;
+
+        /** The one that was proved, and those that this very login has set since. */
+        private final Set<Optional<ScramVerifier>> verifiers = ConcurrentHashMap.newKeySet();
+
+        Proved(Users.Account proved, UserSource source) {
+            this.proved = proved;
+            this.source = source;
+            verifiers.add(proved.verifier());
+        }
+
+        @Override
+        public String name() {
+            return proved.name();
+        }
 
         @Override
         public Optional<Role> role() {
             return source.noOlderThan(REVOCATION_DELAY)
-                    .find(name)
-                    .filter(account -> account.since() == since)
+                    .find(name())
+                    .filter(account -> account.since() == proved.since() && verifiers.contains(account.verifier()))
                     .map(Users.Account::role);
+        }
+
+        @Override
+        public void requireConfirmed(Role needed, String action, Duration patience) {
+            source.confirm(REVOCATION_DELAY, patience);
+            require(needed, action);
+        }
+
+        /** Whoever changes their own password stays logged in. */
+        public void changedPasswordTo(ScramVerifier verifier) {
+            verifiers.add(Optional.of(verifier));
         }
     }
 }

@@ -43,7 +43,7 @@ public final class Logins {
         boolean proved = test.test(verifier) && account.isPresent();
         throttle.record(origin, name, proved);
         if (proved) {
-            return Optional.of(new Login.Proved(name, account.get().since(), source));
+            return Optional.of(new Login.Proved(account.get(), source));
         }
         // An unknown name is left out, as it is often a password typed in the wrong place.
         LOG.warn("refused a login from {} as {}", origin, account.isPresent() ? name : "an unknown user");

@@ -9,4 +9,7 @@ public interface UserSource {
      * moment, and throws CLUSTER_UNAVAILABLE if it has never known any.
      */
     Users noOlderThan(Duration age);
+
+    /** Waits until a coordinator has told the users at most {@code age} ago, or throws CLUSTER_UNAVAILABLE. */
+    default void confirm(Duration age, Duration patience) {}
 }

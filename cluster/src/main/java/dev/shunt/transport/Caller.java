@@ -12,7 +12,10 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The answering end of a connection that a peer opened. */
+/**
+ * The answering end of a connection that a peer opened. The peer sends a {@link Hello}, and is told this node's {@link
+ * Founding}. If it admits that, it sends its own. An earlier release does not, and so counts as unnamed.
+ */
 final class Caller implements Connection.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Caller.class);
     private static final long NANOS_BETWEEN_WARNINGS = TimeUnit.MINUTES.toNanos(1);
@@ -25,13 +28,16 @@ final class Caller implements Connection.Listener {
     private static final long ANSWER_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
     private final UUID cluster;
+    private final FoundingSource founding;
     private final NodeId self;
     private final Services services;
     private final Consumer<NodeId> onArrival;
     private Optional<NodeId> peer = Optional.empty();
+    private Founding theirs = Founding.UNNAMED;
 
-    Caller(UUID cluster, NodeId self, Services services, Consumer<NodeId> onArrival) {
+    Caller(UUID cluster, FoundingSource founding, NodeId self, Services services, Consumer<NodeId> onArrival) {
         this.cluster = cluster;
+        this.founding = founding;
         this.self = self;
         this.services = services;
         this.onArrival = onArrival;
@@ -48,6 +54,12 @@ final class Caller implements Connection.Listener {
     public void received(Connection connection, Message message) {
         if (peer.isEmpty()) {
             greet(connection, message);
+        } else if (message.kind() == Message.Kind.HELLO) {
+            theirs = Founding.parse(new String(message.body(), UTF_8));
+            announceIfAdmitted();
+        } else if (!founding.own().admits(theirs)) {
+            // Also when this node has learned its founding since the greeting. The peer will dial again.
+            connection.close();
         } else if (message.kind() == Message.Kind.ONE_WAY) {
             var _ = services.answer(peer.get(), message);
         } else if (message.kind() == Message.Kind.REQUEST) {
@@ -83,8 +95,14 @@ final class Caller implements Connection.Listener {
             refuse(connection, "it is " + self);
         } else {
             peer = Optional.of(hello.from());
-            onArrival.accept(peer.get());
-            connection.write(Message.control(Message.Kind.HELLO, Message.NO_BODY));
+            announceIfAdmitted();
+            connection.write(Message.greeting(founding.own()));
+        }
+    }
+
+    private void announceIfAdmitted() {
+        if (founding.own().admits(theirs)) {
+            onArrival.accept(peer.orElseThrow());
         }
     }
 

@@ -40,6 +40,7 @@ final class Link implements Connection.Listener {
 
     private final Peer peer;
     private final Hello hello;
+    private final FoundingSource founding;
     private final Encryption encryption;
     private final EventLoop loop;
     private final Map<Long, CompletableFuture<Message>> awaitingReply = new HashMap<>();
@@ -52,6 +53,7 @@ final class Link implements Connection.Listener {
     private State state = State.IDLE;
     private Channel channel;
     private Connection connection;
+    private Founding theirs = Founding.UNKNOWN;
     private long bytesAwaitingConnection;
     private int ticksUnheard;
     private int ticksDialing;
@@ -67,10 +69,11 @@ final class Link implements Connection.Listener {
 
     private record Waiting(Message message, CompletableFuture<Void> written) {}
 
-    Link(Peer peer, Hello hello, Encryption encryption, EventLoop loop) {
+    Link(Peer peer, Hello hello, FoundingSource founding, Encryption encryption, EventLoop loop) {
         this.encryption = encryption;
         this.peer = peer;
         this.hello = hello;
+        this.founding = founding;
         this.loop = loop;
     }
 
@@ -130,6 +133,10 @@ final class Link implements Connection.Listener {
     }
 
     private void enqueue(Message message, CompletableFuture<Void> written) {
+        if (state == State.OPEN && !founding.own().admits(theirs)) {
+            // Both were empty when they met, and this node has since learned its founding.
+            hangUp();
+        }
         if (state == State.OPEN) {
             connection.write(message, written);
             return;
@@ -207,7 +214,7 @@ final class Link implements Connection.Listener {
     @Override
     public void received(Connection from, Message message) {
         switch (message.kind()) {
-            case HELLO -> open();
+            case HELLO -> greeted(Founding.parse(new String(message.body(), UTF_8)));
             case REFUSAL -> refused(new String(message.body(), UTF_8));
             case REPLY, FAILURE -> {
                 CompletableFuture<Message> reply = awaitingReply.remove(message.call());
@@ -231,6 +238,22 @@ final class Link implements Connection.Listener {
         if (from == connection) {
             // A proxy accepts the connection, and closes it when it finds nobody behind it.
             refused = state == State.DIALING;
+            hangUp();
+        }
+    }
+
+    private void greeted(Founding answer) {
+        theirs = answer;
+        founding.heard(peer.id(), answer);
+        Founding own = founding.own();
+        if (own.admits(answer)) {
+            connection.write(Message.greeting(own));
+            open();
+        } else if (own instanceof Founding.Known && answer instanceof Founding.Known) {
+            refused("the cluster was founded again, and one of the two has a folder from before that."
+                    + " Start that node with an empty folder");
+        } else {
+            // One of the two is still finding out. Calls wait, as they do for a peer that is starting.
             hangUp();
         }
     }

@@ -43,6 +43,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private final int port;
     private final String bindAddress;
     private final UUID clusterId;
+    private final FoundingSource founding;
     private final Encryption encryption;
     private final Services services;
     private final EventLoopGroup threads;
@@ -53,16 +54,22 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
     /** In the clear, and open to anyone who can reach it. {@code peers} includes this node. */
     public NettyTransport(NodeId self, List<Peer> peers, String bindAddress, UUID clusterId) {
-        this(self, peers, bindAddress, clusterId, Optional.empty());
+        this(self, peers, bindAddress, clusterId, FoundingSource.UNNAMED, Optional.empty());
     }
 
     /** With credentials, it talks only to nodes that have theirs from the same authority, and only over TLS. */
     public NettyTransport(
-            NodeId self, List<Peer> peers, String bindAddress, UUID clusterId, Optional<Credentials> credentials) {
+            NodeId self,
+            List<Peer> peers,
+            String bindAddress,
+            UUID clusterId,
+            FoundingSource founding,
+            Optional<Credentials> credentials) {
         this.encryption = credentials.map(Encryption::mutualTls).orElse(Encryption.NONE);
         this.self = self;
         this.bindAddress = bindAddress;
         this.clusterId = clusterId;
+        this.founding = founding;
         port = peers.stream()
                 .filter(peer -> peer.id().equals(self))
                 .findAny()
@@ -79,15 +86,20 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
     /** Listens, and begins to connect to the peers. */
     public synchronized void start() {
+        var strangers = new Strangers();
         ChannelFuture bound = new ServerBootstrap()
                 .group(threads)
                 .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .handler(strangers)
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
-                        var caller = new Caller(clusterId, self, services, NettyTransport.this::peerCalled);
+                        var caller = new Caller(clusterId, founding, self, services, peer -> {
+                            strangers.forget(channel);
+                            peerCalled(peer);
+                        });
                         channel.pipeline()
                                 .addLast(new IdleStateHandler(0, 0, ABANDONED_SECONDS), new Connection(caller));
                         encryption.accepted().accept(channel);
@@ -108,7 +120,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
         if (peer.id().equals(self) || links.containsKey(peer.id())) {
             return;
         }
-        var link = new Link(peer, new Hello(clusterId, self, peer.id()), encryption, threads.next());
+        var link = new Link(peer, new Hello(clusterId, self, peer.id()), founding, encryption, threads.next());
         links.put(peer.id(), link);
         if (started) {
             link.start();

@@ -11,14 +11,18 @@ import dev.shunt.topology.Peer;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -48,6 +52,51 @@ class NettyTransportTest {
         CompletableFuture<NodeId> early = start(A).call(B, WHO, 0);
         start(B);
         assertThat(early.join()).isEqualTo(A);
+    }
+
+    @Test
+    void nodesOfDifferentFoundingsRefuseEachOther() {
+        var earlier = new AtomicReference<>(Founding.parse("known a b"));
+        NettyTransport a = start(A, () -> Founding.parse("known c d"));
+        NettyTransport b = start(B, earlier::get);
+        eventually(() -> assertThatThrownBy(a.call(B, WHO, 0)::join).hasMessageContaining("founded again"));
+        eventually(() -> assertThatThrownBy(b.call(A, WHO, 0)::join).hasMessageContaining("founded again"));
+        earlier.set(Founding.UNNAMED);
+        assertThatThrownBy(b.call(A, WHO, 0)::join).hasCauseInstanceOf(TransportException.class);
+        earlier.set(Founding.parse("known d e"));
+        eventually(() -> assertThat(b.call(A, WHO, 0)).succeedsWithin(Duration.ofSeconds(5)));
+    }
+
+    @Test
+    void twoEmptyNodesStopTalkingWhenOneLearnsItsFounding() {
+        var learned = new AtomicReference<>(Founding.UNKNOWN);
+        NettyTransport a = start(A, learned::get);
+        NettyTransport b = start(B, () -> Founding.UNKNOWN);
+        eventually(() -> assertThat(a.call(B, WHO, 0)).succeedsWithin(Duration.ofSeconds(5)));
+        eventually(() -> assertThat(b.call(A, WHO, 0)).succeedsWithin(Duration.ofSeconds(5)));
+        learned.set(Founding.parse("known a b"));
+        assertThatThrownBy(a.call(B, WHO, 0)::join).hasCauseInstanceOf(TransportException.class);
+        assertThatThrownBy(b.call(A, WHO, 0)::join).hasCauseInstanceOf(TransportException.class);
+    }
+
+    /** An idle connection would otherwise last 15 s. */
+    @Test
+    void connectionsThatDoNotGreetAreBoundedAndKeepNoPeerOut() throws IOException {
+        start(B);
+        var sockets = new ArrayList<Socket>();
+        try {
+            while (sockets.size() < Strangers.MOST + 20) {
+                sockets.add(new Socket(Switchboard.BIND_ADDRESS, peers.get(1).transportPort()));
+            }
+            sockets.getFirst().setSoTimeout(10_000);
+            assertThat(sockets.getFirst().getInputStream().read()).isEqualTo(-1);
+            NettyTransport a = start(A);
+            eventually(() -> assertThat(a.call(B, WHO, 0)).succeedsWithin(Duration.ofSeconds(5)));
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
     }
 
     @Test
@@ -186,7 +235,14 @@ class NettyTransportTest {
     }
 
     private NettyTransport start(NodeId node, UUID cluster) {
-        var transport = new NettyTransport(node, peers, Switchboard.BIND_ADDRESS, cluster);
+        return start(new NettyTransport(node, peers, Switchboard.BIND_ADDRESS, cluster));
+    }
+
+    private NettyTransport start(NodeId node, FoundingSource founding) {
+        return start(new NettyTransport(node, peers, Switchboard.BIND_ADDRESS, CLUSTER, founding, Optional.empty()));
+    }
+
+    private NettyTransport start(NettyTransport transport) {
         started.add(transport);
         transport.serve(WHO, (from, _) -> completedFuture(from));
         transport.start();

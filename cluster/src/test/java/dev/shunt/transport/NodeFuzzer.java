@@ -96,7 +96,8 @@ public final class NodeFuzzer {
     private static void receive(byte[] bytes) {
         var services = new Services(SELF);
         services.add(ECHO, (_, request) -> CompletableFuture.completedFuture(request));
-        var channel = new EmbeddedChannel(new Connection(new Caller(CLUSTER, SELF, services, _ -> {})));
+        var channel = new EmbeddedChannel(
+                new Connection(new Caller(CLUSTER, FoundingSource.UNNAMED, SELF, services, _ -> {})));
         try {
             channel.writeInbound(Unpooled.wrappedBuffer(bytes));
         } finally {

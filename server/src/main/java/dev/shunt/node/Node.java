@@ -25,13 +25,17 @@ import dev.shunt.sources.Sources;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.MembershipState;
 import dev.shunt.topology.Peer;
+import dev.shunt.transport.Founding;
+import dev.shunt.transport.FoundingSource;
 import dev.shunt.transport.NettyTransport;
 import dev.shunt.worker.Worker;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.ref.Reference;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileLock;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -53,10 +57,11 @@ public final class Node {
         Thread.setDefaultUncaughtExceptionHandler(Node::halt);
         Urgency.PROMPT.adopt();
         var folder = new NodeFolder(settings.folder());
-        FileLock lock = folder.claim(settings);
+        FileLock lock = folder.lock();
+        Founding founding = folder.claim(settings);
         new OutputRotation(folder.output(), MOST_OUTPUT_BYTES).repeatOn(new ThreadLoop("output"));
         try {
-            start(settings, folder).join();
+            start(settings, folder, founding).join();
         } finally {
             Reference.reachabilityFence(lock);
         }
@@ -65,7 +70,8 @@ public final class Node {
     }
 
     /** The future completes when the node has been removed from the cluster. */
-    private static CompletableFuture<Void> start(NodeSettings settings, NodeFolder folder) throws IOException {
+    private static CompletableFuture<Void> start(NodeSettings settings, NodeFolder folder, Founding founding)
+            throws IOException {
         ClusterShape shape = settings.founding();
         MemoryBudget memory = MemoryBudget.ofThisProcess();
         int cores = Runtime.getRuntime().availableProcessors();
@@ -90,6 +96,7 @@ public final class Node {
                 settings.peers(),
                 settings.listenAddress(),
                 settings.clusterId(),
+                discover(settings, folder, founding),
                 settings.credentials());
         var replicas =
                 new DiskReplicas(folder.shards(), transport, memory.shardHeapBytes(), memory.shardNativeBytes(), cores);
@@ -164,6 +171,17 @@ public final class Node {
         return removed;
     }
 
+    private static FoundingSource discover(NodeSettings settings, NodeFolder folder, Founding saved) {
+        var identity = new FolderIdentity(folder, settings);
+        return new FoundingDiscovery(settings, saved, () -> Duration.ofNanos(System.nanoTime()), founding -> {
+            try {
+                identity.save(founding);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
     /** A node is of use without its console, and whoever scrapes its metrics will notice. */
     private static void serveConsole(NodeSettings settings, Console console) {
         int port = Peer.consolePort(settings.peer().sqlPort());
@@ -184,7 +202,17 @@ public final class Node {
         LOG.warn(
                 "user {} logs in here with the first password; restart without --allow-first-password when done",
                 Users.FOUNDER);
-        return age -> users.noOlderThan(age).withFirstPassword();
+        return new UserSource() {
+            @Override
+            public Users noOlderThan(Duration age) {
+                return users.noOlderThan(age).withFirstPassword();
+            }
+
+            @Override
+            public void confirm(Duration age, Duration patience) {
+                users.confirm(age, patience);
+            }
+        };
     }
 
     /** An address on the command line wins over the log's, so that a node can be moved by restarting the others. */

@@ -52,6 +52,11 @@ final class SavedUsers implements UserSource {
         }
     }
 
+    @Override
+    public void confirm(Duration age, Duration patience) {
+        gateway.users().confirm(age, patience);
+    }
+
     private void save() {
         try {
             Users users = gateway.users().noOlderThan(INTERVAL);

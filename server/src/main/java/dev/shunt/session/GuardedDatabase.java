@@ -2,6 +2,9 @@ package dev.shunt.session;
 
 import dev.shunt.admin.Json;
 import dev.shunt.admin.Procedures;
+import dev.shunt.admin.RecoveryApi;
+import dev.shunt.admin.StatusApi;
+import dev.shunt.admin.UserApi;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
 import dev.shunt.database.Database.Outcome;
@@ -13,8 +16,11 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Store;
 import dev.shunt.security.Login;
 import dev.shunt.security.Role;
+import dev.shunt.security.UserChange;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongConsumer;
 
 /**
@@ -22,6 +28,15 @@ import java.util.function.LongConsumer;
  * its author's doing anything, and a new method of {@link Database} does not compile until it is given a role here.
  */
 public record GuardedDatabase(Database database, Login login) implements Database {
+    private static final Duration FAILOVER_PATIENCE = Duration.ofSeconds(12);
+
+    /** The command line tries again by itself, and on other nodes. */
+    private static final Duration COMMAND_PATIENCE = Duration.ofSeconds(1);
+
+    /** These must answer when there is no coordinator to confirm a login. */
+    private static final Set<String> FOR_OUTAGES = Set.of(
+            StatusApi.STATUS.name(), StatusApi.VITALS.name(), RecoveryApi.DIAGNOSE.name(), RecoveryApi.VOUCH.name());
+
     @Override
     public Catalog recentCatalog() {
         login.require(Role.READ, "reading");
@@ -30,37 +45,37 @@ public record GuardedDatabase(Database database, Login login) implements Databas
 
     @Override
     public Snapshot snapshot(CommitPoint atLeast) {
-        login.require(Role.READ, "reading");
+        login.requireConfirmed(Role.READ, "reading", FAILOVER_PATIENCE);
         return database.snapshot(atLeast);
     }
 
     @Override
     public Snapshot flushedSnapshot() {
-        login.require(Role.READ, "reading");
+        login.requireConfirmed(Role.READ, "reading", FAILOVER_PATIENCE);
         return database.flushedSnapshot();
     }
 
     @Override
     public Optional<FoundKeys> findKeys(Store.Table table, List<byte[]> keys, CommitPoint atLeast) {
-        login.require(Role.READ, "reading");
+        login.requireConfirmed(Role.READ, "reading", FAILOVER_PATIENCE);
         return database.findKeys(table, keys, atLeast);
     }
 
     @Override
     public Snapshot latestSnapshot(CommitPoint atLeast, boolean flush) {
-        login.require(Role.READ, "reading");
+        login.requireConfirmed(Role.READ, "reading", FAILOVER_PATIENCE);
         return database.latestSnapshot(atLeast, flush);
     }
 
     @Override
     public Snapshot backupPart(String handle) {
-        login.require(Role.ADMIN, "a backup");
+        login.requireConfirmed(Role.ADMIN, "a backup", FAILOVER_PATIENCE);
         return database.backupPart(handle);
     }
 
     @Override
     public Outcome commit(Write write) {
-        login.require(Role.WRITE, "writing");
+        login.requireConfirmed(Role.WRITE, "writing", FAILOVER_PATIENCE);
         return database.commit(write);
     }
 
@@ -89,12 +104,26 @@ public record GuardedDatabase(Database database, Login login) implements Databas
     /** A proved name replaces the author that any request claims. Where nobody proves anything, the claim says more. */
     @Override
     public String administer(String command, String request) {
-        login.require(Procedures.roleFor(command), command);
-        return database.administer(
-                command,
-                switch (login) {
-                    case Login.Proved proved -> Json.with(request, "author", proved.name());
-                    case Login.Trusted _ -> request;
-                });
+        if (FOR_OUTAGES.contains(command)) {
+            login.require(Procedures.roleFor(command), command);
+        } else {
+            login.requireConfirmed(Procedures.roleFor(command), command, COMMAND_PATIENCE);
+        }
+        return switch (login) {
+            case Login.Proved proved -> administerAs(proved, command, Json.with(request, "author", proved.name()));
+            case Login.Trusted _ -> database.administer(command, request);
+        };
+    }
+
+    private String administerAs(Login.Proved proved, String command, String request) {
+        String reply = database.administer(command, request);
+        if (command.equals(UserApi.CHANGE_OWN_PASSWORD.name())) {
+            proved.changedPasswordTo(
+                    Json.read(request, UserApi.OwnPassword.class).verifier());
+        } else if (command.equals(UserApi.CHANGE_USER.name())) {
+            UserChange change = Json.read(request, UserApi.ChangeUser.class).change();
+            change.verifier().filter(_ -> change.name().equals(proved.name())).ifPresent(proved::changedPasswordTo);
+        }
+        return reply;
     }
 }

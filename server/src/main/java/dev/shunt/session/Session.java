@@ -178,6 +178,7 @@ public final class Session implements AutoCloseable {
 
     /** Starts the time limit afresh, before more rows are fetched from a result. */
     public void resume() {
+        database.login().require(Role.READ, "reading");
         cancellation.restart(settings.statementTimeout());
     }
 
@@ -219,8 +220,11 @@ public final class Session implements AutoCloseable {
         // The database would refuse the commit, but the client should hear before it has sent all its rows.
         if (statement.command() instanceof Command.Modify || statement.command() instanceof Command.CopyFrom) {
             database.login().require(Role.WRITE, "writing");
+        } else if (statement.command() instanceof Command.Data || statement.command() instanceof Command.Fetch) {
+            // A transaction's snapshot and its cursors are read without asking the database again.
+            database.login().require(Role.READ, "reading");
         }
-        resume();
+        cancellation.restart(settings.statementTimeout());
     }
 
     /** Whoever sends {@code INSERT ...; FLUSH} in one string means that write too, so it is committed first. */

@@ -1,18 +1,29 @@
 package dev.shunt.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunt.security.tls.Credentials;
+import dev.shunt.security.tls.CredentialsFolder;
 import dev.shunt.testing.Shapes;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.MembershipState;
 import dev.shunt.topology.NodeId;
+import dev.shunt.transport.Founding;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeFolderTest {
+    private static final Founding FOUNDING = Founding.parse("known a b");
+
     @Test
     void givesBackTheShapeThatWasSavedOrNoneIfAnyByteIsDamaged(@TempDir Path path) throws IOException {
         var folder = new NodeFolder(path);
@@ -28,5 +39,73 @@ class NodeFolderTest {
             Files.write(path.resolve("shape"), damaged);
             assertThat(folder.shape()).isEmpty();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"identity", "founding", "founding.copy"})
+    void damageToOneFileOfTheIdentityIsMended(String name, @TempDir Path path) throws IOException {
+        NodeFolder folder = used(path, "abc");
+        byte[] sound = Files.readAllBytes(path.resolve(name));
+        for (int position = 0; position < sound.length; position += 7) {
+            byte[] damaged = sound.clone();
+            damaged[position] ^= (byte) (position % 2 == 0 ? 0x80 : 1);
+            Files.write(path.resolve(name), damaged);
+            assertThat(folder.claim(settings(path, "abc", 0))).isEqualTo(FOUNDING);
+        }
+        Files.write(path.resolve(name), new byte[0]);
+        assertThat(folder.claim(settings(path, "abc", 0))).isEqualTo(FOUNDING);
+        assertThat(path.resolve(name)).hasBinaryContent(sound);
+    }
+
+    @Test
+    void dataThatCannotBeIdentifiedIsSetAsideUnlessNoOtherNodeHasIt(@TempDir Path ofThree, @TempDir Path alone)
+            throws IOException {
+        used(ofThree, "abc");
+        used(alone, "a");
+        for (Path path : List.of(ofThree, alone)) {
+            Files.writeString(path.resolve("founding"), "");
+            Files.writeString(path.resolve("founding.copy"), "");
+        }
+        assertThat(new NodeFolder(ofThree).claim(settings(ofThree, "abc", 0))).isEqualTo(Founding.UNKNOWN);
+        assertThat(ofThree.resolve("log")).doesNotExist();
+        assertThat(ofThree).isDirectoryRecursivelyContaining("glob:**/unidentified-*/log");
+        assertThat(new NodeFolder(alone).claim(settings(alone, "a", 0))).isEqualTo(Founding.UNNAMED);
+        assertThat(alone.resolve("log")).exists();
+    }
+
+    @Test
+    void aFolderOfAnEarlierReleaseIsUnnamedAndAnotherNodesIsRefused(@TempDir Path path) throws IOException {
+        NodeFolder folder = used(path, "abc");
+        assertThatThrownBy(() -> folder.claim(settings(path, "abc", 1))).hasMessageContaining("and not");
+        Files.delete(path.resolve("founding"));
+        Files.delete(path.resolve("founding.copy"));
+        assertThatThrownBy(() -> folder.claim(settings(path, "abc", 1))).hasMessageContaining("and not");
+        assertThat(folder.claim(settings(path, "abc", 0))).isEqualTo(Founding.UNNAMED);
+    }
+
+    @Test
+    void aSecuredNodeClosesItsFolderToOthers(@TempDir Path path, @TempDir Path keys) throws IOException {
+        Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwxr-xr-x"));
+        Credentials credentials = Credentials.read(new CredentialsFolder(keys).issue(List.of("127.0.0.1")));
+        new NodeFolder(path).claim(settings(path, "a", 0, Optional.of(credentials)));
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                .isEqualTo("rwx------");
+    }
+
+    private static NodeFolder used(Path path, String hosts) throws IOException {
+        var folder = new NodeFolder(path);
+        assertThat(folder.claim(settings(path, hosts, 0))).isEqualTo(Founding.UNKNOWN);
+        new FolderIdentity(folder, settings(path, hosts, 0)).save(FOUNDING);
+        Files.createDirectory(folder.log());
+        return folder;
+    }
+
+    private static NodeSettings settings(Path path, String hosts, int node) {
+        return settings(path, hosts, node, Optional.empty());
+    }
+
+    private static NodeSettings settings(Path path, String hosts, int node, Optional<Credentials> credentials) {
+        ClusterShape shape = Shapes.onHosts(hosts);
+        return new NodeSettings(path, new NodeId(node), shape, shape.peers(), "127.0.0.1", credentials, false, false);
     }
 }

@@ -4,6 +4,7 @@ import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.security.Logins;
+import dev.shunt.security.UserSource;
 import dev.shunt.security.Users;
 import dev.shunt.security.tls.Credentials;
 import dev.shunt.session.FakeDatabase;
@@ -34,7 +35,11 @@ public final class ServerRig implements AutoCloseable {
     }
 
     ServerRig(Users users, Optional<Credentials> credentials, int maxConnections) {
-        var logins = new Logins(_ -> users, credentials.map(Credentials::firstPassword));
+        this(_ -> users, credentials, maxConnections);
+    }
+
+    ServerRig(UserSource users, Optional<Credentials> credentials, int maxConnections) {
+        var logins = new Logins(users, credentials.map(Credentials::firstPassword));
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         server = new SqlServer(database, logins, credentials, address, maxConnections);
         server.start();

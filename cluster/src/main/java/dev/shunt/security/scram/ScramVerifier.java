@@ -20,6 +20,10 @@ public record ScramVerifier(int iterations, String salt, String storedKey, Strin
     private static final int ITERATIONS = 4096;
 
     private static final int MAX_ITERATIONS = 100_000;
+
+    /** Normalising takes quadratic time, and a stranger chooses the password. */
+    private static final int MAX_PASSWORD_CHARACTERS = 1024;
+
     private static final int SALT_BYTES = 16;
     private static final Pattern SALT = Pattern.compile("([A-Za-z0-9+/]{4}){2,16}([A-Za-z0-9+/]{2}[A-Za-z0-9+/=]=)?");
     private static final Pattern KEY = Pattern.compile("[A-Za-z0-9+/]{43}=");
@@ -44,6 +48,10 @@ public record ScramVerifier(int iterations, String salt, String storedKey, Strin
             return new ScramVerifier(Integer.parseInt(text.group(1)), text.group(2), text.group(3), text.group(4));
         } else if (passwordOrVerifier.isEmpty()) {
             throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "a password cannot be empty");
+        } else if (passwordOrVerifier.length() > MAX_PASSWORD_CHARACTERS) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "a password has at most " + MAX_PASSWORD_CHARACTERS + " characters");
         }
         return derive(passwordOrVerifier, Hashes.random(SALT_BYTES), ITERATIONS);
     }
@@ -57,6 +65,9 @@ public record ScramVerifier(int iterations, String salt, String storedKey, Strin
     }
 
     public boolean matches(String password) {
+        if (password.length() > MAX_PASSWORD_CHARACTERS) {
+            return false;
+        }
         ScramVerifier offered = derive(password, fromBase64(salt), iterations);
         return MessageDigest.isEqual(fromBase64(offered.storedKey), fromBase64(storedKey));
     }

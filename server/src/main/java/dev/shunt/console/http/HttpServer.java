@@ -94,6 +94,7 @@ public final class HttpServer implements AutoCloseable {
         var exchanges = new Exchanges(client, limits.patience, handlers, handler, immediate);
         open.put(channel, exchanges);
         var _ = channel.closeFuture().addListener(_ -> open.remove(channel));
+        channel.pipeline().addLast(new ReadWhileWritable());
         tls.ifPresent(context -> {
             SSLEngine engine = context.createSSLEngine();
             engine.setUseClientMode(false);

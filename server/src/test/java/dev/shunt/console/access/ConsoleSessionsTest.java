@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class ConsoleSessionsTest {
     private Instant now = Instant.EPOCH;
@@ -43,6 +44,14 @@ class ConsoleSessionsTest {
         for (String header : List.of("", "Basic", "Basic !", "Basic c2h1bnQ=", "Bearer ", "Digest x")) {
             assertThatThrownBy(() -> userOf(header)).as(header).isInstanceOf(HttpRefusal.class);
         }
+    }
+
+    /** Normalising this one would take many minutes, during which nobody else could log in. */
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aLongPasswordIsRefusedBeforeItIsNormalised() {
+        String marks = "a" + "\u0301".repeat(500_000) + "\u0316".repeat(500_000);
+        assertThatThrownBy(() -> sessions.open(Users.FOUNDER, marks, "test")).isInstanceOf(HttpRefusal.class);
     }
 
     private String open() {

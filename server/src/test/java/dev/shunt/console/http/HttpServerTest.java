@@ -10,6 +10,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -60,6 +64,29 @@ class HttpServerTest {
             while (accepts(socket)) {
                 Thread.sleep(20);
             }
+        }
+    }
+
+    /** Each of these is refused by the codec itself, as TLS answers a request for new keys, before any handler sees it. */
+    @Test
+    void aClientThatTakesNoAnswersIsNotReadFrom() throws IOException {
+        byte[] requests =
+                "POST / HTTP/1.1\r\nContent-Length: 2\r\n\r\nxx".repeat(1000).getBytes(UTF_8);
+        long farMoreThanSocketsHold = 64 << 20;
+        try (var _ = serve(new HttpServer.Limits(9, 9, 1, LONG));
+                var client = SocketChannel.open(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+                var selector = Selector.open()) {
+            client.configureBlocking(false).register(selector, SelectionKey.OP_WRITE);
+            ByteBuffer unsent = ByteBuffer.wrap(requests);
+            long sent = 0;
+            try {
+                while (sent < farMoreThanSocketsHold && selector.select(_ -> {}, 5_000) > 0) {
+                    sent += client.write(unsent.hasRemaining() ? unsent : unsent.rewind());
+                }
+            } catch (IOException _) {
+                // Hanging up is as good as not reading.
+            }
+            assertThat(sent).isLessThan(farMoreThanSocketsHold);
         }
     }
 

@@ -1,0 +1,78 @@
+package dev.shunt.transport;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * Which founding a node belongs to. A cluster that is founded again has the same name and addresses, so only this tells
+ * its nodes from those of the earlier one.
+ *
+ * <p>Each first voter draws a random token, and a founding is named by the tokens of a majority of them. Two nodes may
+ * have heard different majorities, but those overlap, so the founders need not agree on one name.
+ */
+public sealed interface Founding {
+    Founding UNKNOWN = new Unknown();
+
+    /** That of every cluster that an earlier release founded, as those drew no tokens. */
+    Founding UNNAMED = new Known(Collections.emptySortedSet());
+
+    /** Whether two nodes may exchange messages. */
+    boolean admits(Founding other);
+
+    /** Empty for {@link #UNNAMED}, which is what an earlier release sends. */
+    String text();
+
+    static Founding parse(String text) {
+        if (text.isEmpty()) {
+            return UNNAMED;
+        }
+        List<String> words = List.of(text.split(" ", -1));
+        return switch (words.getFirst()) {
+            case "unknown" -> UNKNOWN;
+            case "proposed" -> new Proposed(words.getLast());
+            case "known" -> new Known(new TreeSet<>(words.subList(1, words.size())));
+            default -> throw new TransportException("Not a founding: " + words.getFirst());
+        };
+    }
+
+    /** An empty folder's. Such nodes have nothing to mix up, and talk so that they can report that none has a log. */
+    record Unknown() implements Founding {
+        @Override
+        public boolean admits(Founding other) {
+            return other instanceof Unknown;
+        }
+
+        @Override
+        public String text() {
+            return "unknown";
+        }
+    }
+
+    /** A first voter's, until it has heard enough others. */
+    record Proposed(String token) implements Founding {
+        @Override
+        public boolean admits(Founding other) {
+            return false;
+        }
+
+        @Override
+        public String text() {
+            return "proposed " + token;
+        }
+    }
+
+    /** It never changes again. */
+    record Known(SortedSet<String> tokens) implements Founding {
+        @Override
+        public boolean admits(Founding other) {
+            return other instanceof Known known && (equals(known) || !Collections.disjoint(tokens, known.tokens));
+        }
+
+        @Override
+        public String text() {
+            return tokens.isEmpty() ? "" : "known " + String.join(" ", tokens);
+        }
+    }
+}

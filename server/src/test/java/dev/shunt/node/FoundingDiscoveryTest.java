@@ -1,0 +1,90 @@
+package dev.shunt.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.testing.Shapes;
+import dev.shunt.topology.ClusterShape;
+import dev.shunt.topology.NodeId;
+import dev.shunt.transport.Founding;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class FoundingDiscoveryTest {
+    private static final Founding EARLIER = Founding.parse("known a b");
+    private static final Founding CURRENT = Founding.parse("known c d");
+
+    private Duration now = Duration.ZERO;
+
+    @Test
+    void foundersWhoHeardDifferentMajoritiesAdmitEachOther() {
+        FoundingDiscovery first = start(0, true);
+        FoundingDiscovery second = start(1, true);
+        FoundingDiscovery third = start(2, true);
+        first.heard(new NodeId(1), second.own());
+        third.heard(new NodeId(1), second.own());
+        second.heard(new NodeId(0), first.own());
+
+        assertThat(first.own())
+                .isNotEqualTo(third.own())
+                .matches(third.own()::admits)
+                .matches(second.own()::admits);
+        assertThat(first.own().admits(EARLIER)).isFalse();
+        assertThat(first.own().admits(Founding.UNNAMED)).isFalse();
+    }
+
+    @Test
+    void aFounderNeverJoinsOneNodeOfTheEarlierCluster() {
+        FoundingDiscovery founder = start(0, true);
+        hearForLong(founder, 2, EARLIER);
+        assertThat(founder.own()).isInstanceOf(Founding.Proposed.class);
+    }
+
+    @Test
+    void aLateFounderJoinsTheOthers() {
+        FoundingDiscovery founder = start(0, true);
+        founder.heard(new NodeId(1), CURRENT);
+        founder.heard(new NodeId(2), CURRENT);
+        assertThat(founder.own()).isEqualTo(CURRENT);
+    }
+
+    @Test
+    void anEmptyNodeGoesByTheOnlyOtherThatIsUpAfterAWhile() {
+        FoundingDiscovery empty = start(0, false);
+        empty.heard(new NodeId(1), Founding.UNNAMED);
+        assertThat(empty.own()).isEqualTo(Founding.UNKNOWN);
+        hearForLong(empty, 1, Founding.UNNAMED);
+        assertThat(empty.own()).isEqualTo(Founding.UNNAMED);
+    }
+
+    @Test
+    void anEmptyNodeTakesNoSideInATie() {
+        FoundingDiscovery empty = start(0, false);
+        empty.heard(new NodeId(1), EARLIER);
+        hearForLong(empty, 2, CURRENT);
+        assertThat(empty.own()).isEqualTo(Founding.UNKNOWN);
+        empty.heard(new NodeId(1), Founding.UNKNOWN);
+        assertThat(empty.own()).isEqualTo(CURRENT);
+    }
+
+    private void hearForLong(FoundingDiscovery node, int peer, Founding theirs) {
+        node.heard(new NodeId(peer), theirs);
+        now = now.plus(FoundingDiscovery.GRACE);
+        node.heard(new NodeId(peer), theirs);
+    }
+
+    private FoundingDiscovery start(int node, boolean firstStart) {
+        ClusterShape shape = Shapes.onHosts("abc");
+        var settings = new NodeSettings(
+                Path.of("unused"),
+                new NodeId(node),
+                shape,
+                shape.peers(),
+                "127.0.0.1",
+                Optional.empty(),
+                firstStart,
+                false);
+        return new FoundingDiscovery(settings, Founding.UNKNOWN, () -> now, _ -> {});
+    }
+}
