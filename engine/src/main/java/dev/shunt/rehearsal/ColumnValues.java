@@ -30,12 +30,14 @@ final class ColumnValues {
     ColumnValues(Type type, List<Object> numbered, List<Object> oddities, TestedValues.Tests tests, ValueMix mix) {
         this.common = numbered.subList(0, COMMON);
         this.oddities = oddities;
-        nearConstants = tests.constants().stream()
+        List<Object> around = tests.constants().stream()
                 .flatMap(constant -> ValueMix.around(constant, type).stream())
                 .filter(mix::allows)
                 .distinct()
                 .toList();
         List<Evaluator> filters = compiled(tests.filters(), type);
+        nearConstants = Lists.concatenate(
+                around, PassingValues.beyond(Lists.concatenate(common, around), filters, tests.filters(), type, mix));
         List<Evaluator> edited = compiled(tests.edited(), type);
         for (Object value : new LinkedHashSet<>(Lists.concatenate(common, nearConstants))) {
             Object[] row = {value};

@@ -64,8 +64,12 @@ public final class Rehearser {
                         .findFirst());
     }
 
+    /** A view that stayed empty has shown nothing, and one whose text is edited has the most to show. */
     private boolean hasComparedMost() {
-        return 4 * compared.size() >= 3 * excerpt.views().size();
+        return 4 * compared.size() >= 3 * excerpt.views().size()
+                && excerpt.views().stream()
+                        .filter(view -> live.views().containsKey(view.name()))
+                        .allMatch(view -> live.views().get(view.name()).isOf(view) || compared.contains(view.name()));
     }
 
     private Optional<RehearsalOutcome.Failed> run(ValueMix mix, int seed) {

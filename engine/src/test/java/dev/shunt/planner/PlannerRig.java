@@ -105,7 +105,7 @@ final class PlannerRig implements AutoCloseable {
     /** Moves the clock, and gives the number of entries that this reads and writes. */
     long tick(Instant from, Instant to) {
         Catalog.Writable ticks = live.catalog().tables().get(ClockTables.TICKS);
-        long before = engine.usage().read() + engine.usage().written();
+        long before = entriesTouched();
         engine.write(
                 running,
                 List.of(
@@ -114,7 +114,11 @@ final class PlannerRig implements AutoCloseable {
                                 dev.shunt.expression.Clock.constant(from).value()),
                         EngineRig.upsert(
                                 ticks, dev.shunt.expression.Clock.constant(to).value())));
-        return engine.usage().read() + engine.usage().written() - before;
+        return entriesTouched() - before;
+    }
+
+    long entriesTouched() {
+        return engine.usage().read() + engine.usage().written();
     }
 
     private List<Write> wholeTables() {
@@ -150,7 +154,9 @@ final class PlannerRig implements AutoCloseable {
 
     /** Requires every live view to equal PostgreSQL's. The first that fails there must fail here, and is the last compared. */
     void verify(String moment) throws SQLException {
-        List<ViewDefinition> views = reader.read(live.sources()).views();
+        List<ViewDefinition> views = reader.read(live.sources()).views().stream()
+                .filter(view -> !ClockTables.has(view.name()))
+                .toList();
         Postgres.execute(postgres, "BEGIN");
         try {
             for (ViewDefinition view : views) {

@@ -26,6 +26,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A wrong rule is stood in for by planning other SQL than the plan claims to be for, or by damaging its transition. */
 class RehearsingPlannerTest {
@@ -49,6 +51,23 @@ class RehearsingPlannerTest {
 
         assertThat(rehearse(plan)).isEqualTo(new RehearsalOutcome.Passed(3, 3));
         assertThat(insteadOf(other -> plan(other, EDIT))).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "status ~ '^[0-9]{5}$'",
+                "status ~* '^(de|fr)-\\d+\\.[^a-z]{2,}\\w?$'",
+                "status SIMILAR TO '[A-Z]{2}-[0-9]+'",
+                "length(status) = 13",
+                "substr(status, 3, 2) = 'XY'",
+                "split_part(status, '@', 2) = 'example.org'",
+                "strpos(status, 'lost') > 0",
+                "shop % 1000 = 17 AND shop > 5000",
+                "amount * 2 > 9000 AND amount < 4700"
+            })
+    void rowsAreFoundThatPassANarrowFilter(String filter) {
+        assertThat(rehearse(plan(planner, filter))).isEqualTo(new RehearsalOutcome.Passed(3, 3));
     }
 
     @Test

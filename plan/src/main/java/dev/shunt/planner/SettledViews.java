@@ -4,6 +4,7 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.planner.explain.ViewDigest;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.normalize.NormalView;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,8 @@ import java.util.stream.Collectors;
  * state was built. That happens when an upgrade changes a rewrite, or after a plan that took {@link Precautions}.
  *
  * <p>Safety: the live flows give the live definition. If this planner brings that and the desired definition to one normal
- * form, they give the desired one too, whatever an earlier planner made of it.
+ * form, they give the desired one too, whatever an earlier planner made of it. Such a view keeps its live checks, among
+ * them those of its inputs, so the two definitions must also fail for the same rows.
  */
 final class SettledViews {
     private SettledViews() {}
@@ -30,10 +32,13 @@ final class SettledViews {
         if (!hasDrifted(live, tables, desired)) {
             return Set.of();
         }
-        Map<String, NormalView> before =
-                liveForms.get().stream().collect(Collectors.toMap(NormalView::name, view -> view));
+        List<NormalView> earlier = liveForms.get();
+        Map<String, NormalView> before = earlier.stream().collect(Collectors.toMap(NormalView::name, view -> view));
+        Map<String, Set<Identity>> watchedBefore = hazardsOf(earlier);
+        Map<String, Set<Identity>> watchedAfter = hazardsOf(desired);
         return desired.stream()
                 .filter(view -> before.containsKey(view.name()) && hasOneForm(before.get(view.name()), view))
+                .filter(view -> watchedBefore.get(view.name()).equals(watchedAfter.get(view.name())))
                 .filter(view -> !live.views().get(view.name()).hasFormOf(view))
                 .map(NormalView::name)
                 .collect(Collectors.toSet());
@@ -64,13 +69,20 @@ final class SettledViews {
                 && before.definition()
                         .query()
                         .types()
-                        .equals(after.definition().query().types())
-                && hazardsOf(before).containsAll(hazardsOf(after));
+                        .equals(after.definition().query().types());
     }
 
-    private static List<Identity> hazardsOf(NormalView view) {
-        return view.hazards().stream()
-                .map(hazard -> hazard.rows().id().and(hazard.failure().id()))
-                .toList();
+    /** For each view, its own hazards and those of all that it reads. */
+    private static Map<String, Set<Identity>> hazardsOf(List<NormalView> views) {
+        var hazards = new HashMap<String, Set<Identity>>();
+        for (NormalView view : views) {
+            var all = new HashSet<Identity>();
+            view.hazards()
+                    .forEach(hazard ->
+                            all.add(hazard.rows().id().and(hazard.failure().id())));
+            view.inputs().forEach(input -> all.addAll(hazards.getOrDefault(input, Set.of())));
+            hazards.put(view.name(), all);
+        }
+        return hazards;
     }
 }

@@ -45,7 +45,7 @@ record ClosureCompiler(boolean lenient, SharedCalls shared) {
         Evaluator plain = fused.isPresent()
                 ? fused.get().compile(operands)
                 : descriptor.implementationOf(call).compile(operands);
-        Evaluator evaluator = lenient && !descriptor.isLogic() ? orNull(plain) : plain;
+        Evaluator evaluator = lenient && !descriptor.isLogic() ? orNull(withinLimit(call, plain)) : plain;
         return operands.evaluators().stream().allMatch(Fixed.class::isInstance) ? fold(evaluator) : evaluator;
     }
 
@@ -61,6 +61,21 @@ record ClosureCompiler(boolean lenient, SharedCalls shared) {
         } catch (SqlException failure) {
             return constant;
         }
+    }
+
+    /** No check watches for a result that is too large, so NULL in its place would pass for the answer. */
+    private static Evaluator withinLimit(Call call, Evaluator plain) {
+        if (!call.function().descriptor().canOutgrowLimit()
+                || Expressions.columns(call).isEmpty()) {
+            return plain;
+        }
+        return row -> {
+            try {
+                return plain.evaluate(row);
+            } catch (SqlException failure) {
+                throw failure.state() == SqlState.LIMIT_EXCEEDED ? new Supervision.Abort(failure) : failure;
+            }
+        };
     }
 
     private static Evaluator orNull(Evaluator call) {

@@ -27,7 +27,8 @@ public interface Evaluator {
 
     /**
      * Each call that fails gives NULL in its place, so substituting one expression into another never changes a result.
-     * FAILURE_OF still evaluates its argument strictly.
+     * FAILURE_OF still evaluates its argument strictly, and a concatenation that grows too large throws
+     * {@link dev.shunt.value.Supervision.Abort}.
      */
     static Evaluator lenient(Expression expression) {
         return ClosureCompiler.LENIENT.compile(expression);

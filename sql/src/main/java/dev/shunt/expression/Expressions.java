@@ -106,6 +106,16 @@ public final class Expressions {
         return new Constant(ValueText.parse(type.kind().descriptor().zero(), type), type);
     }
 
+    /**
+     * Two equal values are the same as they are stored if they agree in this too. Their text tells 1.5 from 1.500, but a CHAR
+     * loses its padding on the way to text, so its length is taken.
+     */
+    public static Expression appearance(Expression value) {
+        return value.type().kind() == Type.Kind.CHAR
+                ? new Call(Function.OCTET_LENGTH, List.of(value), Type.INT)
+                : new Call(Function.CAST, List.of(value), Type.TEXT);
+    }
+
     static boolean isHuge(Object value) {
         return value instanceof String text && text.length() > LONGEST_FOLDED_TEXT;
     }

@@ -163,7 +163,7 @@ public enum Function {
     CBRT(NumberFunctions.ofDouble(StrictMath::cbrt).neverFails()),
     WIDTH_BUCKET(NumberFunctions.widthBucket()),
 
-    CONCATENATE(TextFunctions.concatenate()),
+    CONCATENATE(TextFunctions.concatenate().grows()),
     /** The escape character is the backslash. {@link #LIKE_ESCAPE} converts a pattern that has another. */
     LIKE(PatternFunctions.like("LIKE", "~~", pattern -> new LikePattern(pattern)::matches)),
     ILIKE(PatternFunctions.like("ILIKE", "~~*", LikePattern::ignoringCase)),
@@ -185,7 +185,7 @@ public enum Function {
             .givesNulls()),
     /** All that {@code regexp_matches} gives, as one record. */
     REGEXP_ALL_MATCHES(PatternFunctions.allMatches()),
-    REGEXP_REPLACE(PatternFunctions.replace()),
+    REGEXP_REPLACE(PatternFunctions.replace().grows()),
     REGEXP_SPLIT_TO_ARRAY(
             PatternFunctions.withFlags("text, text", "text[]", (pattern, a) -> pattern.split((String) a[0]))),
     REGEXP_COUNT(PatternFunctions.plain(function(), "int", RegularExpression::count)),
@@ -224,8 +224,8 @@ public enum Function {
     BTRIM(TextFunctions.trimming(Texts::trim).alias("trim")),
     LTRIM(TextFunctions.trimming(Texts::trimStart)),
     RTRIM(TextFunctions.trimming(Texts::trimEnd)),
-    CONCAT(TextFunctions.concat()),
-    CONCAT_WS(TextFunctions.concatWithSeparator()),
+    CONCAT(TextFunctions.concat().grows()),
+    CONCAT_WS(TextFunctions.concatWithSeparator().grows()),
     SPLIT_PART(function()
             .takes("text, text, int -> text")
             .by(o -> o.ternary(Texts::splitPart))
@@ -296,14 +296,17 @@ public enum Function {
     ARRAY_LENGTH(ArrayFunctions.bound(ArrayValue::size).alias("array_upper")),
     ARRAY_LOWER(ArrayFunctions.bound(_ -> 1)),
     ARRAY_CAT(ArrayFunctions.takingNulls(
-            "T[], T[] -> T[]", a -> SqlArrays.concatenate((ArrayValue) a[0], (ArrayValue) a[1]))),
+                    "T[], T[] -> T[]", a -> SqlArrays.concatenate((ArrayValue) a[0], (ArrayValue) a[1]))
+            .grows()),
     ARRAY_APPEND(ArrayFunctions.takingNulls(
-            "T[], T -> T[]", a -> SqlArrays.concatenate((ArrayValue) a[0], SqlArrays.single(a[1])))),
+                    "T[], T -> T[]", a -> SqlArrays.concatenate((ArrayValue) a[0], SqlArrays.single(a[1])))
+            .grows()),
     ARRAY_PREPEND(ArrayFunctions.takingNulls(
-            "T, T[] -> T[]", a -> SqlArrays.concatenate(SqlArrays.single(a[0]), (ArrayValue) a[1]))),
+                    "T, T[] -> T[]", a -> SqlArrays.concatenate(SqlArrays.single(a[0]), (ArrayValue) a[1]))
+            .grows()),
     ARRAY_REMOVE(ArrayFunctions.takingNulls("T[], T -> T[]", a -> SqlArrays.remove((ArrayValue) a[0], a[1]))),
     ARRAY_POSITION(ArrayFunctions.takingNulls("T[], T -> int", a -> SqlArrays.position((ArrayValue) a[0], a[1]))),
-    ARRAY_TO_STRING(ArrayFunctions.toText()),
+    ARRAY_TO_STRING(ArrayFunctions.toText().grows()),
     STRING_TO_ARRAY(ArrayFunctions.takingNulls(
             "text, text -> text[]; text, text, text -> text[]",
             a -> SqlArrays.split((String) a[0], (String) a[1], a.length > 2 ? (String) a[2] : null))),
@@ -338,6 +341,7 @@ public enum Function {
     JSONB_CONCAT(function()
             .takes("jsonb, jsonb -> jsonb")
             .by(o -> o.binary(Jsons::concatenate))
+            .grows()
             .neverFails()),
     JSONB_TYPEOF(
             function().takes("jsonb -> text").by(o -> o.unary(Jsons::typeOf)).neverFails()),

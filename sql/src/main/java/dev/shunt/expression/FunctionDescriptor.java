@@ -45,6 +45,7 @@ public final class FunctionDescriptor {
     private boolean takesNulls;
     private boolean mayGiveNull;
     private boolean logic;
+    private boolean grows;
 
     private FunctionDescriptor(Optional<String> symbol, boolean named) {
         this.symbol = symbol;
@@ -103,6 +104,15 @@ public final class FunctionDescriptor {
         return this;
     }
 
+    /**
+     * Its result can pass the limit on a value's size. That is a limit of resources, which the planner does not count as a
+     * failure, so it stops even lenient evaluation.
+     */
+    FunctionDescriptor grows() {
+        grows = true;
+        return this;
+    }
+
     FunctionDescriptor neverFailsFor(int position) {
         failure = Failure.BY_OTHER_ARGUMENTS;
         return hasPatternFor(position);
@@ -146,6 +156,10 @@ public final class FunctionDescriptor {
 
     boolean propagatesNull() {
         return !takesNulls;
+    }
+
+    boolean canOutgrowLimit() {
+        return grows;
     }
 
     boolean isLogic() {

@@ -33,19 +33,29 @@ public final class ShardRead implements RowCursor {
 
     private final Snapshot snapshot;
     private final List<Flow> flows;
+
+    /** One for each flow, or none if no flow uses the time. */
+    private final List<TimeFormulas> formulas;
+
     private final boolean frozen;
     private final Function<Request, RowCursor> opener;
     private RowCursor rows;
 
-    private ShardRead(Snapshot snapshot, List<Flow> flows, boolean frozen) {
-        this(snapshot, flows, frozen, request -> snapshot.scan(request.flow(), request.keyPrefix()));
+    private ShardRead(Snapshot snapshot, List<Flow> flows, List<TimeFormulas> formulas, boolean frozen) {
+        this(snapshot, flows, formulas, frozen, request -> snapshot.scan(request.flow(), request.keyPrefix()));
     }
 
-    private ShardRead(Snapshot snapshot, List<Flow> flows, boolean frozen, Function<Request, RowCursor> opener) {
+    private ShardRead(
+            Snapshot snapshot,
+            List<Flow> flows,
+            List<TimeFormulas> formulas,
+            boolean frozen,
+            Function<Request, RowCursor> opener) {
         this.opener = opener;
         this.frozen = frozen;
         this.snapshot = snapshot;
         this.flows = flows;
+        this.formulas = formulas;
     }
 
     /** All of a table or view. Throws the failure of any row that makes it, or a view that it reads, fail. */
@@ -68,7 +78,7 @@ public final class ShardRead implements RowCursor {
                     StoreId check = listed.checks().get(readable.checks().indexOf(failure.check()));
                     throw explain(failure, check, name, snapshot.catalog());
                 });
-        var read = new ShardRead(snapshot, readable.flows(), freeze.isPresent());
+        var read = new ShardRead(snapshot, readable.flows(), List.of(), freeze.isPresent());
         String clock = name.startsWith(Catalog.held("")) ? Catalog.held(ClockTables.LATEST) : ClockTables.LATEST;
         if (!snapshot.catalog().relations().containsKey(clock)
                 || readable.flows().stream()
@@ -76,7 +86,11 @@ public final class ShardRead implements RowCursor {
             return read;
         }
         Expression time = timeIn(clock, snapshot);
-        return read.map(flow -> flow.rewrite(value -> dev.shunt.expression.Clock.at(time, value)));
+        List<TimeFormulas> formulas = readable.flows().stream()
+                .map(flow -> TimeFormulas.of(name, flow, time))
+                .toList();
+        return new ShardRead(snapshot, readable.flows(), formulas, freeze.isPresent())
+                .map(flow -> flow.rewrite(value -> dev.shunt.expression.Clock.at(time, value)));
     }
 
     /** The time of the snapshot's point. */
@@ -128,6 +142,7 @@ public final class ShardRead implements RowCursor {
         return new ShardRead(
                 snapshot,
                 flows,
+                formulas,
                 frozen,
                 request -> snapshot.scan(request.flow(), request.keyPrefix(), work)
                         .orElseGet(() -> instead.apply(checked(snapshot.scan(request.flow(), request.keyPrefix())))));
@@ -169,9 +184,16 @@ public final class ShardRead implements RowCursor {
     }
 
     private List<Request> requests() {
-        return flows.stream()
-                .flatMap(flow -> prefixes(flow).stream().map(prefix -> new Request(flow, prefix)))
-                .toList();
+        var requests = new ArrayList<Request>();
+        for (int i = 0; i < flows.size(); i++) {
+            for (List<Object> prefix : prefixes(flows.get(i))) {
+                if (!formulas.isEmpty()) {
+                    formulas.get(i).requireNoFailure(snapshot, prefix);
+                }
+                requests.add(new Request(flows.get(i), prefix));
+            }
+        }
+        return requests;
     }
 
     @Override
@@ -187,7 +209,7 @@ public final class ShardRead implements RowCursor {
     }
 
     private ShardRead map(UnaryOperator<Flow> change) {
-        return new ShardRead(snapshot, flows.stream().map(change).toList(), frozen);
+        return new ShardRead(snapshot, flows.stream().map(change).toList(), formulas, frozen);
     }
 
     private static SqlException explain(RowFailure failure, StoreId check, String name, Catalog catalog) {

@@ -95,12 +95,12 @@ final class ClockColumns {
         if (units.isEmpty()) {
             return test.apply(value, replace(cutoff));
         }
-        Expression period = truncate(units.getFirst(), value);
+        Expression period = truncate(units.getFirst(), unlessItFails(value));
         Expression edge = truncate(units.getFirst(), cutoff);
         var periods = new ClockColumns(Relation.Sort.fence(new Relation.Aggregate(input, List.of(period), List.of())));
         var own = new Column(0, period.type());
         Expression whole = periods.compare(test, own, edge, units.subList(1, units.size()));
-        Expression exact = period.equals(value)
+        Expression exact = value.type().kind() == Type.Kind.DATE
                 ? new Constant(null, cutoff.type())
                 : periods.join(
                                 JoinKind.LEFT,
@@ -111,6 +111,15 @@ final class ClockColumns {
         List<Expression> found =
                 join(JoinKind.LEFT, verdicts, verdict -> test(Function.EQUAL, period, verdict.getFirst()));
         return IN_UTC.call(Function.COALESCE, test.apply(value, found.getLast()), found.get(1));
+    }
+
+    /** Every row has a period, also one that a CASE keeps from the comparison. The value still fails where it is written. */
+    private Expression unlessItFails(Expression value) {
+        if (!Relations.canFailOver(input, value)) {
+            return value;
+        }
+        Expression succeeds = IN_UTC.call(Function.IS_NULL, IN_UTC.call(Function.FAILURE_OF, value));
+        return new Call(Function.CASE, List.of(succeeds, value, new Constant(null, value.type())), value.type());
     }
 
     private List<Expression> join(

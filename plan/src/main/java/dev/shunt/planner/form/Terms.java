@@ -65,6 +65,18 @@ public final class Terms {
         return term instanceof Literal literal && literal.constant().value() == null;
     }
 
+    /** Whether a join can use it as a key. */
+    public static boolean isEquality(Term term) {
+        return term instanceof Call call
+                && (call.function() == Function.EQUAL || call.function() == Function.NOT_DISTINCT);
+    }
+
+    public static boolean usesClock(Term term) {
+        return term instanceof Call call
+                && (call.function() == Function.CLOCK
+                        || call.arguments().stream().anyMatch(Terms::usesClock));
+    }
+
     public static Term and(List<Term> operands) {
         List<Term> conjuncts = operands.stream()
                 .flatMap(operand -> conjuncts(operand).stream())

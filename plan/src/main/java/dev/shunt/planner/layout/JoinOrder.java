@@ -1,7 +1,6 @@
 package dev.shunt.planner.layout;
 
 import dev.shunt.algebra.JoinKind;
-import dev.shunt.expression.Function;
 import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Attribute;
 import dev.shunt.planner.form.Dependencies;
@@ -151,7 +150,7 @@ final class JoinOrder {
 
     /** The lookups on which nothing else hangs. */
     Stream<Instance> freeLookups() {
-        return attachments.stream().filter(each -> each.isLookup() && canComeLast(each));
+        return attachments.stream().filter(each -> each.isLookup() && canComeLast(each) && !givesJoinKey(each));
     }
 
     /** Those of two or more, the largest first. */
@@ -179,6 +178,16 @@ final class JoinOrder {
         var conjuncts = new BinaryJoin.Conjuncts(List.of(), merged.condition(), conditionsBeyond(left));
         var join = new BinaryJoin(JoinKind.LEFT, left, merged.operand(), conjuncts, groupKeys);
         return Optional.of(new Split(join, 1, MERGED_SHARE * (lookups.size() - 1)));
+    }
+
+    /** Whether an equality ties it to an instance that it does not hang on. Without it, those two might be a product. */
+    private boolean givesJoinKey(Instance lookup) {
+        var near = new HashSet<>(Set.of(lookup));
+        lookup.anchors().forEach(anchor -> rows.classOf(anchor).forEach(leaf -> near.add(leaf.instance())));
+        return rows.conditions().stream()
+                .filter(Terms::isEquality)
+                .map(condition -> List.copyOf(Terms.leaves(condition)))
+                .anyMatch(leaves -> holdsOneOf(Set.of(lookup), leaves) && !supplies(near, leaves));
     }
 
     private boolean canComeLast(Instance attachment) {
@@ -368,7 +377,7 @@ final class JoinOrder {
         }
         return rows.conditions().stream()
                 .anyMatch(condition -> condition instanceof Term.Call call
-                        && (call.function() == Function.EQUAL || call.function() == Function.NOT_DISTINCT)
+                        && Terms.isEquality(call)
                         && ((computes(left, call.argument(0)) && computes(right, call.argument(1)))
                                 || (computes(right, call.argument(0)) && computes(left, call.argument(1)))));
     }

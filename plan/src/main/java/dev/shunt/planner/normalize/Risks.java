@@ -43,6 +43,21 @@ final class Risks {
         return Facts.canFail(Terms.toExpression(term, new Risks()::bounded));
     }
 
+    /** Whether all that can fail in it is taking text out of a JSON. */
+    static boolean failsOnlyInJson(Term term) {
+        return !canFail(withoutJson(term)) && canFail(term);
+    }
+
+    private static Term withoutJson(Term term) {
+        if (!(term instanceof Term.Call call)) {
+            return term;
+        }
+        List<Term> arguments = call.arguments().stream().map(Risks::withoutJson).toList();
+        return call.function() == Function.JSON_CHILD_TEXT || call.function() == Function.JSON_PATH_TEXT
+                ? Terms.call(Function.CONCAT, Type.TEXT, arguments)
+                : Terms.call(call.function(), call.type(), arguments);
+    }
+
     /** As {@link #canFail}, knowing nothing of the columns' values. */
     static boolean mayFail(Expression expression, List<Boolean> risky) {
         return usesRisky(expression, risky) || Facts.canFail(expression);

@@ -48,7 +48,7 @@ final class ViewNormalizer {
     }
 
     NormalView normalize() {
-        NormalRelation block = evaluated(view.query());
+        NormalRelation block = evaluated(new EarlyFilters().applyTo(view.query()));
         hazards.addAll(LimitChecks.of(block, inputs.stream().map(readable::get).toList(), hazards));
         if (ClockTables.isNeededBy(view.query())) {
             // No store may show it, yet a change that drops the clock must not run beside one that adds this view.
@@ -147,7 +147,7 @@ final class ViewNormalizer {
         List<Boolean> risky = concatenate(left.risky(), right.risky());
         if (Risks.mayFail(join.condition(), risky)) {
             // The condition is evaluated for the same pairs as in an inner join.
-            filtered(filter(product(left, right), join.condition()));
+            PendingConditions.watch(filter(product(left, right), join.condition()), this::note);
         }
         NormalRelation joined = join.kind() == JoinKind.FULL
                 ? Joins.full(left, right, join.condition())
@@ -258,12 +258,7 @@ final class ViewNormalizer {
 
     /** Applies the conjuncts that were put off. */
     private Draft filtered(Draft draft) {
-        NormalRelation block = draft.block();
-        if (!draft.pending().isEmpty()) {
-            Term condition = TermLogic.normalize(Terms.and(draft.pending()));
-            note(block.rows(), condition);
-            block = block.where(condition);
-        }
+        NormalRelation block = PendingConditions.apply(draft, this::note);
         return new Draft(Unions.withFilterInBranches(block, draft.risky()), draft.risky());
     }
 
@@ -294,25 +289,23 @@ final class ViewNormalizer {
         return term;
     }
 
-    /** What fails only at some times is not watched, as that would look at every row each second. */
+    /** What fails only at some times is not watched, as that would look at every row each second. Each read tries it. */
     private void note(Rows rows, Term value) {
         if (value instanceof Term.Call) {
             Term culprit = Risks.culprit(value);
-            if (culprit instanceof Term.Call call && usesClock(call)) {
+            if (culprit instanceof Term.Call call && Terms.usesClock(call)) {
                 if (call.function().propagatesNull()) {
                     call.arguments().stream().filter(Risks::canFail).forEach(argument -> note(rows, argument));
                 }
                 return;
             }
-            hazards.add(
-                    new Hazard(rows.supplying(List.of(culprit)), Terms.call(Function.FAILURE_OF, Type.TEXT, culprit)));
+            // A bad escape is too rare to be worth a join with the clock, which can have the view refused.
+            Rows watched = rows.conditions().stream().anyMatch(Terms::usesClock) && Risks.failsOnlyInJson(culprit)
+                    ? rows.keeping(condition -> !Terms.usesClock(condition))
+                    : rows;
+            hazards.add(new Hazard(
+                    watched.supplying(List.of(culprit)), Terms.call(Function.FAILURE_OF, Type.TEXT, culprit)));
         }
-    }
-
-    private static boolean usesClock(Term term) {
-        return term instanceof Term.Call call
-                && (call.function() == Function.CLOCK
-                        || call.arguments().stream().anyMatch(ViewNormalizer::usesClock));
     }
 
     private static Term term(Expression expression, Draft input) {

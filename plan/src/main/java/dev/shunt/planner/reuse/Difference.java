@@ -103,11 +103,16 @@ record Difference(Edge old, Edge moved, List<Edge> corrections, int distance) {
 
     /** Equal values that look different, as 1.0 and 1.00 do, are different rows to a store. */
     private static Expression differ(Expression before, Expression after) {
-        boolean asText = before.type().hasInexactEquality();
-        List<Expression> both = List.of(before, after).stream()
-                .map(value -> asText ? new Expression.Call(Function.CAST, List.of(value), Type.TEXT) : value)
-                .toList();
-        return Expressions.not(new Expression.Call(Function.NOT_DISTINCT, both, Type.BOOLEAN));
+        Expression same = notDistinct(before, after);
+        return Expressions.not(
+                before.type().hasInexactEquality()
+                        ? Expressions.and(List.of(
+                                same, notDistinct(Expressions.appearance(before), Expressions.appearance(after))))
+                        : same);
+    }
+
+    private static Expression notDistinct(Expression first, Expression second) {
+        return new Expression.Call(Function.NOT_DISTINCT, List.of(first, second), Type.BOOLEAN);
     }
 
     /** Whether it is a left, semi or anti join on a key of its right side. */

@@ -62,13 +62,22 @@ final class Failures {
         Failures remaining = this;
         for (int i = 0; i + 1 < arguments.size(); i += 2) {
             Expression condition = arguments.get(i);
+            Expression result = arguments.get(i + 1);
             if (remaining.anywhere(condition)
-                    || remaining.given(condition, true).anywhere(arguments.get(i + 1))) {
+                    || (!isTried(condition, result)
+                            && remaining.given(condition, true).anywhere(result))) {
                 return true;
             }
             remaining = remaining.given(condition, false);
         }
         return remaining.anywhere(arguments.getLast());
+    }
+
+    /** Whether the condition is that the result does not fail. */
+    private static boolean isTried(Expression condition, Expression result) {
+        return condition instanceof Call test
+                && test.function() == Function.IS_NULL
+                && test.argument(0).equals(new Call(Function.FAILURE_OF, List.of(result), Type.TEXT));
     }
 
     /** A value is not zero if a comparison with a constant went the other way than it would have for zero. */
@@ -104,6 +113,8 @@ final class Failures {
             case ANY_ELEMENT ->
                 call.argument(2) instanceof Constant(String test, Type _)
                         && Function.valueOf(test).comparison();
+            // The text of a JSON may hold an escape that no TEXT can. A JSONB was refused for that when it was made.
+            case JSON_CHILD_TEXT, JSON_PATH_TEXT -> call.argument(0).type().kind() == Kind.JSONB;
             case ASSIGN -> call.type().includes(call.argument(0).type());
             case ADD, SUBTRACT, MULTIPLY, NEGATE, ABS -> cannotOverflow(call);
             case DIVIDE -> isNonZero(call.argument(1)) && (cannotOverflow(call) || isNeverMinusOne(call.argument(1)));

@@ -6,7 +6,6 @@ import dev.shunt.expression.Expression.Parameter;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.expression.logic.Facts;
-import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -31,9 +30,9 @@ record Correlation(List<Parameter> references, List<Expression> values, Relation
         return Relations.leaves(expression).anyMatch(references::contains);
     }
 
-    /** Each combination of values that the references take, once: the values, then the text of those that need it. */
+    /** Each combination of values that the references take, once: the values, then the appearance of those that need it. */
     Relation domain() {
-        return new Relation.Aggregate(enclosing, withText(values), List.of());
+        return new Relation.Aggregate(enclosing, withAppearance(values), List.of());
     }
 
     /** The domain's columns, in a relation that holds them from the given position on. */
@@ -47,7 +46,7 @@ record Correlation(List<Parameter> references, List<Expression> values, Relation
 
     /** Conditions that pick the rows of the domain that belong to the enclosing row. */
     List<Expression> equalTo(List<Expression> domainColumns) {
-        List<Expression> outer = withText(references);
+        List<Expression> outer = withAppearance(references);
         return IntStream.range(0, outer.size())
                 .mapToObj(index -> TypedCalls.test(Function.NOT_DISTINCT, domainColumns.get(index), outer.get(index)))
                 .toList();
@@ -55,13 +54,13 @@ record Correlation(List<Parameter> references, List<Expression> values, Relation
 
     /**
      * A subquery can tell 1.5 from 1.500, and '1 month' from '30 days', though they are equal and so would be one group.
-     * Their text keeps them apart.
+     * Their appearance keeps them apart.
      */
-    private List<Expression> withText(List<? extends Expression> columns) {
+    private List<Expression> withAppearance(List<? extends Expression> columns) {
         var all = new ArrayList<Expression>(columns);
         for (int index = 0; index < values.size(); index++) {
             if (!Facts.equalMeansSame(values.get(index))) {
-                all.add(new Expression.Call(Function.CAST, List.of(columns.get(index)), Type.TEXT));
+                all.add(Expressions.appearance(columns.get(index)));
             }
         }
         return all;

@@ -101,7 +101,7 @@ final class Lifter {
         var local = new ArrayList<Expression>();
         var lifted = new ArrayList<>(input.conditions());
         for (Expression conjunct : Expressions.conjuncts(input.overRows(condition))) {
-            (correlation.isUsedBy(conjunct) ? lifted : local).add(conjunct);
+            (correlation.isUsedBy(conjunct) || takesOneRow(conjunct) ? lifted : local).add(conjunct);
         }
         return new Lifted(Relations.filter(input.rows(), local), input.columns(), lifted);
     }
@@ -231,7 +231,10 @@ final class Lifter {
         Lifted lifted = lift(input);
         Optional<Keyed> keyed = Keyed.of(lifted.conditions(), correlation);
         if (keyed.isPresent()
-                && operator.expressions().stream().map(lifted::overRows).noneMatch(correlation::isUsedBy)) {
+                && lifted.conditions().stream().noneMatch(Lifter::takesOneRow)
+                && operator.expressions().stream()
+                        .map(lifted::overRows)
+                        .noneMatch(own -> correlation.isUsedBy(own) || takesOneRow(own))) {
             return new Partitioned(lifted, keyed.get(), lifted::overRows);
         }
         int count = width(input);
@@ -240,6 +243,13 @@ final class Lifter {
                 joined,
                 Keyed.of(joined.conditions(), correlation).orElseThrow(),
                 expression -> correlation.overDomainAt(count, expression));
+    }
+
+    /** Whether it can fail with "more than one row", and so must meet only the rows that some outer value asks for. */
+    private static boolean takesOneRow(Expression expression) {
+        return expression instanceof Expression.Call call
+                && (call.function() == Function.SINGLE_VALUE
+                        || call.arguments().stream().anyMatch(Lifter::takesOneRow));
     }
 
     /** The subquery's rows for every outer value: its columns, then the domain's. */

@@ -6,6 +6,7 @@ import dev.shunt.algebra.SetOperator;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Parameter;
 import dev.shunt.expression.Expressions;
+import dev.shunt.expression.logic.Facts;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -53,6 +54,28 @@ public final class Relations {
         return expressions.stream()
                 .map(expression -> Expressions.shift(expression, offset))
                 .toList();
+    }
+
+    /** Whether the expression can fail over the relation's rows, counting the formulas that its columns stand for. */
+    public static boolean canFailOver(Relation relation, Expression expression) {
+        return Facts.canFail(expression)
+                || Expressions.columns(expression).stream().anyMatch(column -> canFailIn(relation, column));
+    }
+
+    private static boolean canFailIn(Relation relation, int column) {
+        return switch (relation) {
+            case Relation.Project project ->
+                canFailOver(project.input(), project.columns().get(column));
+            case Relation.Filter filter -> canFailIn(filter.input(), column);
+            case Relation.Sort sort -> canFailIn(sort.input(), column);
+            case Relation.Join join -> {
+                int width = width(join.left());
+                yield column < width ? canFailIn(join.left(), column) : canFailIn(join.right(), column - width);
+            }
+            // These have computed their columns by now.
+            case Relation.Scan _, Relation.Values _, Relation.Aggregate _, Relation.SetOperation _ -> false;
+            case Relation.Rank _, Relation.Window _, Relation.Expand _ -> false;
+        };
     }
 
     public static Stream<Expression> leaves(Expression expression) {

@@ -1,0 +1,124 @@
+package dev.shunt.planner;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.testing.Postgres;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+
+/** A view fails where PostgreSQL does, and only there. */
+class FailingRowsTest {
+    private static final String TABLES = """
+CREATE TABLE events (id INT PRIMARY KEY, kind TEXT, ref TEXT, due TEXT, opened DATE, payload JSONB);
+CREATE TABLE orders (id INT PRIMARY KEY, customer INT, code TEXT);
+CREATE TABLE customers (id INT PRIMARY KEY, city TEXT);
+CREATE TABLE cities (id INT PRIMARY KEY, name TEXT, region TEXT);
+CREATE TABLE nothing (id INT PRIMARY KEY);
+""";
+
+    /** No order belongs to the customer whose city has two entries. The time is far from every date but {@code opened}. */
+    private static final String ROWS = """
+INSERT INTO events VALUES (1, 'cart', '7', '2001-01-01', '2001-01-01', '[1, 2]'), (2, 'ping', 'none', 'unknown', '2001-01-01', '{"a": 1}'),
+    (3, 'late', 'none', '2999-01-01', '2001-01-01', '{}');
+INSERT INTO orders VALUES (7, 1, '1');
+INSERT INTO customers VALUES (1, 'Bern'), (2, 'Buchs');
+INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'AG');
+""";
+
+    private static final String REGION = "(SELECT region FROM cities WHERE name = c.city)";
+
+    static final List<String> ANSWERING = List.of(
+            "SELECT id, item FROM events, jsonb_array_elements(payload) item WHERE jsonb_typeof(payload) = 'array'",
+            "SELECT id, key FROM events CROSS JOIN LATERAL jsonb_each(payload) WHERE kind = 'ping' AND key = 'a'",
+            "SELECT id, item FROM events, jsonb_array_elements(payload) item WHERE 2 / id = 2",
+            "SELECT id, item FROM events LEFT JOIN LATERAL jsonb_array_elements(payload) item ON true WHERE kind = 'cart'",
+            "SELECT e.id, item FROM events e, jsonb_array_elements(payload) item, orders o WHERE kind = 'cart' AND o.customer = e.id",
+            "SELECT * FROM (SELECT kind, jsonb_array_elements(payload) FROM events) s WHERE kind = 'cart'",
+            "SELECT e.id, o.customer FROM events e LEFT JOIN orders o ON o.id = e.ref::int WHERE kind = 'cart'",
+            "SELECT e.id, c.city FROM events e JOIN orders o ON o.id = e.ref::int LEFT JOIN customers c ON c.id = o.customer WHERE kind = 'cart'",
+            "SELECT * FROM (SELECT kind, ref::int AS n FROM events UNION ALL SELECT code, id FROM orders) s WHERE kind = 'cart'",
+            "SELECT * FROM (SELECT kind, sum(ref::int) AS n FROM events GROUP BY kind) s WHERE kind = 'cart'",
+            "SELECT * FROM (SELECT kind, rank() OVER (PARTITION BY kind ORDER BY ref::int) AS n FROM events) s WHERE kind = 'cart'",
+            "SELECT e.id FROM events e JOIN nothing n ON n.id = e.ref::int",
+            "SELECT e.id FROM events e JOIN orders o ON o.id = e.ref::int AND 2 / e.id = 2",
+            "SELECT count(*) FROM events WHERE CASE WHEN due ~ '^[0-9]{4}-' THEN due::date > current_date - 7 END",
+            "SELECT count(*) FROM events WHERE due = 'unknown' OR due::date > current_date",
+            "SELECT count(*) FROM events WHERE CASE WHEN due <> 'unknown' THEN due::timestamptz > now() END",
+            "SELECT count(due::date > current_date) FILTER (WHERE due <> 'unknown') FROM events",
+            "SELECT count(*) FROM (SELECT due, due::date AS day FROM events) e WHERE CASE WHEN due <> 'unknown' THEN day > current_date END",
+            "SELECT id, CASE WHEN due <> 'unknown' THEN COALESCE(due::date, current_date) END FROM events",
+            "SELECT id, CASE WHEN opened > current_date THEN ref::int END FROM events",
+            "SELECT id FROM events WHERE id <> 2 AND due::date < current_date AND abs(ref::int + id) * 2 > id + 1",
+            "SELECT id, (SELECT " + REGION + " FROM customers c WHERE c.id = customer) FROM orders",
+            "SELECT id, (SELECT count(*) FROM customers c WHERE c.id = customer AND " + REGION + " = 'BE') FROM orders",
+            "SELECT id, (SELECT " + REGION + " FROM customers c WHERE c.id = customer ORDER BY 1 LIMIT 1) FROM orders",
+            "SELECT id FROM orders WHERE EXISTS (SELECT 1 FROM customers c WHERE c.id = customer AND " + REGION
+                    + " = 'BE')");
+
+    static final List<String> FAILING = List.of(
+            "SELECT id, item FROM events, jsonb_array_elements(payload) item WHERE kind = 'ping'",
+            "SELECT e.id, o.customer FROM events e LEFT JOIN orders o ON o.id = e.ref::int WHERE kind = 'ping'",
+            "SELECT e.id FROM events e JOIN orders o ON o.id = e.ref::int JOIN customers c ON c.id = o.code::int",
+            "SELECT e.id FROM events e JOIN orders o ON o.id = e.ref::int JOIN customers c ON c.id = e.kind::int",
+            "SELECT o.id FROM orders o JOIN customers c ON c.id = o.code::int JOIN cities ON cities.id = c.city::int",
+            "SELECT count(*) FROM events WHERE CASE WHEN kind = 'ping' THEN due::date > current_date - 7 END",
+            "SELECT count(*) FROM events WHERE due::timestamptz > now()",
+            "SELECT id, COALESCE(due::timestamptz, now()) FROM events",
+            "SELECT id, CASE WHEN opened < current_date THEN ref::int END FROM events",
+            "SELECT id FROM events WHERE ref::int > 0 OR opened > current_date",
+            "SELECT e.id FROM events e JOIN customers c USING (id) WHERE opened + e.id < current_date AND ref::int > 0",
+            "SELECT e.id FROM events e JOIN orders o ON o.id = e.ref::int WHERE opened + e.id < current_date",
+            "SELECT id, COALESCE(" + REGION + ", now()::text) FROM customers c",
+            "SELECT id, id / (sign(current_date - opened)::int - 1) FROM events",
+            "SELECT id FROM events WHERE id / (sign(current_date - opened)::int - 1) > 5",
+            "SELECT id, id / floor(1 / extract(epoch FROM now())) FROM events",
+            "SELECT id, 1 / floor(1 / extract(epoch FROM now())) FROM events",
+            "SELECT id, (SELECT " + REGION + " FROM customers c WHERE c.id = customer + 1) FROM orders");
+
+    @ParameterizedTest
+    @FieldSource("ANSWERING")
+    void rowsThatAreLeftOutFailNothing(String query) throws SQLException {
+        try (Connection postgres = loaded();
+                var rig = new PlannerRig(postgres, graph(query))) {
+            Postgres.query(postgres, query);
+            rig.verify("over all rows");
+        }
+    }
+
+    @ParameterizedTest
+    @FieldSource("FAILING")
+    void aFailureIsNotTakenForNull(String query) throws SQLException {
+        try (Connection postgres = loaded();
+                var rig = new PlannerRig(postgres, graph(query))) {
+            assertThatThrownBy(() -> Postgres.query(postgres, query)).isInstanceOf(SQLException.class);
+            rig.verify("over all rows");
+            rig.mirror("DELETE FROM events; DELETE FROM customers");
+            rig.verify("once the rows are gone");
+        }
+    }
+
+    @Test
+    void aTextThatIsTooLongIsNotTakenForNull() throws SQLException {
+        try (Connection postgres = loaded();
+                var rig = new PlannerRig(postgres, graph("SELECT length(string_agg(city, ',')) FROM customers"))) {
+            rig.mirror("UPDATE customers SET city = repeat('x', 9000000)");
+
+            assertThatThrownBy(() -> rig.read("v")).hasMessageContaining("requested length too large");
+        }
+    }
+
+    private static Connection loaded() throws SQLException {
+        Connection postgres = Postgres.shared().freshDatabase();
+        Postgres.execute(postgres, TABLES + ROWS + "ANALYZE");
+        return postgres;
+    }
+
+    private static List<SourceFile> graph(String query) {
+        return List.of(new SourceFile("graph.sql", TABLES + "CREATE MATERIALIZED VIEW v AS " + query));
+    }
+}

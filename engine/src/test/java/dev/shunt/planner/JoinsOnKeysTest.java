@@ -1,0 +1,54 @@
+package dev.shunt.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.testing.Postgres;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+
+/** However a join on keys is worded, the work for it grows with the tables, and not with their product. */
+class JoinsOnKeysTest {
+    private static final int ROWS = 300;
+
+    private static final String TABLES = """
+CREATE TABLE parcels (id INT PRIMARY KEY, route INT, code TEXT, tags TEXT[]);
+CREATE TABLE routes (id INT PRIMARY KEY, depot INT, code TEXT);
+CREATE TABLE depots (id INT PRIMARY KEY, name TEXT);
+""";
+
+    static final List<String> QUERIES = List.of(
+            "SELECT p.id, d.name FROM parcels p LEFT JOIN routes r ON r.id = p.route JOIN depots d ON d.id = r.depot",
+            "SELECT d.name, count(*) FROM parcels p LEFT JOIN routes r ON r.id = p.route JOIN depots d ON d.id = coalesce(r.depot, 1) GROUP BY 1",
+            "SELECT p.id, d.name FROM (SELECT id, (SELECT depot FROM routes r WHERE r.id = route) AS depot FROM parcels) p JOIN depots d ON d.id = p.depot",
+            "SELECT p.id, d.name FROM (SELECT id, max(id) OVER (PARTITION BY route) AS last FROM parcels) p JOIN depots d ON d.id = p.last",
+            "SELECT p.id FROM parcels p JOIN routes r ON r.id = p.code::int",
+            "SELECT p.id, r.depot FROM parcels p LEFT JOIN routes r ON r.id = p.code::int",
+            "SELECT p.id, d.name FROM parcels p JOIN routes r ON r.id = p.code::int JOIN depots d ON d.id = r.code::int",
+            "SELECT p.id, d.name FROM parcels p, depots d, routes r WHERE d.id = r.depot + 1 AND r.id + 1 = p.route + 1 AND p.id / r.id > 0",
+            "SELECT p.id, d.name FROM parcels p JOIN routes r ON r.id = p.code::int JOIN depots d ON d.id = r.code::int WHERE p.code::int + d.id > extract(year FROM now()) - 3000",
+            "SELECT p.id, r.depot, tag FROM parcels p, routes r, unnest(p.tags) tag WHERE r.id = p.route",
+            "SELECT p.id, r.depot, tag FROM parcels p, routes r, unnest(p.tags) tag, depots d WHERE r.id = p.code::int AND d.id = r.depot");
+
+    @ParameterizedTest
+    @FieldSource("QUERIES")
+    void noProductIsStoredOrWorkedThrough(String query) throws SQLException {
+        try (Connection postgres = Postgres.shared().freshDatabase()) {
+            Postgres.execute(postgres, TABLES);
+            var graph = List.of(new SourceFile("graph.sql", TABLES + "CREATE MATERIALIZED VIEW v AS " + query));
+            try (var rig = new PlannerRig(postgres, graph)) {
+                rig.mirror("""
+INSERT INTO parcels SELECT n, n, n, '{a}' FROM generate_series(1, %1$d) n;
+INSERT INTO routes SELECT n, n, n FROM generate_series(1, %1$d) n;
+INSERT INTO depots SELECT n, n FROM generate_series(1, %1$d) n
+""".formatted(ROWS));
+
+                assertThat(rig.entriesTouched()).isLessThan(ROWS * ROWS / 4);
+                rig.verify("after the load");
+            }
+        }
+    }
+}

@@ -1,0 +1,15 @@
+# V12, V13: joins on keys stored a product
+
+**How it showed.** 20,000 parcels, 5,000 routes and 3,000 depots, joined by primary keys, stored 60,000,000 rows: if the first join was a `LEFT JOIN`,
+or if the keys were cast.
+
+**Cause.** `JoinOrder` would put any lookup last, even one that gives the key for another join. The check for a condition that can fail was over
+the rows without that condition, which for a join's key are all pairs.
+
+**Fix.** A lookup that gives a key is not free to come last. `PendingConditions` checks each side's key over that side's rows, in the order in
+which the joins are written, if the other side has a row.
+
+**Test.** `JoinsOnKeysTest`.
+
+**Cost.** A key that fails now fails the view even if a later join would have dropped its row, as it may in PostgreSQL. Two sides that are also tied by
+a key which cannot fail are still checked pair by pair within that key.

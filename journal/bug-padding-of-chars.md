@@ -1,0 +1,18 @@
+# S2, V8, V9: a cast to text hid a CHAR's padding
+
+**How it showed.** After an edit from `::char(3)` to `::char(5)` in a key, deleted rows stayed in the view for good. A correlated subquery
+gave `'a '` and `'a    '` one answer.
+
+**Cause.** `Difference.differ` and `Correlation` told equal values apart by their cast to TEXT, which drops the padding. The rehearsal would have
+seen the first, but no made-up row passed the view's regular expression.
+
+**Fix.** `Expressions.appearance` says what tells equal values of a type apart: for a CHAR its length in bytes, and otherwise its text, which also
+keeps the padding inside an array. It needs no new function, so it works at feature level 1.
+`PassingValues` guesses values from a filter's constants (examples of patterns, lengths, parts of texts, sums), and keeps those that pass. A rehearsal
+now draws again until every edited view has had rows, within its three draws.
+
+**Still let by.** A view that stays empty for another reason, such as a test of a hash or of several columns at once, and any view that uses the time.
+
+**Tests.** `wider-char-*.sql` and `subquery-over-equal-chars.sql` in `EditCasesTest`; `RehearsingPlannerTest.rowsAreFoundThatPassANarrowFilter`.
+
+**Cost.** A rehearsal may use more of its time limit. Views with a subquery over a CHAR have a new normal form.
