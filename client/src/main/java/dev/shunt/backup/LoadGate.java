@@ -26,6 +26,12 @@ record LoadGate(String name, Map<String, String> columnLists) {
 
     /** Puts rows in COPY's text format into a transaction, which the caller commits. */
     void stage(Connection connection, String table, byte[] text, int start, int end) throws SQLException {
+        stage(connection, table, text, start, end, false);
+    }
+
+    /** {@code beyondLimits} lifts the limits on new rows and values. Nodes of earlier builds do not know that option. */
+    void stage(Connection connection, String table, byte[] text, int start, int end, boolean beyondLimits)
+            throws SQLException {
         connection.setAutoCommit(false);
         try (Statement statement = connection.createStatement()) {
             statement.execute("INSERT INTO %s VALUES (true)".formatted(name));
@@ -33,7 +39,8 @@ record LoadGate(String name, Map<String, String> columnLists) {
         CopyIn copy = connection
                 .unwrap(PGConnection.class)
                 .getCopyAPI()
-                .copyIn("COPY %s (%s) FROM STDIN".formatted(Jobs.quote(table), columnLists.get(table)));
+                .copyIn("COPY %s (%s) FROM STDIN%s"
+                        .formatted(Jobs.quote(table), columnLists.get(table), beyondLimits ? " (RESTORE)" : ""));
         copy.writeToCopy(text, start, end - start);
         copy.endCopy();
     }

@@ -76,15 +76,18 @@ final class PieceLoader implements Callable<Void> {
 
     private void send(String table, byte[] text, int start, int end) throws SQLException, InterruptedException {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
+        boolean beyondLimits = false;
         while (true) {
             try {
-                gate.stage(connected(), table, text, start, end);
+                gate.stage(connected(), table, text, start, end, beyondLimits);
                 connection.commit();
                 return;
             } catch (SQLException failure) {
-                if (!Jobs.isPassing(failure) || System.nanoTime() - deadline > 0) {
+                boolean refused = !Jobs.isPassing(failure);
+                if (refused ? beyondLimits : System.nanoTime() - deadline > 0) {
                     throw failure;
                 }
+                beyondLimits |= refused;
                 disconnect();
                 Thread.sleep(PAUSE);
             }

@@ -76,12 +76,14 @@ public final class RestoreRun {
         status.migration().filter(_ -> resumes).ifPresent(running -> cluster.follow(running, _ -> {}));
         // Sources come last, and once they run the backup's rows would undo their changes.
         if (status.sources().isEmpty()) {
-            // No migration fills a view over a row that fails it, so such a graph must be there before its rows.
-            apply(with(contents.hasFailingViews() ? contents.graph() : tablesOnly(), marker, gate.definition()));
-            load(status, jobsPerNode);
+            loadUnder(tablesOnly(), status, jobsPerNode);
             commentary.accept("Filling the views.");
-            // This also drops the gate, before a source or a client can write a newer row.
-            apply(with(contents.graph(), marker));
+            try {
+                // This also drops the gate, before a source or a client can write a newer row.
+                apply(with(contents.graph(), marker));
+            } catch (Refused unfilled) {
+                loadThroughViews(unfilled, status, jobsPerNode);
+            }
             restoreUsers();
         }
         cluster.restoreSources(new Backup.RestoreSources(contents.sources(), contents.tables(), manifest.slots()))
@@ -89,6 +91,29 @@ public final class RestoreRun {
                 .forEach(commentary);
         apply(contents.graph());
         return manifest;
+    }
+
+    private void loadUnder(List<SourceFile> graph, StatusApi.Status status, int jobsPerNode) throws IOException {
+        apply(with(graph, marker, gate.definition()));
+        load(status, jobsPerNode);
+    }
+
+    /**
+     * No migration fills a view that is too large, or that throws. So the views are made over empty tables, and the rows
+     * then set aside those that they had set aside in the original.
+     */
+    private void loadThroughViews(Refused unfilled, StatusApi.Status status, int jobsPerNode) throws IOException {
+        commentary.accept(
+                "The views could not be filled, so the rows are loaded again, through them. " + unfilled.getMessage());
+        apply(List.of(marker));
+        try {
+            loadUnder(contents.graph(), status, jobsPerNode);
+        } catch (IOException failure) {
+            // The rows are worth more than the views.
+            loadUnder(tablesOnly(), status, jobsPerNode);
+            throw failure;
+        }
+        apply(with(contents.graph(), marker));
     }
 
     private List<SourceFile> tablesOnly() {
@@ -106,7 +131,9 @@ public final class RestoreRun {
 
     private void apply(List<SourceFile> graph) throws Refused {
         MigrationApi.ApplyReply reply = cluster.apply(MigrationApi.ApplyRequest.of(
-                new MigrationApi.PlanRequest(graph, OPTIONS), UUID.randomUUID().toString(), author));
+                new MigrationApi.PlanRequest(graph, OPTIONS, Optional.empty(), true),
+                Backup.RESTORE_TOKEN_PREFIX + UUID.randomUUID(),
+                author));
         Optional<String> trouble = reply.problem()
                 .map(Problem::message)
                 .or(() -> reply.migration()

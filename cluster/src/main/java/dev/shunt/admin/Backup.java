@@ -19,6 +19,9 @@ public interface Backup {
     /** Setting this to a part's handle makes the transaction read that part, and nothing else. */
     String PART_SETTING = "backup_part";
 
+    /** A migration whose token begins with this goes live even if rows make its views fail, as they did in the original. */
+    String RESTORE_TOKEN_PREFIX = "restore-";
+
     record Begin(int partsPerNode) {}
 
     /** The point stays pinned for a short while, and then for as long as a transaction reads one of the parts. */
@@ -31,7 +34,7 @@ public interface Backup {
      * All but the rows.
      *
      * @param tables each table's number in this cluster, by which the sources' positions know it
-     * @param hasFailingViews whether some row makes a view fail, so that no migration could fill that view
+     * @param hasFailingViews whether some row makes a view fail. Only the restore of earlier builds looks at it
      * @param sources each source's declaration and position at the point, in a form that only sources read
      */
     record Contents(

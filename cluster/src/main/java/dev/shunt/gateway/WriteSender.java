@@ -68,9 +68,7 @@ final class WriteSender {
     }
 
     static void checkSize(RowChange change) {
-        if (change.key().length + change.row().length > Write.MAX_ROW_BYTES) {
-            throw new SqlException(SqlState.LIMIT_EXCEEDED, "a row may take at most " + Write.MAX_ROW_BYTES + " bytes");
-        }
+        Write.checkSize(change, Write.MAX_RESTORED_ROW_BYTES);
     }
 
     /** If this ends early, the write is committed all the same, and the client must hear that. */

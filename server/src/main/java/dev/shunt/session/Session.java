@@ -224,6 +224,9 @@ public final class Session implements AutoCloseable {
             // A transaction's snapshot and its cursors are read without asking the database again.
             database.login().require(Role.READ, "reading");
         }
+        if (statement.command() instanceof Command.CopyFrom copy && copy.restore()) {
+            database.login().require(Role.ADMIN, "a restore");
+        }
         cancellation.restart(settings.statementTimeout());
     }
 

@@ -42,7 +42,7 @@ final class NumberFunctions {
     }
 
     static FunctionDescriptor multiply() {
-        return arithmetic("*", Integers::multiply, BigDecimal::multiply, Doubles::multiply)
+        return arithmetic("*", Integers::multiply, Numerics::multiply, Doubles::multiply)
                 .takes("interval, float8 -> interval")
                 .by(o -> o.binary(Intervals::multiply))
                 .takes("float8, interval -> interval")

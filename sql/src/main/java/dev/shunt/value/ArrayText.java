@@ -2,6 +2,7 @@ package dev.shunt.value;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Reads and prints arrays, such as <code>{1,NULL,"a b"}</code>. */
@@ -16,7 +17,11 @@ final class ArrayText {
     }
 
     static ArrayValue parse(String text, Type element, Zone zone) {
-        return ArrayValue.of(new ArrayText(text).items().stream().map(item -> ValueText.parse(item, element, zone)));
+        return parse(text, item -> ValueText.parse(item, element, zone));
+    }
+
+    static ArrayValue parse(String text, Function<String, Object> element) {
+        return ArrayValue.of(new ArrayText(text).items().stream().map(element));
     }
 
     static String format(ArrayValue array, Zone zone) {

@@ -35,6 +35,8 @@ final class DateTimeText {
     private static final int DATE_LENGTH = "2000-01-01".length();
     private static final int SECONDS_END = "2000-01-01 00:00:00".length();
     private static final int FRACTION_DIGITS = 6;
+    /** Not many more fit in the microseconds of a long. */
+    private static final int DAYS_BESIDE_RANGE = 8;
 
     private record Moment(long days, long micros, Optional<Zone> zone) {}
 
@@ -70,6 +72,22 @@ final class DateTimeText {
         }
         Moment moment = parse(text, "timestamp with time zone");
         return moment.zone().orElse(usual).toInstant(Gregorian.timestamp(moment.days(), moment.micros()));
+    }
+
+    /** Empty unless it is within a few days of either end of its type's range. */
+    static Optional<Object> parseBesideRange(String text, Type type, Zone usual) {
+        Moment moment = parse(text, type.sqlName());
+        if (Math.min(Math.abs(moment.days() - Gregorian.FIRST_DAY), Math.abs(moment.days() - Gregorian.LAST_DAY))
+                > DAYS_BESIDE_RANGE) {
+            return Optional.empty();
+        }
+        var local = new Timestamp(moment.days() * Gregorian.MICROS_PER_DAY + moment.micros());
+        return Optional.of(
+                switch (type.kind()) {
+                    case DATE -> new Date((int) moment.days());
+                    case TIMESTAMPTZ -> moment.zone().orElse(usual).toInstant(local);
+                    default -> local;
+                });
     }
 
     static Time parseTime(String text) {

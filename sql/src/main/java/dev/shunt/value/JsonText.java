@@ -10,12 +10,12 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.function.Function;
 
 /** Reads and prints JSON. */
 public final class JsonText {
     /** Nodes are walked by recursion. */
-    private static final int MAX_DEPTH = 500;
+    static final int MAX_DEPTH = 500;
 
     private static final String CONTROLS = "\b\f\n\r\t";
     private static final String CONTROL_LETTERS = "bfnrt";
@@ -25,6 +25,15 @@ public final class JsonText {
                     .maxNestingDepth(MAX_DEPTH)
                     .maxStringLength(Integer.MAX_VALUE)
                     .maxNumberLength(Numerics.MAX_INTEGER_DIGITS)
+                    .build())
+            .build();
+
+    private static final JsonFactory WITHOUT_LIMITS = FACTORY.rebuild()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNestingDepth(Integer.MAX_VALUE)
+                    .maxStringLength(Integer.MAX_VALUE)
+                    .maxNameLength(Integer.MAX_VALUE)
+                    .maxNumberLength(Integer.MAX_VALUE)
                     .build())
             .build();
 
@@ -38,7 +47,16 @@ public final class JsonText {
     private JsonText() {}
 
     public static Jsonb parse(String text) {
-        return new Jsonb(read(text, JsonText::node));
+        return new Jsonb(read(text, parser -> node(parser, NumberText::parseNumeric)));
+    }
+
+    static Jsonb parseStored(String text) {
+        return new Jsonb(read(WITHOUT_LIMITS, text, parser -> node(parser, NumberText::parseAnyNumeric)));
+    }
+
+    static String validatedStored(String text) {
+        read(WITHOUT_LIMITS, text, JsonParser::skipChildren);
+        return text;
     }
 
     static String validated(String text) {
@@ -63,22 +81,45 @@ public final class JsonText {
     }
 
     static String format(Object node) {
-        return switch (node) {
-            case null -> "null";
-            case String text -> quoted(text);
-            case BigDecimal number -> number.toPlainString();
-            case List<?> elements ->
-                elements.stream().map(JsonText::format).collect(Collectors.joining(", ", "[", "]"));
-            case Map<?, ?> members ->
-                members.entrySet().stream()
-                        .map(member -> format(member.getKey()) + ": " + format(member.getValue()))
-                        .collect(Collectors.joining(", ", "{", "}"));
-            case Object truth -> truth.toString();
-        };
+        var out = new StringBuilder();
+        append(out, node);
+        return out.toString();
+    }
+
+    /** One frame for each level, so that whatever could be stored can be printed. */
+    private static void append(StringBuilder out, Object node) {
+        String separator = "";
+        switch (node) {
+            case null -> out.append("null");
+            case String text -> out.append(quoted(text));
+            case BigDecimal number -> out.append(number.toPlainString());
+            case List<?> elements -> {
+                out.append('[');
+                for (Object element : elements) {
+                    append(out.append(separator), element);
+                    separator = ", ";
+                }
+                out.append(']');
+            }
+            case Map<?, ?> members -> {
+                out.append('{');
+                for (Map.Entry<?, ?> member : members.entrySet()) {
+                    append(out.append(separator), member.getKey());
+                    append(out.append(": "), member.getValue());
+                    separator = ", ";
+                }
+                out.append('}');
+            }
+            case Object truth -> out.append(truth);
+        }
     }
 
     private static <T> T read(String text, Reading<T> reading) {
-        try (JsonParser parser = FACTORY.createParser(text.toCharArray())) {
+        return read(FACTORY, text, reading);
+    }
+
+    private static <T> T read(JsonFactory factory, String text, Reading<T> reading) {
+        try (JsonParser parser = factory.createParser(text.toCharArray())) {
             if (parser.nextToken() == null) {
                 throw invalid();
             }
@@ -92,24 +133,24 @@ public final class JsonText {
         }
     }
 
-    private static Object node(JsonParser parser) throws IOException {
+    private static Object node(JsonParser parser, Function<String, BigDecimal> number) throws IOException {
         JsonToken token = parser.currentToken();
         if (token == JsonToken.START_ARRAY) {
             var elements = new ArrayList<>();
             while (parser.nextToken() != JsonToken.END_ARRAY) {
-                elements.add(node(parser));
+                elements.add(node(parser, number));
             }
             return elements;
         }
         if (token == JsonToken.START_OBJECT) {
             Map<String, Object> members = Jsonb.newObject();
             while (parser.nextValue() != JsonToken.END_OBJECT) {
-                members.put(storable(parser.currentName()), node(parser));
+                members.put(storable(parser.currentName()), node(parser, number));
             }
             return members;
         }
         if (token.isNumeric()) {
-            return NumberText.parseNumeric(parser.getText());
+            return number.apply(parser.getText());
         }
         return token == JsonToken.VALUE_NULL
                 ? null

@@ -13,6 +13,7 @@ final class NumberText {
     private static final long NOT_PLAIN = Long.MIN_VALUE;
     private static final Pattern INTEGER = Pattern.compile("[+-]?[0-9]+");
     private static final Pattern DECIMAL = Pattern.compile("[+-]?([0-9]+\\.?[0-9]*|\\.[0-9]+)(?:[eE][+-]?[0-9]+)?");
+    private static final Pattern WRITTEN_OUT = Pattern.compile("-?[0-9]++(\\.[0-9]++)?");
     private static final Pattern SPECIAL = Pattern.compile("[+-]?(?:nan|inf|infinity)", Pattern.CASE_INSENSITIVE);
     private static final int LONGEST_FIXED_EXPONENT = 14;
     private static final int LONGEST_FIXED_EXPONENT_OF_REAL = 5;
@@ -62,6 +63,13 @@ final class NumberText {
         } catch (NumberFormatException hugeExponent) {
             throw outOfRange(text, Type.NUMERIC);
         }
+    }
+
+    /** Takes any number of digits, if they are all written out. */
+    static BigDecimal parseAnyNumeric(String text) {
+        return text.length() > Numerics.MAX_SCALE && WRITTEN_OUT.matcher(text).matches()
+                ? new BigDecimal(text)
+                : parseNumeric(text);
     }
 
     static double parseDouble(String text) {

@@ -71,6 +71,12 @@ public final class Numerics {
         return rounded;
     }
 
+    /** Exact, unless that takes more decimals than a value may have. */
+    public static BigDecimal multiply(BigDecimal left, BigDecimal right) {
+        BigDecimal product = left.multiply(right);
+        return product.scale() > MAX_SCALE ? product.setScale(MAX_SCALE, RoundingMode.HALF_UP) : product;
+    }
+
     public static BigDecimal divide(BigDecimal dividend, BigDecimal divisor) {
         requireNonZero(divisor);
         return dividend.divide(divisor, quotientScale(dividend, divisor), RoundingMode.HALF_UP);

@@ -10,6 +10,7 @@ import dev.shunt.session.write.RowEncoder;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.StoredValues;
 import dev.shunt.value.Type;
 import dev.shunt.value.ValueText;
 import dev.shunt.value.Zone;
@@ -21,11 +22,16 @@ import java.util.stream.Stream;
 
 /** Runs COPY FROM STDIN: each line is checked and becomes a blind write. */
 public final class CopyLoader {
+    private static final int MAX_LINE_BYTES = 16 << 20;
+    /** With its escapes, the text of a row can be many times as long as the row. */
+    private static final int MAX_RESTORED_LINE_BYTES = 64 << 20;
+
     private record Target(int index, ColumnDefinition column, boolean forceNull, boolean forceNotNull) {}
 
     private final Catalog.Writable table;
     private final CopyFormat format;
     private final Zone zone;
+    private final boolean restore;
     private final Target[] targets;
     private final FieldReader fields;
 
@@ -40,6 +46,7 @@ public final class CopyLoader {
         this.zone = zone;
         table = writable(tableName, catalog);
         format = copy.format();
+        restore = copy.restore();
         fields = new FieldReader(format);
         List<ColumnDefinition> columns = table.definition().columns();
         row = columns.stream().map(column -> column.defaultValue().value()).toArray();
@@ -86,14 +93,18 @@ public final class CopyLoader {
     public long load(InputStream data, Transaction transaction) throws IOException {
         transaction.include(table);
         var encoder = new RowEncoder(table);
-        var lines = new LineReader(data, format);
+        var lines = new LineReader(data, format, restore ? MAX_RESTORED_LINE_BYTES : MAX_LINE_BYTES);
         long lineNumber = 1;
         long rows = 0;
         try {
             for (; lines.advance(); lineNumber++) {
                 if (lineNumber > 1 || !format.header()) {
                     readRow(lines);
-                    transaction.write(encoder.upsert(row));
+                    if (restore) {
+                        transaction.restore(encoder.restored(row));
+                    } else {
+                        transaction.write(encoder.upsert(row));
+                    }
                     rows++;
                 }
             }
@@ -121,8 +132,9 @@ public final class CopyLoader {
                 throw new SqlException(SqlState.BAD_COPY_FORMAT, "missing data");
             }
             String text = forced(fields.next(), target);
-            row[target.index()] =
-                    text == null ? null : ValueText.parse(text, target.column().type(), zone);
+            row[target.index()] = restore
+                    ? StoredValues.parse(text, target.column().type(), zone)
+                    : ValueText.parse(text, target.column().type(), zone);
         }
         current = null;
         if (fields.hasNext()) {

@@ -10,17 +10,18 @@ import java.io.OutputStream;
 /** Cuts COPY data into lines, in place in a buffer. A line break that is escaped or in quotes does not end a line. */
 final class LineReader {
     private static final int FIRST_CAPACITY = 64 << 10;
-    private static final int MAX_LINE_BYTES = 16 << 20;
 
     private final InputStream input;
     private final CopyFormat format;
+    private final int maxLineBytes;
     private byte[] buffer = new byte[FIRST_CAPACITY];
     private int filled;
     private int start;
     private int end;
     private int next;
 
-    LineReader(InputStream input, CopyFormat format) {
+    LineReader(InputStream input, CopyFormat format, int maxLineBytes) {
+        this.maxLineBytes = maxLineBytes;
         this.input = input;
         this.format = format;
     }
@@ -101,10 +102,10 @@ final class LineReader {
     private boolean readMore() throws IOException {
         if (filled == buffer.length) {
             int kept = filled - start;
-            if (kept >= MAX_LINE_BYTES) {
-                throw new SqlException(SqlState.LIMIT_EXCEEDED, "the line is longer than " + MAX_LINE_BYTES + " bytes");
+            if (kept >= maxLineBytes) {
+                throw new SqlException(SqlState.LIMIT_EXCEEDED, "the line is longer than " + maxLineBytes + " bytes");
             }
-            byte[] target = kept > buffer.length / 2 ? new byte[Math.min(2 * buffer.length, MAX_LINE_BYTES)] : buffer;
+            byte[] target = kept > buffer.length / 2 ? new byte[Math.min(2 * buffer.length, maxLineBytes)] : buffer;
             System.arraycopy(buffer, start, target, 0, kept);
             buffer = target;
             filled = kept;

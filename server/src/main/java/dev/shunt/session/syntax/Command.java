@@ -40,8 +40,9 @@ public sealed interface Command {
     /** One that asks for what is so anyway: UNLISTEN, or a lock that only keeps definitions from changing under a reader. */
     record Harmless(String tag) implements Command {}
 
-    /** No columns means all. */
-    record CopyFrom(WrittenName table, List<String> columns, CopyFormat format, boolean binary) implements Command {}
+    /** No columns means all. With {@code restore} the rows are a backup's, and the limits on new rows do not hold. */
+    record CopyFrom(WrittenName table, List<String> columns, CopyFormat format, boolean binary, boolean restore)
+            implements Command {}
 
     record Begin(List<Assignment> modes) implements Command {}
 

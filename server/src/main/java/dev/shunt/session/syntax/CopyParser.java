@@ -34,7 +34,12 @@ final class CopyParser {
         List<String> columns = lexer.at('(') ? lexer.parenthesized(lexer::name) : List.of();
         if (lexer.accept("from")) {
             CopyFormat format = formatOf("stdin");
-            return new Command.CopyFrom(table, columns, format, "binary".equalsIgnoreCase(options.get("format")));
+            return new Command.CopyFrom(
+                    table,
+                    columns,
+                    format,
+                    "binary".equalsIgnoreCase(options.get("format")),
+                    options.containsKey("restore"));
         }
         lexer.expect("to");
         String selected = columns.isEmpty()
@@ -83,6 +88,7 @@ final class CopyParser {
                 columnOptions.put(
                         name, lexer.accept('*') ? List.of(CopyFormat.ALL_COLUMNS) : lexer.parenthesized(lexer::name));
             case "header", "freeze" -> options.put(name, lexer.at(',') || lexer.at(')') ? "on" : lexer.take());
+            case "restore" -> options.put(name, "on");
             case "format", "delimiter", "null", "quote", "escape", "encoding" -> options.put(name, lexer.take());
             default -> throw new SqlException(SqlState.SYNTAX_ERROR, "option \"" + name + "\" not recognized");
         }

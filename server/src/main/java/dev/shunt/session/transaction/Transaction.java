@@ -267,6 +267,12 @@ public final class Transaction {
     }
 
     public void write(RowChange change) {
+        Write.checkSize(change, Write.MAX_ROW_BYTES);
+        restore(change);
+    }
+
+    /** Writes a row of a backup, which may be larger than a new one. */
+    public void restore(RowChange change) {
         Supervision.nextRow();
         cancellation.check();
         buffer.add(change);

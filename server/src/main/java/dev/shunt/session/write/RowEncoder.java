@@ -8,6 +8,7 @@ import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.StoredValues;
 import dev.shunt.value.Uuid;
 import java.util.Arrays;
 import java.util.List;
@@ -49,6 +50,14 @@ public final class RowEncoder {
 
     /** A row of a table without a declared key is a new one, unless it brings its id. */
     public RowChange upsert(Object[] given) {
+        for (Object value : given) {
+            StoredValues.check(value);
+        }
+        return restored(given);
+    }
+
+    /** The same, for a row that a table has held before. */
+    public RowChange restored(Object[] given) {
         Object[] row = given;
         if (hasRowId && given[given.length - 1] == null) {
             row = given.clone();
