@@ -15,6 +15,7 @@ import dev.shunt.coordinator.migration.RetentionTimer;
 import dev.shunt.coordinator.migration.SetAsideRebuilds;
 import dev.shunt.coordinator.migration.Starter;
 import dev.shunt.coordinator.migration.Surveyor;
+import dev.shunt.coordinator.placement.FileKeeper;
 import dev.shunt.coordinator.placement.LeadKeeper;
 import dev.shunt.coordinator.placement.Prober;
 import dev.shunt.coordinator.placement.ReplicaKeeper;
@@ -42,6 +43,7 @@ final class Coordinator {
     private final Roster roster;
     private final Prober prober;
     private final ReplicaKeeper replicas;
+    private final FileKeeper files;
     private final VoterKeeper voters;
     private final LeadKeeper lead;
     private final Membership membership;
@@ -64,6 +66,7 @@ final class Coordinator {
         roster = new Roster(term);
         prober = new Prober(term, roster);
         replicas = new ReplicaKeeper(term, roster);
+        files = new FileKeeper(term, roster);
         pace = new Pace(surroundings.limits(), term.loop().now());
         layouts = new Layouts(term, surroundings.background());
         generations = new Generations(term, roster, pace);
@@ -169,6 +172,7 @@ final class Coordinator {
         roster.review();
         lead.review();
         replicas.review();
+        files.review();
         voters.review();
         membership.review();
         upgrades.review();

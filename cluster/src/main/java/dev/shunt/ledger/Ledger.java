@@ -184,6 +184,11 @@ public final class Ledger implements LogApplier {
         return transactions.keptFiles();
     }
 
+    /** Those of the committed loads that no checkpoint holds. */
+    public synchronized List<LoadFile> files() {
+        return transactions.files().toList();
+    }
+
     /** Of the committed loads. Neither a commit nor a change of the nodes takes effect if it would make this false. */
     public synchronized boolean filesAreDurableIn(ClusterShape shape) {
         return transactions.files().allMatch(file -> file.isDurableIn(shape));

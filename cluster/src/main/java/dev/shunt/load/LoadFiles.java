@@ -22,10 +22,10 @@ import org.slf4j.LoggerFactory;
 public final class LoadFiles {
     private static final Logger LOG = LoggerFactory.getLogger(LoadFiles.class);
 
-    private static final Endpoint<Delivery, Void> STORE = new Endpoint<>("store-file", Delivery.class, Void.class);
-    private static final Endpoint<LoadFile.Name, byte[]> FETCH =
+    static final Endpoint<Delivery, Void> STORE = new Endpoint<>("store-file", Delivery.class, Void.class);
+    static final Endpoint<LoadFile.Name, byte[]> FETCH =
             new Endpoint<>("fetch-file", LoadFile.Name.class, byte[].class);
-    private static final Endpoint<Long, Stock> LIST = new Endpoint<>("list-files", Long.class, Stock.class);
+    static final Endpoint<Long, Stock> LIST = new Endpoint<>("list-files", Long.class, Stock.class);
 
     record Delivery(LoadFile file, ChangeBlock changes) {}
 
@@ -88,7 +88,7 @@ public final class LoadFiles {
     }
 
     CompletableFuture<List<LoadFile.Name>> list(NodeId node, long load) {
-        return transport.call(node, LIST, load).thenApply(Stock::names);
+        return new FileCopier(transport).list(node, load);
     }
 
     private CompletableFuture<Void> keep(Delivery delivery) {

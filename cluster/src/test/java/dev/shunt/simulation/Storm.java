@@ -4,7 +4,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 
 import dev.shunt.ledger.ClusterState;
-import dev.shunt.protocol.KeptFiles;
+import dev.shunt.ledger.Ledger;
+import dev.shunt.protocol.LoadFile;
 import dev.shunt.simulation.disk.SimulatedDisk;
 import dev.shunt.simulation.world.Weather;
 import dev.shunt.simulation.world.World;
@@ -199,21 +200,31 @@ final class Storm {
         }
     }
 
-    /** Once a later generation has recorded a checkpoint, no save that counted on the last lost disk is under way.
-     * Nor does a load count on it, once all that were open or committed at the time are done with.
+    /**
+     * Once a later generation has recorded a checkpoint, no save that counted on the last lost disk is under way. Nor does a
+     * load count on it, once those that were open have ended and the files of the committed have two whole copies again.
      */
     private boolean takeLoss() {
-        KeptFiles files = cluster.log.witness().keptFiles();
+        Ledger ledger = cluster.log.witness();
         ClusterState state = cluster.state();
         if (cluster.shape().nodes(MembershipState.MEMBER).size() == 1
                 || state.checkpoint().id().generation() <= generationOfLastLoss
-                || files.firstNeeded().keySet().stream().anyMatch(load -> load <= newestLoadAtLastLoss)) {
+                || ledger.openLoads().stream().anyMatch(load -> load <= newestLoadAtLastLoss)
+                || !ledger.files().stream().allMatch(this::isDurable)) {
             return false;
         }
         world.count("disk: lost data");
         generationOfLastLoss = state.generation().number();
-        newestLoadAtLastLoss = files.lastLoad();
+        newestLoadAtLastLoss = ledger.keptFiles().lastLoad();
         return true;
+    }
+
+    private boolean isDurable(LoadFile file) {
+        return cluster.shape()
+                .isDurable(cluster.nodes().stream()
+                        .filter(node ->
+                                file.matches(cluster.disk(node).loadFiles().getOrDefault(file.name(), new byte[0])))
+                        .toList());
     }
 
     private void later(Duration atMost, Runnable task) {

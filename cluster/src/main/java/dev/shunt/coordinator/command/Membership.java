@@ -172,6 +172,9 @@ public final class Membership {
         if (!term.ledger().filesAreDurableIn(term.shape().with(node, MembershipState.REMOVED))) {
             return Optional.of("a checkpoint to take in the loads whose files it holds");
         }
+        if (term.shape().staying().stream().anyMatch(roster::lacksFiles)) {
+            return Optional.of("the files of loads to be copied");
+        }
         SortedSet<NodeId> voters = term.log().voters();
         SortedSet<NodeId> caughtUp = term.log().votersCaughtUp();
         if (voters.contains(node)

@@ -140,6 +140,8 @@ final class StatusReporter {
         List<ShardId> assigned = term.shape().shards().stream()
                 .filter(shard -> state.placement().of(shard).contains(node))
                 .toList();
+        int behind = (int)
+                assigned.stream().filter(shard -> !roster.holds(node, shard)).count();
         return new NodeStatus(
                 node.number(),
                 peer.host(),
@@ -149,9 +151,7 @@ final class StatusReporter {
                 term.log().voters().contains(node),
                 Collections.frequency(state.generation().leaders(), node),
                 assigned.size(),
-                (int) assigned.stream()
-                        .filter(shard -> !roster.holds(node, shard))
-                        .count(),
+                Math.max(behind, roster.lacksFiles(node) ? 1 : 0),
                 roster.slowIn(node)
                         .filter(_ -> roster.reports().containsKey(node))
                         .map(Resource::toString));

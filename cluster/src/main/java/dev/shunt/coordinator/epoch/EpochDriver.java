@@ -1,5 +1,6 @@
 package dev.shunt.coordinator.epoch;
 
+import dev.shunt.coordinator.term.FileCopies;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.database.CommitPoint;
@@ -43,6 +44,7 @@ final class EpochDriver {
     private static final double PRESSURE_THAT_STOPS_FILLS = 0.7;
 
     private final LeaderTerm term;
+    private final Roster roster;
     private final GenerationWorkers workers;
     private final Pace pace;
     private final EpochFailureHandler failures;
@@ -89,6 +91,7 @@ final class EpochDriver {
             Checkpoint from) {
         this.failures = failures;
         this.term = term;
+        this.roster = roster;
         this.workers = workers;
         this.pace = pace;
         checkpoints = new Checkpointer(term, roster, workers);
@@ -223,9 +226,10 @@ final class EpochDriver {
             measure(took, work.writes(), forFills, reports);
             finish(work, reports);
         };
+        FileCopies copies = roster.files();
         workers.prepare(
                 () -> EpochInput.of(
-                        dataflow, work.writes(), workers.generation().leaders()),
+                        dataflow, work.writes(), workers.generation().leaders(), copies),
                 input -> workers.run(
                         (node, fence) -> new ToWorker.RunEpoch(
                                 fence,

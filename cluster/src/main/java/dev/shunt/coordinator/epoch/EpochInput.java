@@ -1,6 +1,7 @@
 package dev.shunt.coordinator.epoch;
 
 import dev.shunt.codec.Codec;
+import dev.shunt.coordinator.term.FileCopies;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.ledger.Stretch;
 import dev.shunt.protocol.ChangeBlock;
@@ -16,7 +17,7 @@ import java.util.stream.Collectors;
 
 /** What an epoch's orders carry: a new dataflow, encoded once, and each node's part of the writes. */
 record EpochInput(Optional<byte[]> dataflow, Map<NodeId, List<Portion>> writes) {
-    static EpochInput of(Optional<Dataflow> dataflow, Stretch writes, List<NodeId> leaders) {
+    static EpochInput of(Optional<Dataflow> dataflow, Stretch writes, List<NodeId> leaders, FileCopies copies) {
         var shares = new HashMap<NodeId, Share>();
         List<Share> byShard = leaders.stream()
                 .map(node -> shares.computeIfAbsent(node, _ -> new Share()))
@@ -29,7 +30,7 @@ record EpochInput(Optional<byte[]> dataflow, Map<NodeId, List<Portion>> writes) 
                 file.shards().stream()
                         .map(shard -> byShard.get(shard.number()))
                         .distinct()
-                        .forEach(share -> share.endPortion(List.of(file)));
+                        .forEach(share -> share.endPortion(List.of(copies.locate(file))));
             }
         }
         shares.values().forEach(share -> share.endPortion(List.of()));

@@ -62,6 +62,7 @@ public final class Roster {
     private final SlowNodes slow = new SlowNodes();
 
     private Duration nextComparison;
+    private FileCopies files = FileCopies.NONE;
 
     private record Told(long incarnation, long shapeVersion) {}
 
@@ -204,6 +205,22 @@ public final class Roster {
         Holdings known = holdings.get(node);
         return recorded.equals(CheckpointId.ORIGIN)
                 || (known.checkpoint.equals(recorded) && known.shards.contains(shard));
+    }
+
+    public FileCopies files() {
+        return files;
+    }
+
+    public void setFiles(FileCopies found) {
+        files = found;
+    }
+
+    /** Whether a node that is up may lack the file of a committed load that it should hold. */
+    public boolean lacksFiles(NodeId node) {
+        return files.waiting()
+                && up.containsKey(node)
+                && !Long.valueOf(up.get(node).incarnation())
+                        .equals(files.complete().get(node));
     }
 
     public List<NodeId> holders(ShardId shard, Collection<NodeId> among) {

@@ -15,6 +15,7 @@ public final class SimulatedDisk {
     private final SortedMap<LoadFile.Name, byte[]> loadFiles =
             new TreeMap<>(Comparator.comparingLong(LoadFile.Name::load).thenComparingInt(LoadFile.Name::number));
     private boolean full;
+    private boolean failsSaves;
     private Duration delay = Duration.ZERO;
 
     public SortedMap<ShardId, Copy> copies() {
@@ -50,6 +51,15 @@ public final class SimulatedDisk {
 
     public void setFull(boolean full) {
         this.full = full;
+    }
+
+    /** While it does, no checkpoint of a shard that its node leads can be written. */
+    public void setFailsSaves(boolean fails) {
+        failsSaves = fails;
+    }
+
+    boolean failsSaves() {
+        return failsSaves;
     }
 
     public SortedMap<LoadFile.Name, byte[]> loadFiles() {

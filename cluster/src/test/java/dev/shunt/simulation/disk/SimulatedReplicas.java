@@ -95,6 +95,9 @@ public final class SimulatedReplicas implements ShardReplicas {
         if (!statesOf(shard).getLast().isOpen()) {
             return CompletableFuture.failedFuture(new StorageException("the shard is not led"));
         }
+        if (disk.failsSaves()) {
+            return CompletableFuture.failedFuture(new StorageException("the disk failed"));
+        }
         var stage = new Stage(shard, statesOf(shard).getLast().cut(parent, checkpoint));
         var replies = new TreeMap<NodeId, CompletableFuture<Boolean>>();
         for (NodeId follower : followers.all()) {
