@@ -7,9 +7,11 @@ import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceSpec.Format;
 import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.testing.LocalCluster;
+import dev.shunt.testing.Postgres;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a Kafka source makes of a real broker's records, on one node. */
 class KafkaSourceIT {
@@ -31,6 +34,12 @@ class KafkaSourceIT {
             CREATE TABLE growing (id INT PRIMARY KEY);
             CREATE TABLE expiring (id INT PRIMARY KEY);
             CREATE TABLE narrow (id INT PRIMARY KEY, amount SMALLINT);
+            CREATE TABLE events (amount INT);
+            CREATE TABLE paired (id INT PRIMARY KEY);
+            CREATE TABLE mixed (id INT);
+            CREATE TABLE spreading (id INT PRIMARY KEY);
+            CREATE TABLE backlog (id INT PRIMARY KEY);
+            CREATE TABLE noted (id INT PRIMARY KEY, views INT, note TEXT);
             """;
 
     @TempDir
@@ -193,6 +202,88 @@ class KafkaSourceIT {
         rig.awaitRows("TABLE growing", "1");
         edit("growing (id INT PRIMARY KEY", "growing (id INT PRIMARY KEY, name TEXT");
         assertThat(rig.query("TABLE growing")).containsExactly(List.of("1", "second"));
+    }
+
+    @Test
+    void aTableWithoutAKeyHasEachRecordOnceHoweverOftenItIsRead() throws Exception {
+        broker.createTopic("events", 2);
+        for (int key = 0; key < 10; key++) {
+            send("events", "" + key, "{\"amount\": 1, \"note\": \"n\"}");
+        }
+        follow("events", Format.JSON, Optional.empty());
+        rig.awaitRows("SELECT count(*) FROM events", "10");
+        edit("events (amount INT", "events (amount INT, note TEXT");
+        assertThat(rig.query("SELECT count(*), count(note) FROM events")).containsExactly(List.of("10", "10"));
+        rig.admin.resetSource("source");
+        rig.await("source", State.STREAMING, "");
+        assertThat(rig.query("SELECT count(*) FROM events")).containsExactly(List.of("10"));
+    }
+
+    @Test
+    void rowsWithoutAKeyThatMayBeOfItsRecordsKeepATopicFromBeingReadAgain() throws Exception {
+        broker.createTopic("mixed", 1);
+        follow("mixed", Format.JSON, Optional.empty());
+        rig.query("INSERT INTO mixed VALUES (1) RETURNING id");
+        rig.admin.resetSource("source");
+        rig.await("source", State.STOPPED, "delete its rows first");
+    }
+
+    @Test
+    void aNewPartitionIsReadAtOnce() throws Exception {
+        broker.createTopic("spreading", 1);
+        follow("spreading", Format.JSON, Optional.empty());
+        rig.await("source", State.STREAMING, "");
+        broker.growTopic("spreading", 2);
+        try (Producer<String, String> later = broker.producer(Map.of())) {
+            later.send(new ProducerRecord<>("spreading", 1, null, "{\"id\": 1}"))
+                    .get();
+        }
+        rig.awaitRows("TABLE spreading", "1");
+    }
+
+    @Test
+    void aSourceDoesNotStreamBeforeAllThatItsTopicHadCanBeRead() throws Exception {
+        broker.createTopic("backlog", 1);
+        for (int id = 0; id < 50_000; id++) {
+            var _ = producer.send(new ProducerRecord<>("backlog", "{\"id\": " + id + "}"));
+        }
+        producer.flush();
+        follow("backlog", Format.JSON, Optional.empty());
+        try (Connection connection = rig.cluster.connect(0)) {
+            rig.await("source", State.STREAMING, "");
+            assertThat(Postgres.query(connection, "SELECT count(*) FROM backlog"))
+                    .containsExactly(List.of("50000"));
+        }
+    }
+
+    @Test
+    void aPlaceholderTakesNoValueFromARowWhoseLastChangeWasRejected() throws Exception {
+        String change = "{\"op\":\"u\",\"after\":{\"id\":%d,\"views\":%s,\"note\":\"%s\"}}";
+        broker.createTopic("noted", 1);
+        send("noted", null, change.formatted(1, "1", "first"));
+        send("noted", null, change.formatted(1, "1.5", "second"));
+        send("noted", null, change.formatted(1, "2", "__debezium_unavailable_value"));
+        send("noted", null, change.formatted(2, "1", "last"));
+        follow("noted", Format.DEBEZIUM, Optional.of("rejects"));
+        rig.awaitRows("SELECT * FROM noted ORDER BY id", "1 1 first", "2 1 last");
+        assertThat(rig.query("DELETE FROM rejects WHERE place LIKE 'noted%' RETURNING place"))
+                .hasSize(2);
+    }
+
+    @Test
+    @ExpectedToFail("Kafka's transactions: their records land one by one, so a part of one can be read")
+    void aTransactionLandsWholeOrNotAtAll() throws Exception {
+        broker.createTopic("paired", 1);
+        try (Producer<String, String> pairs = broker.producer(Map.of("transactional.id", "pairs"))) {
+            pairs.initTransactions();
+            pairs.beginTransaction();
+            pairs.send(new ProducerRecord<>("paired", "{\"id\": 1}")).get();
+            pairs.send(new ProducerRecord<>("paired", "{\"id\": 1.5}")).get();
+            pairs.commitTransaction();
+        }
+        follow("paired", Format.JSON, Optional.empty());
+        rig.await("source", State.STOPPED, "column id");
+        assertThat(rig.query("TABLE paired")).isEmpty();
     }
 
     @Test

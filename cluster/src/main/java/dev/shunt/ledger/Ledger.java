@@ -49,6 +49,7 @@ public final class Ledger implements LogApplier {
     private Chronicle chronicle = Chronicle.EMPTY;
     private SetAsides setAside = SetAsides.NONE;
     private long publishedAtMillis;
+    private CommitTimes commitTimes = new CommitTimes();
     /** Present only while it is beyond the frontier. */
     private Optional<Interim> interim = Optional.empty();
 
@@ -77,6 +78,11 @@ public final class Ledger implements LogApplier {
     /** When the frontier last moved, by the clock of the coordinator that moved it. */
     public synchronized long publishedAtMillis() {
         return publishedAtMillis;
+    }
+
+    /** A time, by the clock of the coordinator then, that no write after this point is older than. */
+    public synchronized Optional<Long> earliestCommitAfter(CommitPoint point) {
+        return commitTimes.earliestAfter(point);
     }
 
     /** The newest epoch that reads may use in part, while a large load keeps the frontier from moving. */
@@ -230,9 +236,16 @@ public final class Ledger implements LogApplier {
             if (verdict.applied()) {
                 chronicle = chronicle.after(entry, before, state);
                 publishedAtMillis = entry.step() instanceof Step.Publish step ? step.atMillis() : publishedAtMillis;
+                if (entry.step() instanceof Step.Publish || entry.step() instanceof Step.PublishInterim) {
+                    noteCommitTime();
+                }
             }
             return Codec.encode(verdict);
         }
+    }
+
+    private void noteCommitTime() {
+        commitTimes.note(committed(), publishedAtMillis, state.published().point());
     }
 
     /** The fence: a node that lost its lead and won it back must not act on what it decided before. */
@@ -357,6 +370,8 @@ public final class Ledger implements LogApplier {
         publishedAtMillis = saved.publishedAtMillis;
         interim = saved.interim;
         transactions = new Transactions(saved.transactions);
+        commitTimes = new CommitTimes();
+        noteCommitTime();
         liveTables = fingerprints(state);
     }
 

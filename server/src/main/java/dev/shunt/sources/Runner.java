@@ -125,6 +125,13 @@ final class Runner {
             revision = record.revision();
         }
         progress.advance(System.currentTimeMillis(), record.currentAtMillis());
+        Optional<String> shared = SharedTables.of(name, register);
+        if (shared.isPresent()) {
+            show(ReaderActivity.of(State.STOPPED, shared.get()));
+            // The other source's declaration may be about to change, which would not end a longer pause.
+            await(RETRY_AFTER, () -> register.version(name) != entry.version());
+            return;
+        }
         Catalog catalog = database.recentCatalog();
         try (var sink = new Sink(database, register, entry, this::show)) {
             sink.claim();

@@ -89,6 +89,11 @@ public final class Sources implements SourceHost {
         request.sources()
                 .forEach((name, wanted) ->
                         requireSameKind(name, register.read(name).record(), wanted));
+        request.sources()
+                .keySet()
+                .forEach(name -> SharedTables.of(name, request.sources()).ifPresent(why -> {
+                    throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, why);
+                }));
         var changes = new ArrayList<String>();
         for (String name : names) {
             Optional<SourceSpec> wanted = Optional.ofNullable(request.sources().get(name));
@@ -143,17 +148,18 @@ public final class Sources implements SourceHost {
     @Override
     public SourceChanges restore(Backup.RestoreSources request) {
         var numbers = new HashMap<Integer, Integer>();
+        var tables = new HashMap<Integer, Catalog.Writable>();
         try (Snapshot snapshot = database.snapshot(CommitPoint.START)) {
             snapshot.catalog()
                     .tables()
                     .forEach((name, table) -> Optional.ofNullable(
                                     request.tables().get(name))
-                            .ifPresent(former ->
-                                    numbers.put(former, table.store().id().number())));
+                            .ifPresent(former -> tables.put(former, table)));
         }
+        tables.forEach((former, table) -> numbers.put(former, table.store().id().number()));
         var changes = new ArrayList<String>();
         request.sources().forEach((name, text) -> {
-            SourceRecord saved = Json.read(text, SourceRecord.class);
+            SourceRecord saved = Json.read(text, SourceRecord.class).restoredInto(tables);
             SourceRecord restored = switch (saved.spec().kind()) {
                 case POSTGRES -> KeptSlots.restore(name, saved, numbers, request.slots());
                 case KAFKA -> KafkaReader.restore(saved, numbers);

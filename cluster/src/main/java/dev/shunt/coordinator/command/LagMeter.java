@@ -23,6 +23,11 @@ final class LagMeter {
     LagMeter(LeaderTerm term, Supplier<Publication> readable) {
         this.readable = readable;
         this.term = term;
+        // Writes that an earlier coordinator left unpublished have waited through the time without one.
+        term.ledger().earliestCommitAfter(readable.get().point()).ifPresent(millis -> {
+            Duration waited = Duration.ofMillis(Math.max(0, term.loop().wallMillis() - millis));
+            marks.add(new Mark(term.loop().now().minus(waited), term.ledger().committed()));
+        });
     }
 
     void review() {

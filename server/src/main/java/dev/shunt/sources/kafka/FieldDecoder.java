@@ -16,14 +16,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.Base64;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
 
 /**
  * Reads a JSON value for a column. Debezium's encodings are first turned into PostgreSQL's text, so ranges, rounding and
@@ -31,7 +29,6 @@ import java.util.regex.Pattern;
  * count since 1970 may be of any unit, so without a schema the source's settings must say.
  */
 final class FieldDecoder {
-    private static final Pattern ZONED = Pattern.compile("\\d{4}-\\d\\d-\\d\\dT[\\d:.]+(Z|[+-]\\d\\d:\\d\\d)");
     private static final DateTimeFormatter DATE = DateTimeFormatter.ofPattern("yyyy-MM-dd", Locale.ROOT);
 
     private final SourceSpec.Kafka spec;
@@ -59,10 +56,29 @@ final class FieldDecoder {
             return ArrayValue.of(value.valueStream()
                     .map(element -> element.isNull() ? null : decode(element, schema.path("items"), type.element())));
         }
-        return ValueText.parse(schema.isObject() ? described(value, schema, type) : undescribed(value, type), type);
+        return parse(schema.isObject() ? described(value, schema) : undescribed(value, type), type);
     }
 
-    private static String described(JsonNode value, JsonNode schema, Type type) {
+    /** For a key that is bare text. */
+    Object decodeText(int column, String text) {
+        try {
+            return parse(text, target.columns().get(column).type());
+        } catch (SqlException | IllegalArgumentException e) {
+            throw new Unreadable(target.columns().get(column), e.getMessage());
+        }
+    }
+
+    /** An instant with a zone becomes UTC, as it does from a PostgreSQL source. */
+    private static Object parse(String text, Type type) {
+        require(
+                text.codePoints().noneMatch(point -> Character.getType(point) == Character.SURROGATE),
+                "it has half of a surrogate pair, which is no character");
+        return type.kind() == Type.Kind.TIMESTAMP
+                ? ValueText.parse(ValueText.format(ValueText.parse(text, Type.TIMESTAMPTZ)), type)
+                : ValueText.parse(text, type);
+    }
+
+    private static String described(JsonNode value, JsonNode schema) {
         return switch (schema.path("name").asText()) {
             case "org.apache.kafka.connect.data.Decimal" ->
                 value.isTextual()
@@ -81,7 +97,7 @@ final class FieldDecoder {
             case "io.debezium.time.Time", "org.apache.kafka.connect.data.Time" -> time(value, ChronoUnit.MILLIS);
             case "io.debezium.time.MicroTime" -> time(value, ChronoUnit.MICROS);
             case "io.debezium.time.NanoTime" -> time(value, ChronoUnit.NANOS);
-            default -> plain(value, type);
+            default -> plain(value);
         };
     }
 
@@ -109,7 +125,7 @@ final class FieldDecoder {
             // Debezium sends a document as a string. In plain JSON the field is the document.
             return value.toString();
         }
-        return plain(value, type);
+        return plain(value);
     }
 
     private SourceSpec.Decimals decimals() {
@@ -119,15 +135,8 @@ final class FieldDecoder {
         return spec.decimals().orElse(SourceSpec.Decimals.STRING);
     }
 
-    /** An instant with a zone becomes UTC, as it does from a PostgreSQL source. */
-    private static String plain(JsonNode value, Type type) {
-        if (value.isContainerNode()) {
-            return value.toString();
-        }
-        String text = value.asText();
-        return type.kind() == Type.Kind.TIMESTAMP && ZONED.matcher(text).matches()
-                ? timestamp(OffsetDateTime.parse(text).toInstant())
-                : text;
+    private static String plain(JsonNode value) {
+        return value.isContainerNode() ? value.toString() : value.asText();
     }
 
     private static String variableDecimal(JsonNode value) {

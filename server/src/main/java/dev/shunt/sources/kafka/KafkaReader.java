@@ -99,6 +99,10 @@ public final class KafkaReader {
             // Any other topic may have lost the records of rows that are still wanted.
             if (cleanup.keepsEveryKey()) {
                 sink.truncate(target);
+            } else if (target.hasRowId() && sink.holdsRow(target, row -> !RowIds.isOfARecord(row))) {
+                throw Halt.stopped(("%s has no key, and holds rows that cannot be matched with the records of %s, so"
+                                + " reading those again would repeat them; delete its rows first")
+                        .formatted(target.name(), topic));
             }
         }
         return new TopicProgress(target, new RecordDecoder(spec, target), cleanup, start);
@@ -110,22 +114,29 @@ public final class KafkaReader {
     }
 
     private void follow() {
-        assignPartitions();
         if (replaying) {
+            assignPartitions();
             replay();
         }
         while (true) {
             long now = System.currentTimeMillis();
+            assignPartitions();
             Map<TopicPartition, Long> ends = consumer.endOffsets(assigned, PATIENCE);
             sink.noteEnd(now, () -> lag(committed, ends) == 0);
-            sink.report(State.STREAMING, assigned.size() + " partitions", Optional.of(lag(committed, ends)));
+            sink.report(state(), assigned.size() + " partitions", Optional.of(lag(committed, ends)));
             long start = System.nanoTime();
             while (System.nanoTime() - start < TICK.toNanos()) {
                 poll();
             }
             commit();
-            assignPartitions();
         }
+    }
+
+    /** A table holds only a part of its topic until that has once been read to its end. */
+    private State state() {
+        return topics.values().stream().allMatch(topic -> topic.offsets().begunAtMillis() <= sink.currentAtMillis())
+                ? State.STREAMING
+                : State.COPYING;
     }
 
     private void replay() {
@@ -142,7 +153,6 @@ public final class KafkaReader {
         replaying = false;
     }
 
-    /** The client learns of new partitions when it refreshes its metadata. */
     private void assignPartitions() {
         requireSameTopics();
         List<TopicPartition> partitions = topics.keySet().stream()
@@ -165,11 +175,7 @@ public final class KafkaReader {
     }
 
     private List<TopicPartition> partitionsOf(String topic) {
-        int count = consumer.partitionsFor(topic, PATIENCE).size();
-        if (count == 0) {
-            throw Halt.retrying("Kafka has no topic " + topic);
-        }
-        return IntStream.range(0, count)
+        return IntStream.range(0, admin.partitionCountOf(topic))
                 .mapToObj(number -> new TopicPartition(topic, number))
                 .toList();
     }

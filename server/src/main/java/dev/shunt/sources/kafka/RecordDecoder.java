@@ -8,13 +8,11 @@ import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Reads one topic's records. Fields match columns by name; other fields are ignored, and other columns take defaults. */
 final class RecordDecoder {
-    /** What Debezium sends for a large value that an update left alone, as PostgreSQL's log does not have it. */
-    private static final String UNAVAILABLE = "__debezium_unavailable_value";
-
     private final boolean debezium;
     private final Target target;
     private final List<String> names;
@@ -42,6 +40,9 @@ final class RecordDecoder {
                     : upsert(document);
         }
         String operation = document.payload().path("op").asText();
+        if (operation.equals("u") && target.hasRowId()) {
+            throw new Unreadable("it updates a row, but " + target.name() + " has no key to find it by");
+        }
         return switch (operation) {
             case "c", "r", "u" -> upsert(part(document, "after"));
             case "d" ->
@@ -52,6 +53,22 @@ final class RecordDecoder {
         };
     }
 
+    /** The row that an unreadable record was for, with only its key filled in. */
+    Object[] keyOfRejected(byte[] key, byte[] value) {
+        try {
+            if (value != null) {
+                Document document = values.parse(value);
+                Object[] row = keyIn(debezium ? part(document, "after") : document);
+                if (target.keyColumns().stream().allMatch(column -> row[column] != null)) {
+                    return row;
+                }
+            }
+        } catch (Unreadable _) {
+            // The record's own key may still tell.
+        }
+        return keyOf(key);
+    }
+
     private Effect upsert(Document record) {
         if (!record.payload().isObject()) {
             throw new Unreadable("its row is not a JSON object");
@@ -60,7 +77,7 @@ final class RecordDecoder {
         var unchanged = new ArrayList<Integer>();
         for (int column = 0; column < row.length; column++) {
             JsonNode value = record.payload().get(names.get(column));
-            if (value != null && UNAVAILABLE.equals(value.textValue())) {
+            if (value != null && Placeholders.isOne(value)) {
                 unchanged.add(column);
             } else if (value != null) {
                 row[column] = fields.decode(column, value, schemaOf(record.schema(), names.get(column)));
@@ -75,6 +92,9 @@ final class RecordDecoder {
             throw new Unreadable("it deletes a row, but has no key");
         }
         String text = new String(key, StandardCharsets.UTF_8);
+        if (!Arrays.equals(text.getBytes(StandardCharsets.UTF_8), key)) {
+            throw new Unreadable("its key is not UTF-8");
+        }
         if (text.startsWith("{") || target.keyColumns().size() > 1) {
             return keyIn(keys.parse(key));
         }
@@ -82,7 +102,7 @@ final class RecordDecoder {
         int column = target.keyColumns().getFirst();
         row[column] = text.startsWith("\"")
                 ? fields.decode(column, keys.parse(key).payload(), MissingNode.getInstance())
-                : target.parse(column, text);
+                : fields.decodeText(column, text);
         return row;
     }
 

@@ -9,6 +9,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.config.ConfigResource;
@@ -35,11 +36,18 @@ final class TopicAdmin implements AutoCloseable {
     }
 
     String idOf(String topic) {
+        return describe(topic).topicId().toString();
+    }
+
+    /** A consumer would answer from what it heard up to five minutes ago. */
+    int partitionCountOf(String topic) {
+        return describe(topic).partitions().size();
+    }
+
+    private TopicDescription describe(String topic) {
         var options = new DescribeTopicsOptions().timeoutMs(PATIENCE_MILLIS);
         return await(admin.describeTopics(List.of(topic), options).allTopicNames(), topic)
-                .get(topic)
-                .topicId()
-                .toString();
+                .get(topic);
     }
 
     /** A user who may not read the settings is given the worst case for each, with Kafka's default time. */

@@ -17,6 +17,7 @@ final class TopicProgress {
     private final RecordDecoder decoder;
     private final TopicAdmin.Cleanup cleanup;
     private final Offsets.Topic start;
+    private final RowIds rowIds;
     private final Map<Integer, Long> next;
     private final Map<Integer, Integer> leaderEpochs;
 
@@ -25,6 +26,7 @@ final class TopicProgress {
         this.decoder = decoder;
         this.cleanup = cleanup;
         this.start = start;
+        rowIds = new RowIds(start);
         next = new TreeMap<>(start.next());
         leaderEpochs = new TreeMap<>(start.leaderEpochs());
     }
@@ -55,8 +57,13 @@ final class TopicProgress {
     void take(ConsumerRecord<byte[], byte[]> record, Sink sink) {
         skipTo(record.partition(), record.offset(), sink);
         try {
-            apply(decoder.decode(record.key(), record.value()), sink);
+            Effect effect = decoder.decode(record.key(), record.value());
+            if (target.hasRowId() && effect instanceof Effect.Upsert upsert) {
+                upsert.row()[upsert.row().length - 1] = rowIds.of(record.partition(), record.offset());
+            }
+            apply(effect, sink);
         } catch (Unreadable why) {
+            sink.markStale(target, () -> decoder.keyOfRejected(record.key(), record.value()));
             byte[] shown = record.value() != null ? record.value() : record.key();
             sink.reject(
                     "%s, partition %d, offset %d".formatted(record.topic(), record.partition(), record.offset()),

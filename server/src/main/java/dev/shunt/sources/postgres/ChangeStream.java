@@ -1,13 +1,14 @@
 package dev.shunt.sources.postgres;
 
 import dev.shunt.admin.SourceStatus.State;
+import dev.shunt.sources.postgres.Position.Copy;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.Sink;
-import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -28,25 +29,30 @@ final class ChangeStream {
 
     private Position position;
     private long lastTickAt = System.nanoTime() - TICK.toNanos();
+    private boolean hasCommitted;
     private State reported = State.STARTING;
 
-    ChangeStream(Server server, Sink sink, Position position, List<Origin> origins, Changes changes) {
+    ChangeStream(Server server, Sink sink, Position position, List<Origin> origins, Changes changes, GapWatch gaps) {
         this.server = server;
         this.sink = sink;
         this.position = position;
         this.changes = changes;
         this.origins = origins;
-        gaps = new GapWatch(server, origins);
+        this.gaps = gaps;
     }
 
     void follow(long from) throws SQLException {
         Connection connection = server.connectToReplicate();
         try {
             MessageLimit.impose(connection, sink.maxRecordBytes());
-            PGReplicationStream stream = open(connection, from);
-            while (true) {
-                step(stream);
+            try (var stream = new SlotStream(open(connection, from))) {
+                while (true) {
+                    step(stream);
+                }
             }
+        } catch (CopyNeeded need) {
+            Copy copy = position.tables().get(need.table());
+            throw abandon(position.with(need.table(), copy.unfinished()), need.getMessage());
         } finally {
             // Closing in good order would first read all that the server has yet to send of its transaction.
             connection.abort(Runnable::run);
@@ -70,26 +76,27 @@ final class ChangeStream {
                 .start();
     }
 
-    private void step(PGReplicationStream stream) throws SQLException {
+    private void step(SlotStream stream) throws SQLException {
         boolean idle = !take(stream);
         boolean tick = System.nanoTime() - lastTickAt > TICK.toNanos();
-        if (isWorthCommitting(idle, tick) && !changes.inTransaction() && changes.mayCommit()) {
-            commit();
-            stream.setFlushedLSN(LogSequenceNumber.valueOf(position.lsn()));
-            stream.setAppliedLSN(LogSequenceNumber.valueOf(position.lsn()));
+        if (!changes.inTransaction() && changes.mayCommit() && isWorthCommitting(idle, tick)) {
+            commit(stream);
         } else if (idle) {
             LockSupport.parkNanos(IDLE_PAUSE.toNanos());
         }
         if (tick || state() != reported) {
-            lookForGaps();
             report();
             lastTickAt = System.nanoTime();
         }
     }
 
     private boolean isWorthCommitting(boolean idle, boolean tick) {
-        if (sink.hasPending()) {
-            return idle || sink.isDue();
+        if (gaps.awaited().isPresent()) {
+            return gaps.awaited().get() <= changes.appliedUpTo();
+        } else if (!hasCommitted) {
+            return true;
+        } else if (sink.hasPending()) {
+            return (idle && gaps.isRested()) || sink.isDue();
         }
         // A position alone is worth committing now and then, or the server would keep the log of all its other tables.
         return changes.appliedUpTo() > position.lsn()
@@ -98,7 +105,7 @@ final class ChangeStream {
     }
 
     private State state() {
-        return !position.isConsistent() ? State.COPYING : changes.mayCommit() ? State.STREAMING : State.STARTING;
+        return !position.isConsistent() ? State.COPYING : hasCommitted ? State.STREAMING : State.STARTING;
     }
 
     private void report() throws SQLException {
@@ -112,43 +119,64 @@ final class ChangeStream {
                 Optional.of(Math.max(0, end - position.lsn())));
     }
 
-    /** New partitions are noted with the next commit, and a gap at once. */
-    private void lookForGaps() throws SQLException {
-        position = gaps.review(position);
-        if (position.isBroken()) {
-            commit();
-            GapWatch.requireNone(position, origins);
-            throw Halt.restarting("a table has changed on the server in a way that the stream does not tell");
-        }
-    }
-
     /** False if no message was waiting. */
-    private boolean take(PGReplicationStream stream) throws SQLException {
+    private boolean take(SlotStream stream) throws SQLException {
+        Optional<PgOutputMessage> message;
         try {
-            ByteBuffer bytes = stream.readPending();
-            if (bytes == null) {
-                changes.heardOf(stream.getLastReceiveLSN().asLong());
-                return false;
-            }
-            PgOutputMessage message = PgOutputMessage.decode(bytes);
-            changes.apply(message);
-            if (message instanceof PgOutputMessage.Truncate(List<Long> oids)) {
-                position = gaps.truncated(position, oids, changes.transaction());
-            }
-            return true;
+            message = stream.poll();
         } catch (Halt halt) {
-            if (halt.state() == State.STOPPED) {
-                commit();
-            }
-            throw halt;
+            throw commitBefore(halt, stream);
         }
+        if (message.isEmpty()) {
+            changes.heardOf(stream.lastHeardOf());
+            return false;
+        }
+        // A reading of the catalog says nothing of the transactions after its place.
+        if (message.get() instanceof PgOutputMessage.Begin begin
+                && gaps.awaited().filter(lsn -> lsn <= begin.commitLsn()).isPresent()) {
+            changes.heardOf(begin.commitLsn());
+            commit(stream);
+        }
+        try {
+            changes.apply(message.get());
+        } catch (Halt halt) {
+            throw commitBefore(halt, stream);
+        }
+        return true;
     }
 
-    private void commit() {
-        if (changes.mayCommit()) {
-            Position next = position.at(changes.appliedUpTo(), changes.last());
-            sink.commit(next);
-            position = next;
+    private Halt commitBefore(Halt halt, SlotStream stream) throws SQLException {
+        if (halt.state() == State.STOPPED && changes.mayCommit()) {
+            commit(stream);
         }
+        return halt;
+    }
+
+    /** Does nothing if the catalog cannot be judged yet. */
+    private void commit(SlotStream stream) throws SQLException {
+        Optional<Position> next = gaps.review(position.at(changes.appliedUpTo(), changes.last()));
+        if (next.isEmpty()) {
+            return;
+        } else if (next.get().isBroken()) {
+            throw abandon(next.get(), "a table has changed on the server in a way that the stream does not tell");
+        }
+        sink.commit(next.get());
+        position = next.get();
+        hasCommitted = true;
+        stream.confirm(position.lsn());
+    }
+
+    /** Drops all that is not committed, as any of it may have come after the trouble, and notes the broken tables. */
+    private Halt abandon(Position broken, String why) {
+        Position committed = sink.record().positionAs(Position.class).orElseThrow();
+        for (Map.Entry<Integer, Copy> table : broken.tables().entrySet()) {
+            if (table.getValue().isBroken()) {
+                committed = committed.with(table.getKey(), table.getValue());
+            }
+        }
+        sink.rollBack();
+        sink.commit(committed);
+        GapWatch.requireNone(committed, origins);
+        return Halt.restarting(why);
     }
 }

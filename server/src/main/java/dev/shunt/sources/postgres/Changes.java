@@ -2,7 +2,6 @@ package dev.shunt.sources.postgres;
 
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.sources.postgres.Position.Copy;
-import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
@@ -11,21 +10,26 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Turns the server's messages into changes of rows. */
 final class Changes {
     /** {@code lost} is a column that both sides had at the copy, and that the server has dropped or renamed since. */
-    private record Table(Target target, long copiedAt, RowLayout layout, Optional<String> lost) {}
+    private record Table(Target target, long copiedAt, RowLayout layout, Optional<String> lost, boolean hasSameKey) {}
 
     private final Sink sink;
     private final Position start;
     private final List<Origin> origins;
     private final Map<Long, Table> tables = new HashMap<>();
+    private final GapWatch gaps;
     private final ResumeCheck resume;
     private final long holdUntil;
     private Optional<PgOutputMessage.Begin> last;
     private PgOutputMessage.Begin current;
+    /** The last that has come since a change. */
+    private Optional<PgOutputMessage.Relation> described = Optional.empty();
+
     private int changeNumber;
     private boolean inTransaction;
     private long appliedUpTo;
@@ -34,7 +38,8 @@ final class Changes {
      * @param confirmed where the stream begins, which may be before the position
      * @param holdUntil all that comes before this place joins the sink's open transaction
      */
-    Changes(Sink sink, Position position, List<Origin> origins, long confirmed, long holdUntil) {
+    Changes(Sink sink, Position position, List<Origin> origins, GapWatch gaps, long confirmed, long holdUntil) {
+        this.gaps = gaps;
         this.holdUntil = holdUntil;
         resume = new ResumeCheck(position, confirmed);
         last = position.last();
@@ -46,11 +51,6 @@ final class Changes {
 
     boolean inTransaction() {
         return inTransaction;
-    }
-
-    /** The server's number for the one that began last. */
-    long transaction() {
-        return current.transaction();
     }
 
     /** False until the stream has been checked, and has caught up with any copy that is waiting for it. */
@@ -92,28 +92,40 @@ final class Changes {
                 inTransaction = false;
                 heardOf(endLsn);
             }
-            case PgOutputMessage.Relation relation ->
+            case PgOutputMessage.Relation relation -> {
+                described = Optional.of(relation);
                 origins.stream()
                         .filter(origin -> origin.oid() == relation.oid())
-                        .forEach(origin -> tables.put(relation.oid(), match(origin.target(), relation.columns())));
-            case PgOutputMessage.Insert(long oid, Tuple row) ->
-                change(oid, "insert", row, table -> sink.add(table.target.upsert(table.layout.row(row))));
+                        .forEach(origin -> tables.put(relation.oid(), match(origin.target(), relation)));
+            }
+            case PgOutputMessage.Insert(long oid, Tuple row) -> change(oid, "insert", row, table -> insert(table, row));
             case PgOutputMessage.Update update ->
                 change(update.oid(), "update", update.row(), table -> update(table, update));
             case PgOutputMessage.Delete(long oid, Tuple old) ->
                 change(oid, "delete", old, table -> sink.add(table.target.delete(table.layout.key(old))));
-            case PgOutputMessage.Truncate(List<Long> oids) ->
-                oids.forEach(oid -> followed(oid).ifPresent(table -> sink.truncate(table.target)));
+            case PgOutputMessage.Truncate(List<Long> oids) -> {
+                described = Optional.empty();
+                oids.forEach(oid -> followed(oid).ifPresent(table -> {
+                    sink.truncate(table.target);
+                    gaps.truncated(oid, current.transaction());
+                }));
+            }
             case PgOutputMessage.Aside _ -> {}
         }
     }
 
-    private Table match(Target target, List<String> sent) {
+    private Table match(Target target, PgOutputMessage.Relation relation) {
+        List<String> sent = relation.columns();
         Copy copy = start.copyOf(target);
         Optional<String> lost = copy.columns().stream()
                 .filter(column -> target.columnNames().contains(column) && !sent.contains(column))
                 .findFirst();
-        return new Table(target, copy.lsn().orElseThrow(), new RowLayout(target, sent), lost);
+        return new Table(
+                target, copy.lsn().orElseThrow(), new RowLayout(target, sent), lost, hasKeyOf(target, relation));
+    }
+
+    private static boolean hasKeyOf(Target target, PgOutputMessage.Relation relation) {
+        return relation.key().isEmpty() || relation.key().equals(Set.copyOf(target.keyNames()));
     }
 
     private Optional<Table> followed(long oid) {
@@ -123,11 +135,16 @@ final class Changes {
 
     private void change(long oid, String operation, Tuple tuple, Consumer<Table> action) {
         changeNumber++;
+        Optional<PgOutputMessage.Relation> partition = described.filter(relation -> relation.oid() != oid);
+        described = Optional.empty();
         followed(oid).ifPresent(table -> {
             if (table.lost.isPresent()) {
-                throw Halt.stopped("the server no longer sends column %s of %s; drop it here too"
-                        .formatted(table.lost.get(), table.target.name()));
+                throw Origin.lostColumn(table.lost.get(), table.target);
             }
+            if (!table.hasSameKey || (partition.isPresent() && !hasKeyOf(table.target, partition.get()))) {
+                throw new CopyNeeded(table.target, "the server has named its rows by another key");
+            }
+            partition.ifPresent(relation -> gaps.written(oid, relation.oid()));
             try {
                 action.accept(table);
             } catch (Unreadable why) {
@@ -138,10 +155,28 @@ final class Changes {
         });
     }
 
+    /** The server sends an update that brings a row into the publication's filter as an insert. */
+    private void insert(Table table, Tuple row) {
+        if (table.layout.isPartial(row)) {
+            throw new CopyNeeded(table.target, "a row has entered the publication without its large values");
+        }
+        sink.add(table.target.upsert(table.layout.row(row)));
+    }
+
     private void update(Table table, PgOutputMessage.Update update) {
         Tuple row = update.old().map(update.row()::completedFrom).orElse(update.row());
+        if (table.layout.isPartial(row) && sink.hasLostTrackOfStaleRows(table.target)) {
+            throw new CopyNeeded(table.target, "it has many rejects, and an update has left out a large value");
+        }
         Object[] oldKey = table.layout.key(update.old().orElse(row));
-        RowChange arrival = table.target.upsert(table.layout.row(row, () -> sink.current(table.target, oldKey)));
+        RowChange arrival;
+        try {
+            arrival = table.target.upsert(table.layout.row(row, () -> sink.current(table.target, oldKey)));
+        } catch (Unreadable why) {
+            sink.markStale(table.target, () -> oldKey);
+            sink.markStale(table.target, () -> table.layout.key(row));
+            throw why;
+        }
         RowChange departure = table.target.delete(oldKey);
         if (!Arrays.equals(departure.key(), arrival.key())) {
             sink.add(departure);

@@ -2,14 +2,17 @@ package dev.shunt.sources.postgres;
 
 import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.sources.postgres.Position.Copy;
+import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import org.postgresql.PGConnection;
@@ -52,6 +55,7 @@ final class Copier {
         try (Connection connection = server.connectToCopy()) {
             MessageLimit.impose(connection, sink.maxRecordBytes());
             long lsn = beginSnapshot(connection);
+            Map<Origin, Coverage> coverages = lock(unfinished, connection);
             for (Origin origin : unfinished) {
                 if (replaces) {
                     sink.truncate(origin.target());
@@ -60,7 +64,11 @@ final class Copier {
                 position = position.with(
                         origin.target(),
                         new Copy(
-                                origin.oid(), origin.columns(), Optional.of(lsn), origin.coverage(), Optional.empty()));
+                                origin.oid(),
+                                origin.columns(),
+                                Optional.of(lsn),
+                                coverages.get(origin),
+                                Optional.empty()));
                 if (!replaces) {
                     sink.commit(position);
                 }
@@ -92,6 +100,33 @@ final class Copier {
             statement.execute("SET TRANSACTION SNAPSHOT '" + slot.getSnapshotName() + "'");
             return slot.getConsistentPoint().asLong();
         }
+    }
+
+    /**
+     * A snapshot sees no rows in a table that was truncated or rewritten after it. So all are locked, and must then be as
+     * the snapshot has them. To lock them first would stall a transaction that the making of the slot waits for.
+     */
+    private Map<Origin, Coverage> lock(List<Origin> origins, Connection connection) throws SQLException {
+        for (Origin origin : origins) {
+            // LOCK TABLE would need the right to read every column.
+            try (Statement statement = connection.createStatement()) {
+                statement.execute(origin.select() + " LIMIT 0");
+            }
+        }
+        var snapshot = new OriginCatalog(connection, server.publication());
+        var coverages = new HashMap<Origin, Coverage>();
+        for (Origin origin : origins) {
+            Coverage found = origin.coverage();
+            Coverage.Reading now = origin.read(server.catalog(), found);
+            if (found.gapBefore(now).isPresent()
+                    || !found.hasSameStructureAs(now)
+                    || !found.columns().equals(now.coverage().columns())
+                    || !origin.read(snapshot, found).coverage().equals(now.coverage())) {
+                throw Halt.restarting(origin.name() + " was altered as its copy began");
+            }
+            coverages.put(origin, now.coverage());
+        }
+        return coverages;
     }
 
     /** COPY comes a row at a time. A cursor fetches a number of rows at once, and wide ones would exhaust the heap. */

@@ -1,14 +1,11 @@
 package dev.shunt.sources.postgres;
 
-import java.sql.SQLException;
-import java.util.List;
+import dev.shunt.value.Since;
+import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
 
 /**
  * What in the server's catalog makes a table's stream complete. The stream says nothing when this changes, so it is
@@ -18,89 +15,40 @@ import java.util.stream.Collectors;
  * @param membership the version of the publication's row, and the rows that put the table in it; empty if none does
  * @param files for the table or each partition, the file that holds it, which TRUNCATE and any rewriting replace
  * @param columns the number of each, which one that is dropped and added again does not keep
+ * @param structure a release that does not know it skips it and leaves it out, and the table is then copied again
  */
-record Coverage(String membership, Map<Long, Long> files, Map<String, Integer> columns) {
-    static final Coverage NONE = new Coverage("", Map.of(), Map.of());
-
-    /** A partition may be published through its ancestors. Schemas can be since PostgreSQL 15. */
-    private static final String MEMBERSHIP = """
-            WITH RECURSIVE line AS (SELECT ?::oid AS oid UNION SELECT inhparent FROM pg_inherits JOIN line ON inhrelid = oid)
-            SELECT concat_ws(' ', p.oid, p.xmin,
-                (SELECT string_agg(r.oid::text, ',' ORDER BY r.oid) FROM pg_publication_rel r
-                 WHERE prpubid = p.oid AND prrelid IN (TABLE line)), %s)
-            FROM pg_publication p, pg_class c WHERE pubname = ? AND c.oid = ?::oid AND relpersistence = 'p'
-              AND c.oid IN (SELECT relid FROM pg_get_publication_tables(pubname::text))""";
-
-    /** Moving a table to another schema writes its row in pg_depend anew. */
-    private static final String SCHEMAS = """
-            (SELECT string_agg(n.oid || '/' || d.xmin, ',' ORDER BY n.oid, objid) FROM pg_publication_namespace n
-             JOIN pg_depend d ON refobjid = pnnspid AND refclassid = 'pg_namespace'::regclass
-             WHERE pnpubid = p.oid AND classid = 'pg_class'::regclass AND objid IN (TABLE line))""";
+record Coverage(
+        String membership,
+        Map<Long, Long> files,
+        Map<String, Integer> columns,
+        @Since(2) Optional<Structure> structure) {
+    static final Coverage NONE = new Coverage("", Map.of(), Map.of(), Optional.empty());
 
     /**
-     * A table that was attached may have brought rows along. Attaching writes the rows of all its columns anew, whereas
-     * one that was created as a partition has some from an earlier command of the same transaction.
+     * @param key the constraint or index that keeps the key unique; empty if there is none
+     * @param attachments for each partition, the transaction that made it one
+     * @param types for each column that holds enums or composites, a digest of their labels and fields
      */
-    private static final String PARTITIONS = """
-            WITH RECURSIVE tree AS (SELECT ?::oid AS oid, false AS attached
-                UNION ALL SELECT inhrelid, attached OR NOT EXISTS (SELECT FROM pg_attribute a WHERE attrelid = inhrelid
-                    AND attnum > 0 AND a.xmin = i.xmin AND a.cmin::text::bigint < i.cmin::text::bigint)
-                FROM tree JOIN pg_inherits i ON inhparent = tree.oid JOIN pg_class c ON c.oid = inhrelid AND relispartition)
-            SELECT oid, relfilenode, c.xmin, CASE WHEN attached AND oid <> ALL (?::oid[]) THEN pg_relation_size(oid) > 0 END
-            FROM tree JOIN pg_class c USING (oid) WHERE relkind = 'r'""";
-
-    private static final String COLUMNS = """
-            SELECT attname, attnum, EXISTS (SELECT FROM pg_attribute part
-                WHERE part.attrelid = ANY (?::oid[]) AND part.attname = a.attname AND part.atthasmissing)
-            FROM pg_attribute a WHERE attrelid = ?::oid AND attnum > 0""";
+    record Structure(String key, Map<Long, Long> attachments, Map<String, String> types) {}
 
     /**
      * How the catalog stood at one time.
      *
-     * @param filled the partitions that are new and came with rows
+     * @param hasItsName whether the name in the declaration is still this table's
+     * @param unsent the partitions with rows that the stream does not bring: they came with them, or have no log
+     * @param writers for each of the files, the transaction that made it, unless that also altered a column
      * @param defaulted the columns that were added with a value for the rows that were there
      */
-    record Reading(Coverage coverage, Set<Long> filled, Set<String> defaulted) {}
+    record Reading(
+            Coverage coverage, boolean hasItsName, Set<Long> unsent, Map<Long, Long> writers, Set<String> defaulted) {}
 
     /** One from a backup of format 2 has no columns, so its table is copied again. */
     Coverage {
         columns = Objects.requireNonNullElse(columns, Map.of());
     }
 
-    /** Reads the catalog, to be compared with this. */
-    Reading read(Server server, long oid) throws SQLException {
-        String table = Long.toString(oid);
-        List<String[]> published = server.query(
-                MEMBERSHIP.formatted(server.publishesSchemas() ? SCHEMAS : "NULL"), table, server.publication(), table);
-        var found = new TreeMap<Long, Long>();
-        var filled = new TreeSet<Long>();
-        for (String[] partition : partitions(server, oid)) {
-            found.put(Long.parseLong(partition[0]), Long.parseLong(partition[1]));
-            if ("t".equals(partition[3])) {
-                filled.add(Long.parseLong(partition[0]));
-            }
-        }
-        var numbers = new TreeMap<String, Integer>();
-        var defaulted = new TreeSet<String>();
-        for (String[] column : server.query(COLUMNS, array(found.keySet()), table)) {
-            numbers.put(column[0], Integer.parseInt(column[1]));
-            if (column[2].equals("t")) {
-                defaulted.add(column[0]);
-            }
-        }
-        return new Reading(
-                new Coverage(published.isEmpty() ? "" : published.getFirst()[0], found, numbers), filled, defaulted);
-    }
-
-    /** Takes in the new files of a TRUNCATE of the whole table, which the stream does tell of. */
-    Coverage afterTruncation(Server server, long oid, long transaction) throws SQLException {
-        var next = new TreeMap<>(files);
-        for (String[] partition : partitions(server, oid)) {
-            if (Long.parseLong(partition[2]) == transaction) {
-                next.put(Long.parseLong(partition[0]), Long.parseLong(partition[1]));
-            }
-        }
-        return new Coverage(membership, next, columns);
+    Map<Long, Long> attachments() {
+        return structure.map(Structure::attachments).orElse(Map.of());
     }
 
     /** What has happened since to what the server publishes, if anything. Only a person can say whether that was meant. */
@@ -113,16 +61,34 @@ record Coverage(String membership, Map<Long, Long> files, Map<String, Integer> c
         return Optional.empty();
     }
 
-    /** False if a partition has gone or has come with rows, or a file was truncated or rewritten. */
-    boolean hasSameRowsAs(Reading later) {
-        return later.coverage.files.entrySet().containsAll(files.entrySet()) && later.filled.isEmpty();
+    /** False if the name or the key is another's, or a partition has left, if only for a while, or has unsent rows. */
+    boolean hasSameStructureAs(Reading later) {
+        return later.hasItsName
+                && later.unsent.isEmpty()
+                && structure.map(Structure::key).equals(later.coverage.structure.map(Structure::key))
+                && later.coverage
+                        .attachments()
+                        .entrySet()
+                        .containsAll(attachments().entrySet());
     }
 
-    private List<String[]> partitions(Server server, long oid) throws SQLException {
-        return server.query(PARTITIONS, Long.toString(oid), array(files.keySet()));
+    /**
+     * False if a file was truncated or rewritten, other than by one of these transactions. A new partition begins in
+     * the file that has its own number.
+     */
+    boolean hasSameFilesAs(Reading later, Collection<Long> truncations) {
+        return later.coverage.files.entrySet().stream()
+                .allMatch(file -> file.getValue().equals(files.getOrDefault(file.getKey(), file.getKey()))
+                        || truncations.contains(later.writers.getOrDefault(file.getKey(), 0L)));
     }
 
-    private static String array(Set<Long> oids) {
-        return oids.stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}"));
+    /** False if it is another column of the same name, or if its values are now printed otherwise. */
+    boolean hasSameColumnAs(Coverage later, String column) {
+        return Objects.equals(columns.get(column), later.columns.get(column))
+                && typeOf(column).equals(later.typeOf(column));
+    }
+
+    private Optional<String> typeOf(String column) {
+        return structure.map(known -> known.types.get(column));
     }
 }

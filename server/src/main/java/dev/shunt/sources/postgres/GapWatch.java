@@ -2,61 +2,134 @@ package dev.shunt.sources.postgres;
 
 import dev.shunt.sources.sink.Halt;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
- * Compares each table's {@link Coverage} with the server's catalog. The catalog is ahead of the stream, and may show a
- * TRUNCATE that the stream has yet to bring, so a reading is judged only when the stream has reached its place.
+ * Compares each table's {@link Coverage} with the server's catalog, before the stream's transactions are committed. If the
+ * catalog is unchanged after they were sent, nothing unannounced lies among them.
+ *
+ * <p>The catalog is ahead of the stream, and may show a TRUNCATE that the stream has yet to bring. Such a reading is judged
+ * when the stream has reached its place, and nothing is committed until then.
  */
 final class GapWatch {
+    private static final int TRUNCATIONS_KEPT = 16;
+    private static final int MOST_READINGS = 50;
+    /** How many times as long as a look has taken the server is then left alone, unless a commit is due. */
+    private static final int REST = 3;
+
     private record Readings(Map<Origin, Coverage.Reading> tables, long lsn) {}
 
     private final Server server;
     private final List<Origin> origins;
+    /** By table, the last transactions in which the stream has truncated it. */
+    private final Map<Long, Deque<Long>> truncations = new HashMap<>();
+    /** By table, the partitions that the stream has named since the last look. */
+    private final Map<Long, Set<Long>> written = new HashMap<>();
+
     private Optional<Readings> waiting = Optional.empty();
+    private long checkedUpTo = -1;
+    private long restsUntil = System.nanoTime();
 
     GapWatch(Server server, List<Origin> origins) {
         this.server = server;
         this.origins = origins;
+        for (Origin origin : origins) {
+            truncations.put(origin.oid(), new ArrayDeque<>());
+        }
     }
 
-    /** Gives the position with any gaps, any new partitions and any need for another copy noted in it. */
-    Position review(Position position) throws SQLException {
-        Position next = position;
-        if (waiting.isPresent() && waiting.get().lsn <= position.lsn()) {
-            for (Origin origin : origins) {
-                next = next.with(
-                        origin.target(),
-                        next.copyOf(origin.target()).after(waiting.get().tables.get(origin), origin.target()));
-            }
-            waiting = Optional.empty();
+    void truncated(long table, long transaction) {
+        Deque<Long> last = truncations.get(table);
+        last.addLast(transaction);
+        if (last.size() > TRUNCATIONS_KEPT) {
+            last.removeFirst();
         }
+    }
+
+    /** The partition may be gone by the next look, and then only this tells that its rows came here. */
+    void written(long table, long partition) {
+        written.computeIfAbsent(table, _ -> new HashSet<>()).add(partition);
+    }
+
+    /** The place at which the stream must next be reviewed, if a reading waits for it. */
+    Optional<Long> awaited() {
+        return waiting.map(Readings::lsn);
+    }
+
+    boolean isRested() {
+        return System.nanoTime() - restsUntil >= 0;
+    }
+
+    /**
+     * Gives the position with any gaps, any new partitions and any need for another copy noted in it. Empty if that
+     * cannot be told before the stream has reached the place that is {@link #awaited}.
+     */
+    Optional<Position> review(Position position) throws SQLException {
         if (waiting.isEmpty()) {
-            var tables = new HashMap<Origin, Coverage.Reading>();
-            for (Origin origin : origins) {
-                tables.put(origin, next.copyOf(origin.target()).coverage().read(server, origin.oid()));
+            if (position.lsn() <= checkedUpTo && written.isEmpty()) {
+                return Optional.of(position);
             }
-            waiting = Optional.of(new Readings(tables, server.endOfLog()));
+            long start = System.nanoTime();
+            long end = server.endOfLog();
+            Map<Origin, Coverage.Reading> tables = read(position);
+            restsUntil = System.nanoTime() + REST * (System.nanoTime() - start);
+            if (origins.stream().allMatch(origin -> hasSameFiles(position, origin, tables.get(origin)))) {
+                return Optional.of(judge(position, new Readings(tables, end)));
+            }
+            waiting = Optional.of(locate(tables, position));
         }
-        return next;
+        return waiting.filter(readings -> readings.lsn <= position.lsn()).map(readings -> judge(position, readings));
     }
 
-    Position truncated(Position position, List<Long> oids, long transaction) throws SQLException {
+    /** Finds a place at which a reading is true: one between two that are equal. */
+    private Readings locate(Map<Origin, Coverage.Reading> first, Position position) throws SQLException {
+        Map<Origin, Coverage.Reading> before = first;
+        for (int readings = 1; readings < MOST_READINGS; readings++) {
+            long end = server.endOfLog();
+            Map<Origin, Coverage.Reading> after = read(position);
+            if (after.equals(before)) {
+                return new Readings(after, end);
+            }
+            before = after;
+        }
+        throw Halt.retrying("the server's tables are truncated or altered faster than its catalog can be read");
+    }
+
+    private Map<Origin, Coverage.Reading> read(Position position) throws SQLException {
+        var tables = new HashMap<Origin, Coverage.Reading>();
+        for (Origin origin : origins) {
+            tables.put(
+                    origin,
+                    origin.read(
+                            server.catalog(), position.copyOf(origin.target()).coverage()));
+        }
+        return tables;
+    }
+
+    private Position judge(Position position, Readings readings) {
         Position next = position;
         for (Origin origin : origins) {
-            Position.Copy copy = next.copyOf(origin.target());
-            if (oids.contains(origin.oid())) {
-                next = next.with(
-                        origin.target(),
-                        copy.covering(copy.coverage().afterTruncation(server, origin.oid(), transaction)));
-                // It may have the files from before this.
-                waiting = Optional.empty();
-            }
+            Coverage.Reading reading = readings.tables.get(origin);
+            boolean sameRows = hasSameFiles(position, origin, reading)
+                    && reading.coverage().files().keySet().containsAll(written.getOrDefault(origin.oid(), Set.of()));
+            next = next.with(
+                    origin.target(), position.copyOf(origin.target()).after(reading, sameRows, origin.target()));
         }
+        written.clear();
+        waiting = Optional.empty();
+        checkedUpTo = readings.lsn;
         return next;
+    }
+
+    private boolean hasSameFiles(Position position, Origin origin, Coverage.Reading reading) {
+        return position.copyOf(origin.target()).coverage().hasSameFilesAs(reading, truncations.get(origin.oid()));
     }
 
     /** A gap stays in the position, so the source stays stopped until the table is copied again. */

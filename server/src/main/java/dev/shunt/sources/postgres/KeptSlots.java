@@ -51,6 +51,7 @@ public final class KeptSlots {
                         position.lsn(),
                         Target.renumber(position.tables(), ids),
                         position.timeline(),
-                        position.last()));
+                        position.last(),
+                        position.places()));
     }
 }

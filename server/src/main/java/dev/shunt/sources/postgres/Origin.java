@@ -10,11 +10,16 @@ import java.util.stream.Collectors;
 /**
  * A table on the server, checked to be one whose stream can keep its target equal to it.
  *
+ * @param name as the declaration has it
  * @param columns those that the target has too
  * @param select gives those columns of the rows that the publication covers
  * @param coverage as it was before any snapshot of this run
  */
-record Origin(Target target, long oid, List<String> columns, String select, Coverage coverage) {
+record Origin(Target target, long oid, String name, List<String> columns, String select, Coverage coverage) {
+    /** Of a table's index. A deferrable key will not do: changes come row by row, and for a moment two rows could share it. */
+    static final String IS_IDENTITY =
+            "indimmediate AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END";
+
     /** Row filters and column lists came with PostgreSQL 15, hence the detour through JSON. */
     private static final String TABLE = """
             SELECT c.oid, format('%s%I.%I', CASE c.relkind WHEN 'p' THEN '' ELSE 'ONLY ' END, schemaname, tablename),
@@ -28,12 +33,21 @@ record Origin(Target target, long oid, List<String> columns, String select, Cove
             SELECT attname, attgenerated = '' AND (listed = 'null' OR listed @> to_jsonb(attname))
             FROM pg_attribute, CAST(? AS jsonb) listed WHERE attrelid = ?::oid AND attnum > 0 AND NOT attisdropped""";
 
-    /** A deferrable key will not do: changes come row by row, and for a moment two rows could share it. */
     private static final String IDENTITY = """
             SELECT attname FROM pg_class c JOIN pg_index i ON indrelid = c.oid
             JOIN pg_attribute ON attrelid = c.oid AND attnum = ANY (indkey[0:indnkeyatts - 1])
-            WHERE c.oid = ?::oid AND indimmediate
-              AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END""";
+            WHERE c.oid = ?::oid AND\s""" + IS_IDENTITY;
+
+    /** Those that have no log, or whose changes name a row by another key than the table's. */
+    private static final String UNFIT_PARTITIONS = """
+            WITH RECURSIVE tree AS (SELECT ?::oid AS oid UNION ALL SELECT inhrelid FROM tree
+                JOIN pg_inherits ON inhparent = tree.oid JOIN pg_class c ON c.oid = inhrelid AND relispartition),
+            keys AS (SELECT c.oid, array_agg(attname ORDER BY attname) AS key FROM tree JOIN pg_class c USING (oid)
+                JOIN pg_index ON indrelid = c.oid JOIN pg_attribute ON attrelid = c.oid AND attnum = ANY (indkey[0:indnkeyatts - 1])
+                WHERE %s GROUP BY c.oid)
+            SELECT oid::regclass, relkind = 'r' AND relpersistence = 'p' FROM tree JOIN pg_class USING (oid) LEFT JOIN keys USING (oid)
+            WHERE relkind <> 'p' AND (relkind <> 'r' OR relpersistence <> 'p'
+                OR relreplident <> 'f' AND key <> (SELECT key FROM keys WHERE oid = ?::oid))""".formatted(IS_IDENTITY);
 
     static Origin find(Server server, String name, Target target) throws SQLException {
         List<String[]> found = server.query(TABLE, server.publication(), name);
@@ -47,19 +61,46 @@ record Origin(Target target, long oid, List<String> columns, String select, Cove
                     "publication %s must publish insert, update, delete and truncate".formatted(server.publication()));
         }
         requireSameKey(server, table[0], name, target);
+        requireFitPartitions(server, table[0], name);
         List<String> columns = sharedColumns(server.query(COLUMNS, table[3], table[0]), name, target);
         String select = "SELECT %s FROM %s WHERE %s"
                 .formatted(columns.stream().map(Server::quote).collect(Collectors.joining(", ")), table[1], table[2]);
         long oid = Long.parseLong(table[0]);
         return new Origin(
-                target, oid, columns, select, Coverage.NONE.read(server, oid).coverage());
+                target,
+                oid,
+                name,
+                columns,
+                select,
+                server.catalog().read(oid, name, Coverage.NONE).coverage());
+    }
+
+    Coverage.Reading read(OriginCatalog catalog, Coverage earlier) throws SQLException {
+        return catalog.read(oid, name, earlier);
+    }
+
+    static Halt lostColumn(String column, Target target) {
+        return Halt.stopped(
+                "the server no longer sends column %s of %s; drop it here too".formatted(column, target.name()));
+    }
+
+    private static void requireFitPartitions(Server server, String oid, String name) throws SQLException {
+        List<String[]> unfit = server.query(UNFIT_PARTITIONS, oid, oid);
+        if (!unfit.isEmpty()) {
+            throw Halt.stopped("partition %s of %s %s"
+                    .formatted(
+                            unfit.getFirst()[0],
+                            name,
+                            unfit.getFirst()[1].equals("t")
+                                    ? "needs the table's key as its replica identity"
+                                    : "is unlogged or foreign, so its changes are not sent"));
+        }
     }
 
     private static void requireSameKey(Server server, String oid, String name, Target target) throws SQLException {
         Set<String> identity =
                 server.query(IDENTITY, oid).stream().map(row -> row[0]).collect(Collectors.toSet());
-        List<String> key =
-                target.keyColumns().stream().map(target.columnNames()::get).toList();
+        List<String> key = target.keyNames();
         if (!identity.equals(Set.copyOf(key))) {
             throw Halt.stopped(("%s has the key %s, so %s on the server needs that as its primary key or its"
                             + " replica identity, and not deferrable")

@@ -6,8 +6,10 @@ import dev.shunt.sources.sink.Halt;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** A message of pgoutput's protocol, version 1. Transactions come whole, in the order of their commits. */
@@ -16,8 +18,13 @@ sealed interface PgOutputMessage {
 
     record Commit(long endLsn) implements PgOutputMessage {}
 
-    /** Precedes a table's first change, and the first after it was altered. */
-    record Relation(long oid, List<String> columns) implements PgOutputMessage {}
+    /**
+     * Precedes a table's first change, and the first after it was altered. If the change is to a partition and is sent as its
+     * table's, one for the table comes first and then one for the partition.
+     *
+     * @param key the columns by which changes name a row; none if they send all of it, or the table has no identity
+     */
+    record Relation(long oid, List<String> columns, Set<String> key) implements PgOutputMessage {}
 
     record Insert(long oid, Tuple row) implements PgOutputMessage {}
 
@@ -50,13 +57,19 @@ sealed interface PgOutputMessage {
         long oid = oid(input);
         var _ = string(input); // schema
         var _ = string(input); // table
-        int width = skip(input, Byte.BYTES).getShort();
+        boolean full = input.get() == 'f';
+        int width = input.getShort();
         var columns = new ArrayList<String>();
+        var key = new HashSet<String>();
         for (int i = 0; i < width; i++) {
-            columns.add(string(skip(input, Byte.BYTES)));
+            boolean inKey = (input.get() & 1) != 0;
+            columns.add(string(input));
+            if (inKey && !full) {
+                key.add(columns.getLast());
+            }
             skip(input, 2 * Integer.BYTES); // type and modifier
         }
-        return new Relation(oid, columns);
+        return new Relation(oid, columns, key);
     }
 
     private static Update update(ByteBuffer input) {

@@ -1,10 +1,11 @@
 package dev.shunt.sources.postgres;
 
 import dev.shunt.sources.sink.Target;
+import dev.shunt.value.Since;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -17,13 +18,18 @@ import java.util.stream.Stream;
  * @param tables those whose rows are this source's own, by {@link Target#id}
  * @param timeline the history that the places belong to
  * @param last the last transaction that the server sent before {@code lsn}
+ * @param places the newest of those that have been committed since then, at which the slot may stand, in their order
  */
 record Position(
         String slot,
         long lsn,
         Map<Integer, Copy> tables,
         Optional<Timeline> timeline,
-        Optional<PgOutputMessage.Begin> last) {
+        Optional<PgOutputMessage.Begin> last,
+        @Since(2) Optional<List<Long>> places) {
+    /** Two minutes' worth while only other tables are written. A server saves its slots more often than that. */
+    private static final int MOST_PLACES = 256;
+
     private static final int NAME_IN_SLOT = 40;
 
     /**
@@ -35,8 +41,13 @@ record Position(
     record Copy(long oid, List<String> columns, Optional<Long> lsn, Coverage coverage, Optional<String> gap) {
         static final Copy UNFINISHED = new Copy(0, List.of(), Optional.empty(), Coverage.NONE, Optional.empty());
 
-        Copy covering(Coverage next) {
-            return new Copy(oid, columns, lsn, next, gap);
+        /** It keeps its columns, so that the next copy does not go without one that the server has lost. */
+        Copy unfinished() {
+            return UNFINISHED.withColumns(columns);
+        }
+
+        boolean isBroken() {
+            return gap.isPresent() || lsn.isEmpty();
         }
 
         Copy withColumns(List<String> next) {
@@ -44,26 +55,38 @@ record Position(
         }
 
         /** It is unfinished again if the server's rows have changed unannounced, as another copy mends that. */
-        Copy after(Coverage.Reading reading, Target target) {
+        Copy after(Coverage.Reading reading, boolean sameRows, Target target) {
             Optional<String> found = coverage.gapBefore(reading);
             List<String> shared = target.columnNames().stream()
                     .filter(reading.coverage().columns()::containsKey)
                     .toList();
             if (found.isEmpty()
-                    && (!coverage.hasSameRowsAs(reading)
+                    && (!sameRows
+                            || !coverage.hasSameStructureAs(reading)
                             || !shared.stream().allMatch(column -> hasValuesOf(column, reading, target)))) {
-                return UNFINISHED;
+                return unfinished();
+            }
+            if (found.isEmpty()) {
+                requireColumnsAmong(shared, target);
             }
             List<String> all =
                     Stream.concat(columns.stream(), shared.stream()).distinct().toList();
             return new Copy(oid, all, lsn, reading.coverage(), found);
         }
 
+        void requireColumnsAmong(List<String> onServer, Target target) {
+            for (String column : columns) {
+                if (!onServer.contains(column)) {
+                    throw Origin.lostColumn(column, target);
+                }
+            }
+        }
+
         /** A column that the server has just gained needs no copy if it begins as NULL on both sides. */
         private boolean hasValuesOf(String column, Coverage.Reading reading, Target target) {
             int number = reading.coverage().columns().get(column);
             return columns.contains(column)
-                    ? Objects.equals(coverage.columns().get(column), number)
+                    ? coverage.hasSameColumnAs(reading.coverage(), column)
                     : coverage.columns().values().stream().allMatch(earlier -> earlier < number)
                             && !reading.defaulted().contains(column)
                             && target.newRow()[target.columnNames().indexOf(column)] == null;
@@ -77,24 +100,36 @@ record Position(
                 .formatted(
                         name.substring(0, Math.min(name.length(), NAME_IN_SLOT)),
                         ThreadLocalRandom.current().nextInt());
-        return new Position(slot, 0, Map.of(), Optional.empty(), Optional.empty());
+        return new Position(slot, 0, Map.of(), Optional.empty(), Optional.empty(), Optional.empty());
     }
 
     Position at(long next, Optional<PgOutputMessage.Begin> lastBefore) {
-        return new Position(slot, next, tables, timeline, lastBefore);
+        var kept = new ArrayList<>(places.filter(_ -> lastBefore.equals(last)).orElse(List.of()));
+        kept.removeIf(place -> place >= next);
+        kept.add(next);
+        if (kept.size() > MOST_PLACES) {
+            kept.removeFirst();
+        }
+        return new Position(slot, next, tables, timeline, lastBefore, Optional.of(kept));
     }
 
+    /** A standby's slot has places of its own, and there the timeline tells what was lost. */
     Position on(Timeline next) {
-        return new Position(slot, lsn, tables, Optional.of(next), last);
+        return new Position(
+                slot, lsn, tables, Optional.of(next), last, places.filter(_ -> timeline.equals(Optional.of(next))));
     }
 
     Position withTables(Map<Integer, Copy> next) {
-        return new Position(slot, lsn, next, timeline, last);
+        return new Position(slot, lsn, next, timeline, last, places);
     }
 
     Position with(Target table, Copy copy) {
+        return with(table.id(), copy);
+    }
+
+    Position with(int table, Copy copy) {
         var next = new TreeMap<>(tables);
-        next.put(table.id(), copy);
+        next.put(table, copy);
         return withTables(next);
     }
 
@@ -104,7 +139,7 @@ record Position(
 
     /** Whether some table has a gap, or must be copied again. */
     boolean isBroken() {
-        return tables.values().stream().anyMatch(copy -> copy.gap.isPresent() || copy.lsn.isEmpty());
+        return tables.values().stream().anyMatch(Copy::isBroken);
     }
 
     /** A copy may be ahead of the stream. */

@@ -7,6 +7,7 @@ import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.SourceRecord;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,17 +31,20 @@ public final class PostgresReader {
                     new TreeMap<>(sink.record().spec().tables()).entrySet()) {
                 origins.add(Origin.find(server, table.getValue(), sink.target(table.getKey())));
             }
+            requireDistinct(origins);
             position = adopt(origins, position, sink);
             GapWatch.requireNone(position, origins);
             // The slot's name is in the log before the slot exists, so that no crash can leave one behind unknown.
             sink.commit(position);
             long confirmed = new Slot(server, position.slot()).takeOver(position);
+            position = ResumeCheck.ofSlot(position, confirmed);
             var copier = new Copier(
                     server, sink, position.hasCopies() ? position : position.at(confirmed, Optional.empty()));
             position = copier.copyUnfinished(origins);
-            var changes =
-                    new Changes(sink, position, origins, confirmed, copier.replaces() ? position.furthestLsn() : 0);
-            new ChangeStream(server, sink, position, origins, changes).follow(confirmed);
+            var gaps = new GapWatch(server, origins);
+            var changes = new Changes(
+                    sink, position, origins, gaps, confirmed, copier.replaces() ? position.furthestLsn() : 0);
+            new ChangeStream(server, sink, position, origins, changes, gaps).follow(confirmed);
         } catch (SQLException e) {
             String why = "PostgreSQL: " + e.getMessage();
             throw PASSING.matcher(String.valueOf(e.getSQLState())).matches() ? Halt.retrying(why) : Halt.stopped(why);
@@ -58,6 +62,18 @@ public final class PostgresReader {
                         .formatted(slot, e.getMessage());
             }
         });
+    }
+
+    /** Only the server can tell that two names are of one table. */
+    private static void requireDistinct(List<Origin> origins) {
+        var byOid = new HashMap<Long, Origin>();
+        for (Origin origin : origins) {
+            Origin same = byOid.put(origin.oid(), origin);
+            if (same != null) {
+                throw Halt.stopped("%s and %s are one table on the server; follow it once, and make %s a view"
+                        .formatted(same.name(), origin.name(), origin.target().name()));
+            }
+        }
     }
 
     /** A copy replaces a table's rows, so one that others have written is taken only on request. */
@@ -80,8 +96,11 @@ public final class PostgresReader {
         List<String> copied = copy.columns().stream()
                 .filter(column -> origin.target().columnNames().contains(column) && !added.contains(column))
                 .toList();
-        return copy.oid() == origin.oid() && (copy.gap().isPresent() || copied.containsAll(origin.columns()))
-                ? copy.withColumns(copied)
-                : Copy.UNFINISHED;
+        Copy kept = copy.withColumns(copied);
+        if (copy.oid() == origin.oid() && copy.gap().isPresent()) {
+            return kept;
+        }
+        kept.requireColumnsAmong(origin.columns(), origin.target());
+        return copy.oid() == origin.oid() && copied.containsAll(origin.columns()) ? kept : kept.unfinished();
     }
 }

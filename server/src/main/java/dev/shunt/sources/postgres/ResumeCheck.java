@@ -1,6 +1,8 @@
 package dev.shunt.sources.postgres;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * Checks that the server still has the transactions that the position has read. One that was restored from a snapshot of
@@ -20,6 +22,26 @@ final class ResumeCheck {
         resumeAt = position.lsn();
         expected = position.last().filter(last -> last.commitLsn() >= confirmed);
         reached(confirmed);
+    }
+
+    /**
+     * If the slot stands after the last transaction, nothing comes again to be compared. It must then stand where this
+     * source has put it, or it was made anew, perhaps in another history. Gives the position to go on from, in which all
+     * tables are to be copied again if the slot is too old to tell.
+     */
+    static Position ofSlot(Position position, long confirmed) {
+        List<Long> places = position.places().orElse(List.of(confirmed));
+        if (!position.hasCopies()
+                || places.contains(confirmed)
+                || position.last().filter(last -> last.commitLsn() >= confirmed).isPresent()) {
+            return position;
+        } else if (confirmed > places.getFirst()) {
+            throw Timeline.diverged(
+                    "its slot stands at %s, where this source has never put it".formatted(Server.show(confirmed)));
+        }
+        var tables = new TreeMap<>(position.tables());
+        tables.replaceAll((_, copy) -> copy.unfinished());
+        return position.withTables(tables);
     }
 
     boolean hasPassed() {

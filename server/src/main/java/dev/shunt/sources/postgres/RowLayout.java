@@ -31,6 +31,16 @@ final class RowLayout {
         return row;
     }
 
+    /** Whether the tuple lacks the value of a column that the target has. */
+    boolean isPartial(Tuple tuple) {
+        for (int place : places) {
+            if (place != ABSENT && tuple.isUnchanged(place)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** {@code before} is asked only if the tuple leaves out a column that the target has. */
     Object[] row(Tuple tuple, Supplier<Object[]> before) {
         Object[] row = row(tuple);

@@ -26,7 +26,7 @@ final class Server implements AutoCloseable {
     private static final int QUICK_SECONDS = 10;
     private static final String SETTINGS = "SET timezone = 'UTC'; SET intervalstyle = postgres;"
             + " SET extra_float_digits = 3; SET row_security = off; SET statement_timeout = 0;"
-            + " SET idle_in_transaction_session_timeout = 0";
+            + " SET idle_in_transaction_session_timeout = 0; SET jit = off";
 
     private final SourceSpec.Postgres spec;
     private final Connection control;
@@ -40,8 +40,8 @@ final class Server implements AutoCloseable {
         return spec.publication();
     }
 
-    boolean publishesSchemas() throws SQLException {
-        return control.getMetaData().getDatabaseMajorVersion() >= 15;
+    OriginCatalog catalog() {
+        return new OriginCatalog(control, publication());
     }
 
     Connection connectToCopy() throws SQLException {
@@ -58,7 +58,11 @@ final class Server implements AutoCloseable {
 
     /** The rows as text, with null for NULL. */
     List<String[]> query(String sql, String... parameters) throws SQLException {
-        try (PreparedStatement statement = control.prepareStatement(sql)) {
+        return query(control, sql, parameters);
+    }
+
+    static List<String[]> query(Connection connection, String sql, String... parameters) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
             for (int i = 0; i < parameters.length; i++) {
                 statement.setString(i + 1, parameters[i]);
             }

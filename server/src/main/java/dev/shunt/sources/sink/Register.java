@@ -1,6 +1,7 @@
 package dev.shunt.sources.sink;
 
 import dev.shunt.admin.Json;
+import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.SourceOffset;
@@ -64,18 +65,21 @@ public final class Register {
         return inTurn(name, () -> {
             Entry entry = read(name);
             Optional<SourceRecord> changed = change.apply(entry.record);
-            if (!changed.equals(entry.record) && !write(entry.next(changed), this::commitAlone)) {
+            if (!changed.equals(entry.record)
+                    && write(entry.next(changed), this::commitAlone).isEmpty()) {
                 throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "another node has changed source " + name);
             }
             return entry.record;
         });
     }
 
-    /** False, with nothing written, if the entry is not the next one or a table has been redefined. */
-    boolean write(Entry entry, Function<SourceOffset, Outcome> commit) {
+    /** Empty, with nothing written, if the entry is not the next one or a table has been redefined. */
+    Optional<CommitPoint> write(Entry entry, Function<SourceOffset, Outcome> commit) {
         var sourceOffset = new SourceOffset(
                 entry.name, entry.version, entry.record.map(Json::write).orElse(""));
-        return inTurn(entry.name, () -> commit.apply(sourceOffset)) instanceof Outcome.Committed;
+        return inTurn(entry.name, () -> commit.apply(sourceOffset)) instanceof Outcome.Committed(CommitPoint point)
+                ? Optional.of(point)
+                : Optional.empty();
     }
 
     private Outcome commitAlone(SourceOffset sourceOffset) {

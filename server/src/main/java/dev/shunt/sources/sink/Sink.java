@@ -4,6 +4,7 @@ import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
 import dev.shunt.database.Snapshot;
+import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.value.RowCursor;
@@ -15,6 +16,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Where one run of a source puts its rows. Each commit carries the position after them, and succeeds only if the commit
@@ -36,12 +39,22 @@ public final class Sink implements AutoCloseable {
     /** The tables as of the last commit, or null until they are needed. */
     private Snapshot committed;
 
+    private StaleRows stale;
+    /** As of the last transaction that has ended. */
+    private StaleRows wholeStale;
+
+    private CommitPoint lastCommit = CommitPoint.START;
+    /** The last commit when the reader first said that it streams. Until that can be read, readers see a part of a copy. */
+    private Optional<CommitPoint> streamsFrom = Optional.empty();
+
+    private State shown = State.STARTING;
+
     public Sink(Database database, Register register, Register.Entry entry, Consumer<ReaderActivity> observer) {
         this.database = database;
         this.register = register;
         this.entry = entry;
         this.observer = observer;
-        batch = new PendingChanges(database);
+        begin();
         clock = new LagClock(record().currentAtMillis());
         try (Snapshot snapshot = database.latestSnapshot(CommitPoint.START, false)) {
             catalog = snapshot.catalog();
@@ -101,6 +114,21 @@ public final class Sink implements AutoCloseable {
 
     public void add(RowChange change) {
         batch.add(change);
+        stale = stale.without(change);
+    }
+
+    /** Notes that a change to the row with this key is rejected. If the key is unreadable too, no row has it. */
+    public void markStale(Target target, Supplier<Object[]> keyRow) {
+        try {
+            stale = stale.with(target.delete(keyRow.get()));
+        } catch (Unreadable _) {
+            // The record is rejected all the same.
+        }
+    }
+
+    /** Whether so many changes were rejected that {@link #current} trusts no row, until the table is truncated. */
+    public boolean hasLostTrackOfStaleRows(Target target) {
+        return stale.isFull(target.id());
     }
 
     /** Keeps a record in the table of rejects, or stops the source if it has none. */
@@ -112,7 +140,11 @@ public final class Sink implements AutoCloseable {
 
     /** The row with this one's key, after all that has been added. It is for columns that a change leaves out. */
     public Object[] current(Target target, Object[] keyRow) {
-        Optional<RowChange> pending = batch.latestLike(target.delete(keyRow));
+        RowChange key = target.delete(keyRow);
+        if (stale.mayHold(key)) {
+            throw new Unreadable("it leaves a large value unchanged, but a change that was rejected may have set it");
+        }
+        Optional<RowChange> pending = batch.latestLike(key);
         Object[] row;
         if (pending.isPresent()) {
             row = pending.get().deletes() ? null : target.rowOf(pending.get());
@@ -128,13 +160,22 @@ public final class Sink implements AutoCloseable {
     }
 
     public boolean holdsRows(Target target) {
+        return holdsRow(target, _ -> true);
+    }
+
+    public boolean holdsRow(Target target, Predicate<Object[]> test) {
         try (RowCursor rows = target.scanAll(committed())) {
-            return rows.next() != null;
+            Object[] row = rows.next();
+            while (row != null && !test.test(row)) {
+                row = rows.next();
+            }
+            return row != null;
         }
     }
 
     /** Deletes all rows as part of the open transaction. */
     public void truncate(Target target) {
+        stale = stale.withoutTable(target.id());
         batch.deleteOwnRows(target.table().store().id());
         try (RowCursor rows = target.scanAll(committed())) {
             for (Object[] row = rows.next(); row != null; row = rows.next()) {
@@ -148,6 +189,7 @@ public final class Sink implements AutoCloseable {
     /** What has been added so far may be committed without what follows. */
     public void endTransaction() {
         batch.endTransaction();
+        wholeStale = stale;
     }
 
     public boolean hasPending() {
@@ -176,9 +218,20 @@ public final class Sink implements AutoCloseable {
 
     /** Commits the transactions that have ended, which must be all those before {@code position}, and drops the rest. */
     public void commit(Object position) {
-        write(record().advance(position, batch.wholeChanges(), batch.wholeRejects(), targets.values()));
+        write(record().advance(position, batch.wholeChanges(), batch.wholeRejects(), targets.values(), wholeStale));
+        rollBack();
+    }
+
+    /** Drops all that has been added since the last commit. */
+    public void rollBack() {
         close();
+        begin();
+    }
+
+    private void begin() {
         batch = new PendingChanges(database);
+        stale = record().staleRows().orElse(StaleRows.NONE);
+        wholeStale = stale;
     }
 
     /** Also ends a run that has been superseded, which an idle one would not otherwise notice. */
@@ -189,7 +242,24 @@ public final class Sink implements AutoCloseable {
                 || !targets.values().stream().allMatch(target -> target.table().equals(live.get(target.name())))) {
             throw Halt.superseded();
         }
-        observer.accept(new ReaderActivity(state, detail, lag, currentAtMillis(), tables()));
+        if (state != State.STREAMING || shown == State.STREAMING || isStreamReadable()) {
+            shown = state;
+        }
+        observer.accept(new ReaderActivity(shown, detail, lag, currentAtMillis(), tables()));
+    }
+
+    private boolean isStreamReadable() {
+        streamsFrom = streamsFrom.or(() -> Optional.of(lastCommit));
+        try (Snapshot snapshot = database.latestSnapshot(CommitPoint.START, false)) {
+            return loadInto(snapshot)
+                    .map(UnfinishedLoad::from)
+                    .orElse(snapshot.point())
+                    .covers(streamsFrom.get());
+        }
+    }
+
+    private Optional<UnfinishedLoad> loadInto(Snapshot snapshot) {
+        return snapshot.unfinishedLoad().filter(load -> !Collections.disjoint(load.unreadable(), targets.keySet()));
     }
 
     @Override
@@ -207,9 +277,11 @@ public final class Sink implements AutoCloseable {
 
     private void write(SourceRecord record) {
         Register.Entry next = entry.next(Optional.of(record.currentAt(currentAtMillis())));
-        if (Thread.currentThread().isInterrupted() || !register.write(next, offset -> batch.commit(tables(), offset))) {
+        if (Thread.currentThread().isInterrupted()) {
             throw Halt.superseded();
         }
+        lastCommit =
+                register.write(next, offset -> batch.commit(tables(), offset)).orElseThrow(Halt::superseded);
         entry = next;
     }
 
@@ -220,10 +292,7 @@ public final class Sink implements AutoCloseable {
     private Snapshot committed() {
         if (committed == null) {
             committed = database.latestSnapshot(CommitPoint.START, true);
-            if (committed
-                    .unfinishedLoad()
-                    .filter(load -> !Collections.disjoint(load.unreadable(), targets.keySet()))
-                    .isPresent()) {
+            if (loadInto(committed).isPresent()) {
                 releaseSnapshot();
                 committed = database.flushedSnapshot();
             }

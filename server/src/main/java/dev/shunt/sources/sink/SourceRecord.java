@@ -2,7 +2,11 @@ package dev.shunt.sources.sink;
 
 import dev.shunt.admin.Json;
 import dev.shunt.admin.SourceSpec;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.value.Since;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -18,6 +22,7 @@ import java.util.stream.Collectors;
  * @param wasReset until there is a position again: the rows in its tables are its own, and may be replaced
  * @param columnNames for each table's {@link Target#id}, what its columns were called at the last commit
  * @param currentAtMillis its tables have all that the origin had at this time, by the coordinator's clock; at first, when it was declared
+ * @param staleRows a release that does not know it skips it
  */
 public record SourceRecord(
         long revision,
@@ -28,13 +33,15 @@ public record SourceRecord(
         long changes,
         long rejected,
         Map<Integer, Map<Integer, String>> columnNames,
-        long currentAtMillis) {
+        long currentAtMillis,
+        @Since(2) Optional<StaleRows> staleRows) {
     public SourceRecord {
         columnNames = Objects.requireNonNullElse(columnNames, Map.of());
     }
 
     public static SourceRecord of(SourceSpec spec) {
-        return new SourceRecord(0, spec, false, Optional.empty(), false, 0, 0, Map.of(), System.currentTimeMillis());
+        return new SourceRecord(
+                0, spec, false, Optional.empty(), false, 0, 0, Map.of(), System.currentTimeMillis(), Optional.empty());
     }
 
     public <P> Optional<P> positionAs(Class<P> type) {
@@ -43,16 +50,35 @@ public record SourceRecord(
 
     public SourceRecord declare(SourceSpec next) {
         return new SourceRecord(
-                revision + 1, next, false, position, wasReset, changes, rejected, columnNames, currentAtMillis);
+                revision + 1,
+                next,
+                false,
+                position,
+                wasReset,
+                changes,
+                rejected,
+                columnNames,
+                currentAtMillis,
+                staleRows);
     }
 
     public SourceRecord remove() {
         return new SourceRecord(
-                revision + 1, spec, true, position, wasReset, changes, rejected, columnNames, currentAtMillis);
+                revision + 1,
+                spec,
+                true,
+                position,
+                wasReset,
+                changes,
+                rejected,
+                columnNames,
+                currentAtMillis,
+                staleRows);
     }
 
     public SourceRecord reset() {
-        return new SourceRecord(revision + 1, spec, removed, Optional.empty(), true, 0, 0, Map.of(), currentAtMillis);
+        return new SourceRecord(
+                revision + 1, spec, removed, Optional.empty(), true, 0, 0, Map.of(), currentAtMillis, Optional.empty());
     }
 
     /** The same, with its position put in the terms of another cluster's tables. */
@@ -65,15 +91,55 @@ public record SourceRecord(
                 wasReset,
                 changes,
                 rejected,
-                Map.of(),
-                currentAtMillis);
+                columnNames,
+                currentAtMillis,
+                staleRows);
+    }
+
+    /** The same, with all else put in those terms. {@code tables} has them by their ids in the cluster that was saved. */
+    public SourceRecord restoredInto(Map<Integer, Catalog.Writable> tables) {
+        var ids = new HashMap<Integer, Integer>();
+        var names = new HashMap<Integer, Map<Integer, String>>();
+        tables.forEach((former, table) -> {
+            ids.put(former, table.store().id().number());
+            if (columnNames.containsKey(former)) {
+                names.put(ids.get(former), bySlot(columnNames.get(former).values(), table));
+            }
+        });
+        return new SourceRecord(
+                revision,
+                spec,
+                removed,
+                position,
+                wasReset,
+                changes,
+                rejected,
+                names,
+                currentAtMillis,
+                staleRows.map(stale -> new StaleRows(Target.renumber(stale.keys(), ids))));
+    }
+
+    /** A restored table has other slots. If one name has gone and another has come, the column may have been renamed. */
+    private static Map<Integer, String> bySlot(Collection<String> known, Catalog.Writable table) {
+        Map<Integer, String> now = table.namesByFirstSlot();
+        Iterator<String> gone =
+                known.stream().filter(name -> !now.containsValue(name)).iterator();
+        var names = new HashMap<Integer, String>();
+        now.forEach((slot, name) -> {
+            if (known.contains(name) || gone.hasNext()) {
+                names.put(slot, known.contains(name) ? name : gone.next());
+            }
+        });
+        return names;
     }
 
     SourceRecord currentAt(long millis) {
-        return new SourceRecord(revision, spec, removed, position, wasReset, changes, rejected, columnNames, millis);
+        return new SourceRecord(
+                revision, spec, removed, position, wasReset, changes, rejected, columnNames, millis, staleRows);
     }
 
-    SourceRecord advance(Object next, long moreChanges, long moreRejected, Collection<Target> targets) {
+    SourceRecord advance(
+            Object next, long moreChanges, long moreRejected, Collection<Target> targets, StaleRows stale) {
         return new SourceRecord(
                 revision,
                 spec,
@@ -85,6 +151,7 @@ public record SourceRecord(
                 targets.stream()
                         .collect(Collectors.toMap(
                                 Target::id, target -> target.table().namesByFirstSlot())),
-                currentAtMillis);
+                currentAtMillis,
+                Optional.of(stale).filter(_ -> !stale.keys().isEmpty()));
     }
 }

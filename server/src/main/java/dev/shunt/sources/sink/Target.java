@@ -55,6 +55,15 @@ public final class Target {
         return table.definition().primaryKey();
     }
 
+    public List<String> keyNames() {
+        return keyColumns().stream().map(columnNames()::get).toList();
+    }
+
+    /** Whether it declares no key, and so has a hidden one as its last column. */
+    public boolean hasRowId() {
+        return table.definition().hasRowId();
+    }
+
     /** A row of the columns' defaults, to be filled in. */
     public Object[] newRow() {
         return defaults.clone();

@@ -136,6 +136,40 @@ class RecordDecoderTest {
                 .isInstanceOf(Effect.Delete.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "2024-01-01 12:00:00+02:00",
+                "2024-01-01T12:00:00+0200",
+                "2024-01-01T12:00+02",
+                "2024-01-01 05:00:00 -05",
+                "2024-01-01 10:00:00"
+            })
+    void aZoneBecomesUtcHoweverItIsSpelt(String time) {
+        assertThat(value(decoder(Format.DEBEZIUM, Type.TIMESTAMP, null, null), change('"' + time + '"')))
+                .isEqualTo("2024-01-01 10:00:00");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            TEXT_ARRAY | ["__debezium_unavailable_value"]
+            INT_ARRAY  | [95,95,100,101,98,101,122,105,117,109,95,117,110,97,118,97,105,108,97,98,108,101,95,118,97,108,117,101]
+            JSONB      | {"__debezium_unavailable_value":"__debezium_unavailable_value"}
+            """)
+    void aPlaceholderOfAnyTypeKeepsTheValue(Type.Kind kind, String json) {
+        var upsert = (Effect.Upsert) decoder(Format.DEBEZIUM, Type.of(kind), null, null)
+                .decode(null, change(json).getBytes(UTF_8));
+        assertThat(upsert.unchanged()).containsExactly(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"a\\ud83d\"", "\"\\ude00a\"", "{\"a\":[\"\\ud83d\"]}"})
+    void halfACharacterIsUnreadable(String json) {
+        RecordDecoder decoder = decoder(Format.DEBEZIUM, Type.TEXT, null, null);
+        assertThatThrownBy(() -> value(decoder, change(json))).isInstanceOf(Unreadable.class);
+        assertThat(value(decoder, change("\"\\ud83d\\ude00\""))).isEqualTo(Character.toString(0x1F600));
+    }
+
     private static String change(String json) {
         return "{\"before\":null,\"after\":{\"id\":1,\"v\":" + json + "},\"op\":\"c\"}";
     }

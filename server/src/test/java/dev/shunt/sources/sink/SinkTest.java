@@ -3,8 +3,10 @@ package dev.shunt.sources.sink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunt.admin.Backup;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.session.FakeDatabase;
+import dev.shunt.sources.Sources;
 import dev.shunt.value.RowCursor;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,6 +88,31 @@ class SinkTest {
         database.define(renamed);
         register.update("feed", record -> record.map(SourceRecord::reset));
         assertThat(claim(register.read("feed")).target("counts").columnNames()).contains("total");
+    }
+
+    @Test
+    void aRestoredSourceKnowsWhichColumnsItHadRead() {
+        Sink sink = claim(register.read("feed"));
+        int id = sink.target("counts").id();
+        sink.commit(Map.of("tables", Map.of()));
+
+        Sink wider = restoreInto(TABLE.replace("amount", "added INT, amount"), id);
+        assertThat(wider.addedColumns(wider.target("counts"))).containsExactly("added");
+        assertThatThrownBy(
+                        () -> restoreInto(TABLE.replace("amount", "total"), id).target("counts"))
+                .hasMessageContaining("was renamed");
+    }
+
+    private Sink restoreInto(String table, int formerId) {
+        var other = new FakeDatabase("CREATE TABLE before (id INT PRIMARY KEY);");
+        other.define(table);
+        new Sources(other, other::sourceOffsets, other::recentCatalog)
+                .restore(new Backup.RestoreSources(
+                        Map.of("feed", database.sourceOffsets().getFirst().text()),
+                        Map.of("counts", formerId),
+                        new Backup.Slots(Map.of())));
+        var restored = new Register(other, other::sourceOffsets);
+        return new Sink(other, restored, restored.read("feed"), _ -> {});
     }
 
     private Sink claim(Register.Entry entry) {

@@ -1,0 +1,28 @@
+# W5, W10: a PostgreSQL source differed from its origin, and said `streaming`
+
+**How it showed.** After a new key or replica identity, a swapped table, a renamed column or enum label, or an unlogged or short-lived
+partition, the table here stayed wrong. Frequent truncations of one table hid a rewrite of another. What followed a change that was
+noticed was committed for a second first. A table that was rewritten during another's copy was copied as empty. A server that had
+gone back in time was missed if its slot was made anew after our last transaction.
+
+**Cause.** `Coverage` lacked these things, and was compared after the commit. A streamed truncation dropped the reading of all tables.
+The copy locked nothing, and a snapshot sees no rows in a file that is newer than itself.
+
+**Fix.**
+- `Coverage` has the key's constraint, the transaction that attached each partition, and a digest of each column's enums and composites.
+  A new partition must still be in its first file, and one that the stream has named must still exist. Each `Relation` message must have our key.
+- `GapWatch` reads the catalog before a commit. If a file is new, nothing is committed until the stream has reached the place of that
+  reading, where its own truncations must explain the file. Otherwise all that is pending is dropped, and the table is copied again.
+- `Copier` locks all tables after it has its snapshot, and starts over unless the catalog is still as the snapshot has it. Locking
+  first would deadlock, unseen by the server: making a slot waits for a transaction that waits for the lock.
+- The position lists the places that it has confirmed since its last transaction. A slot between them stops the source. One before them all has the tables copied again.
+
+**Still open.** A partition that is written and truncated in the transaction that made its file keeps that file, and nothing is sent.
+
+**Tests.** `OriginChangesTest`, `PostgresSourceTest`.
+
+**Cost.** A source that has caught up makes three queries for each table before each commit, and then rests three times as long as they
+took. One that is behind looks once for its whole backlog, and holds that in one transaction if a `TRUNCATE` lies in it. A copy keeps
+`TRUNCATE` and `ALTER TABLE` waiting on all its tables. `ALTER TYPE ... ADD VALUE` costs a copy, as the catalog does not tell whether the label was
+renamed since. The position has two more fields, written at any feature level: it is JSON, of which an older release skips what it does not know.
+A table whose position lacks them is copied again, so each is once after the upgrade, which also mends those that these bugs left wrong.

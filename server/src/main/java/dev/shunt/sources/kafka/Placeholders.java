@@ -1,0 +1,43 @@
+package dev.shunt.sources.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.util.Base64;
+import java.util.List;
+import java.util.UUID;
+
+/** What Debezium sends for a large value that an update left alone, as PostgreSQL's log does not have it. */
+final class Placeholders {
+    private static final String TEXT = "__debezium_unavailable_value";
+    private static final List<JsonNode> ALL = forEachType();
+
+    private Placeholders() {}
+
+    static boolean isOne(JsonNode value) {
+        return (value.isTextual() || value.isContainerNode()) && ALL.contains(value);
+    }
+
+    /** For text, bytes, a map as such and as text, and arrays of text, of bytes, of UUIDs and of numbers. */
+    private static List<JsonNode> forEachType() {
+        JsonNodeFactory json = JsonNodeFactory.instance;
+        byte[] bytes = TEXT.getBytes(UTF_8);
+        String base64 = Base64.getEncoder().encodeToString(bytes);
+        JsonNode map = json.objectNode().put(TEXT, TEXT);
+        ArrayNode numbers = json.arrayNode();
+        for (int letter : bytes) {
+            numbers.add(letter);
+        }
+        return List.of(
+                json.textNode(TEXT),
+                json.textNode(base64),
+                map,
+                json.textNode(map.toString()),
+                json.arrayNode().add(TEXT),
+                json.arrayNode().add(base64),
+                json.arrayNode().add(UUID.nameUUIDFromBytes(bytes).toString()),
+                numbers);
+    }
+}

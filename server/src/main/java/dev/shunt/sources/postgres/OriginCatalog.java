@@ -1,0 +1,123 @@
+package dev.shunt.sources.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.stream.Collectors;
+
+/** Reads a table's {@link Coverage} from the server's catalog, as one connection sees it. */
+record OriginCatalog(Connection connection, String publication) {
+    /** A partition may be published through its ancestors. Schemas can be since PostgreSQL 15. */
+    private static final String MEMBERSHIP = """
+            WITH RECURSIVE line AS (SELECT ?::oid AS oid UNION SELECT inhparent FROM pg_inherits JOIN line ON inhrelid = oid)
+            SELECT concat_ws(' ', p.oid, p.xmin,
+                (SELECT string_agg(r.oid::text, ',' ORDER BY r.oid) FROM pg_publication_rel r
+                 WHERE prpubid = p.oid AND prrelid IN (TABLE line)), %s),
+                c.oid = to_regclass(?), concat((%s))
+            FROM pg_publication p, pg_class c WHERE pubname = ? AND c.oid = ?::oid AND relpersistence = 'p'
+              AND c.oid IN (SELECT relid FROM pg_get_publication_tables(pubname::text))""";
+
+    /** Moving a table to another schema writes its row in pg_depend anew. */
+    private static final String SCHEMAS = """
+            (SELECT string_agg(n.oid || '/' || d.xmin, ',' ORDER BY n.oid, objid) FROM pg_publication_namespace n
+             JOIN pg_depend d ON refobjid = pnnspid AND refclassid = 'pg_namespace'::regclass
+             WHERE pnpubid = p.oid AND classid = 'pg_class'::regclass AND objid IN (TABLE line))""";
+
+    /** A constraint outlasts REINDEX CONCURRENTLY, which its index does not. */
+    private static final String KEY = """
+            SELECT min(coalesce(k.oid, indexrelid)::bigint) FROM pg_index
+            LEFT JOIN pg_constraint k ON conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')
+            WHERE indrelid = c.oid AND\s""" + Origin.IS_IDENTITY;
+
+    /**
+     * A table that was attached may have brought rows along. Attaching writes the rows of all its columns anew, whereas
+     * one that was created as a partition has some from an earlier command of the same transaction.
+     */
+    private static final String PARTITIONS = """
+            WITH RECURSIVE tree AS (SELECT ?::oid AS oid, false AS attached, NULL::text AS attachment
+                UNION ALL SELECT inhrelid, attached OR NOT EXISTS (SELECT FROM pg_attribute a WHERE attrelid = inhrelid
+                    AND attnum > 0 AND a.xmin = i.xmin AND a.cmin::text::bigint < i.cmin::text::bigint), i.xmin::text
+                FROM tree JOIN pg_inherits i ON inhparent = tree.oid JOIN pg_class c ON c.oid = inhrelid AND relispartition)
+            SELECT oid, attachment, CASE WHEN relkind = 'r' THEN relfilenode END,
+                CASE WHEN NOT EXISTS (SELECT FROM pg_attribute a WHERE attrelid = oid AND attnum > 0 AND a.xmin = c.xmin)
+                    THEN c.xmin END,
+                CASE WHEN relkind = 'p' THEN false WHEN relkind <> 'r' OR relpersistence <> 'p' THEN true
+                    WHEN attached AND oid <> ALL (?::oid[]) THEN pg_relation_size(oid) > 0 END
+            FROM tree JOIN pg_class c USING (oid)""";
+
+    /** Arrays, domains, composites and ranges may all hold an enum. The server's own types have numbers below 16384. */
+    private static final String COLUMNS = """
+            SELECT attname, attnum, EXISTS (SELECT FROM pg_attribute part
+                WHERE part.attrelid = ANY (?::oid[]) AND part.attname = a.attname AND part.atthasmissing),
+                CASE WHEN atttypid >= 16384 THEN (
+                    WITH RECURSIVE used AS (SELECT a.atttypid AS oid UNION SELECT held FROM used JOIN pg_type t USING (oid),
+                        LATERAL (VALUES (typelem), (typbasetype)
+                            UNION ALL SELECT f.atttypid FROM pg_attribute f WHERE f.attrelid = typrelid AND f.attnum > 0
+                            UNION ALL SELECT rngsubtype FROM pg_range WHERE rngtypid = t.oid) parts (held))
+                    SELECT string_agg(mark, ',' ORDER BY mark) FROM (
+                        SELECT e.oid || '/' || e.xmin FROM used JOIN pg_enum e ON enumtypid = used.oid
+                        UNION ALL SELECT f.attrelid || '.' || f.attnum FROM used JOIN pg_type USING (oid)
+                        JOIN pg_attribute f ON f.attrelid = typrelid AND f.attnum > 0 AND NOT f.attisdropped) marks (mark)) END
+            FROM pg_attribute a WHERE attrelid = ?::oid AND attnum > 0""";
+
+    /** {@code name} is the table's in the declaration. Partitions that {@code earlier} lacks are new. */
+    Coverage.Reading read(long oid, String name, Coverage earlier) throws SQLException {
+        String table = Long.toString(oid);
+        String schemas = connection.getMetaData().getDatabaseMajorVersion() >= 15 ? SCHEMAS : "NULL";
+        List<String[]> published =
+                Server.query(connection, MEMBERSHIP.formatted(schemas, KEY), table, name, publication, table);
+        String[] root = published.isEmpty() ? new String[] {"", "f", ""} : published.getFirst();
+
+        var attachments = new TreeMap<Long, Long>();
+        var files = new TreeMap<Long, Long>();
+        var writers = new TreeMap<Long, Long>();
+        var unsent = new TreeSet<Long>();
+        for (String[] row : Server.query(
+                connection, PARTITIONS, table, array(earlier.attachments().keySet()))) {
+            long partition = Long.parseLong(row[0]);
+            number(row[1]).ifPresent(transaction -> attachments.put(partition, transaction));
+            number(row[2]).ifPresent(file -> files.put(partition, file));
+            number(row[3]).ifPresent(transaction -> writers.put(partition, transaction));
+            if ("t".equals(row[4])) {
+                unsent.add(partition);
+            }
+        }
+
+        var numbers = new TreeMap<String, Integer>();
+        var defaulted = new TreeSet<String>();
+        var types = new TreeMap<String, String>();
+        for (String[] column : Server.query(connection, COLUMNS, array(files.keySet()), table)) {
+            numbers.put(column[0], Integer.parseInt(column[1]));
+            if (column[2].equals("t")) {
+                defaulted.add(column[0]);
+            }
+            if (column[3] != null) {
+                types.put(
+                        column[0],
+                        UUID.nameUUIDFromBytes(column[3].getBytes(UTF_8)).toString());
+            }
+        }
+        var structure = new Coverage.Structure(root[2], attachments, types);
+        return new Coverage.Reading(
+                new Coverage(root[0], files, numbers, Optional.of(structure)),
+                "t".equals(root[1]),
+                unsent,
+                writers,
+                defaulted);
+    }
+
+    private static Optional<Long> number(String text) {
+        return Optional.ofNullable(text).map(Long::valueOf);
+    }
+
+    private static String array(Set<Long> oids) {
+        return oids.stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}"));
+    }
+}

@@ -1,0 +1,152 @@
+package dev.shunt.sources;
+
+import static dev.shunt.testing.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.admin.SourceStatus.State;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Changes at a PostgreSQL origin that its stream does not tell of. In the tables of cases, {@code /} ends a transaction. */
+@Tag("long")
+class OriginChangesTest {
+    private static final String HERE =
+            "CREATE TABLE t (id INT PRIMARY KEY, v TEXT); CREATE TABLE u (id INT PRIMARY KEY);";
+    private static final String COMMON = """
+            CREATE TABLE u (id INT PRIMARY KEY);
+            CREATE PUBLICATION shunt FOR ALL TABLES WITH (publish_via_partition_root);
+            CREATE TYPE state AS ENUM ('open', 'done'); CREATE TYPE pair AS (a INT); CREATE DOMAIN states AS state[];
+            """;
+    private static final String NEW_PARTITION = "CREATE TABLE p1 PARTITION OF t FOR VALUES FROM (100) TO (200)";
+
+    private enum Table {
+        PLAIN("CREATE TABLE t (id INT PRIMARY KEY, v INT NOT NULL); INSERT INTO t VALUES (1, 1), (2, 2)"),
+        PARTED("""
+                CREATE TABLE t (id INT PRIMARY KEY, v INT NOT NULL) PARTITION BY RANGE (id);
+                CREATE TABLE p0 PARTITION OF t FOR VALUES FROM (0) TO (100); INSERT INTO t VALUES (1, 1), (2, 2)"""),
+        ENUM("CREATE TABLE t (id INT PRIMARY KEY, v state); INSERT INTO t VALUES (1, 'open')"),
+        NESTED("CREATE TABLE t (id INT PRIMARY KEY, v states); INSERT INTO t VALUES (1, '{open}')"),
+        COMPOSITE("CREATE TABLE t (id INT PRIMARY KEY, v pair); INSERT INTO t VALUES (1, '(1)')");
+
+        private final String sql;
+
+        Table(String sql) {
+            this.sql = sql;
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            PLAIN  | has the key [id]         | ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (id, v) / INSERT INTO t VALUES (1, 10)
+            PLAIN  | has the key [id]         | ALTER TABLE t DROP CONSTRAINT t_pkey, REPLICA IDENTITY FULL / INSERT INTO t VALUES (1, 10)
+            PLAIN  | has the key [id]         | CREATE UNIQUE INDEX i ON t (v); ALTER TABLE t REPLICA IDENTITY USING INDEX i / UPDATE t SET id = 9 WHERE id = 1
+            PARTED | as its replica identity  | CREATE UNIQUE INDEX i ON p0 (v); ALTER TABLE p0 REPLICA IDENTITY USING INDEX i / UPDATE t SET id = 9 WHERE id = 1
+            PLAIN  | no longer sends column v | ALTER TABLE t RENAME v TO cents; ALTER TABLE t ALTER cents TYPE BIGINT
+            PARTED | unlogged                 | ALTER TABLE p0 SET UNLOGGED
+            PARTED | unlogged                 | CREATE UNLOGGED TABLE p1 PARTITION OF t FOR VALUES FROM (100) TO (200)
+            """)
+    void whatCannotBeFollowedStopsTheSourceBeforeAnyOfItIsCommitted(Table table, String why, String changes)
+            throws SQLException {
+        try (FollowedServer server = follow(table)) {
+            server.execute(changes.split("/", -1));
+            server.await(State.STOPPED, why);
+            assertThat(server.rows("t")).containsExactly("1 1", "2 2");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            PLAIN     | CREATE TABLE n (LIKE t INCLUDING ALL); INSERT INTO n VALUES (3, 3) / ALTER TABLE t RENAME TO o; ALTER TABLE n RENAME TO t
+            PLAIN     | CREATE UNIQUE INDEX i ON t (v); ALTER TABLE t REPLICA IDENTITY USING INDEX i / UPDATE t SET id = 9 WHERE id = 1 / ALTER TABLE t REPLICA IDENTITY DEFAULT
+            PLAIN     | ALTER TABLE t DROP CONSTRAINT t_pkey, REPLICA IDENTITY FULL / INSERT INTO t VALUES (1, 10) / DELETE FROM t WHERE v = 10 / ALTER TABLE t ADD PRIMARY KEY (id)
+            PLAIN     | TRUNCATE t; INSERT INTO t VALUES (3, 3); ALTER TABLE t ALTER v TYPE INT USING v * 100
+            ENUM      | ALTER TYPE state RENAME VALUE 'open' TO 'pending'
+            ENUM      | ALTER TYPE state ADD VALUE 'new' / INSERT INTO t VALUES (2, 'new') / ALTER TYPE state RENAME VALUE 'new' TO 'newer'
+            NESTED    | ALTER TYPE state RENAME VALUE 'open' TO 'pending'
+            COMPOSITE | ALTER TYPE pair ADD ATTRIBUTE b INT
+            PARTED    | %s / INSERT INTO t VALUES (101, 1) / TRUNCATE p1
+            PARTED    | %s / INSERT INTO t VALUES (101, 1) / DROP TABLE p1
+            PARTED    | %s / INSERT INTO t VALUES (101, 1) / ALTER TABLE t DETACH PARTITION p1
+            PARTED    | ALTER TABLE t DETACH PARTITION p0 / DELETE FROM p0 WHERE id = 1 / ALTER TABLE t ATTACH PARTITION p0 DEFAULT
+            """)
+    void whatChangesRowsDuringAnOutageHasTheTableCopiedAgain(Table table, String changes) throws SQLException {
+        try (FollowedServer server = follow(table)) {
+            server.pause();
+            server.execute(changes.formatted(NEW_PARTITION).split("/", -1));
+            server.declare("t", "u");
+            server.catchUp();
+            server.awaitSame("t");
+        }
+    }
+
+    @Test
+    void nothingThatFollowsAnUnannouncedChangeIsCommittedBeforeTheNewCopy() throws SQLException {
+        try (FollowedServer server = follow(Table.PLAIN)) {
+            Set<List<String>> states = ConcurrentHashMap.newKeySet();
+            server.database.beforeCommit(() -> states.add(server.rows("t")));
+            server.execute("ALTER TABLE t ALTER v TYPE INT USING v * 100; INSERT INTO t VALUES (3, 300)");
+            server.awaitSame("t");
+            assertThat(states).isSubsetOf(List.of(List.of("1 1", "2 2"), List.of("1 100", "2 200", "3 300")));
+        }
+    }
+
+    @Test
+    void aRewriteIsNoticedThoughAnotherTableIsTruncatedAllTheTime() throws SQLException {
+        try (FollowedServer server = follow(Table.PLAIN)) {
+            server.execute("TRUNCATE u", "ALTER TABLE t ALTER v TYPE INT USING v * 100");
+            eventually(() -> {
+                server.execute("TRUNCATE u", "SELECT pg_sleep(0.1)");
+                assertThat(server.rows("t")).containsExactly("1 100", "2 200");
+            });
+        }
+    }
+
+    @Test
+    void whatTheStreamDoesTellNeedsNoCopy() throws SQLException {
+        try (FollowedServer server = follow(Table.PARTED)) {
+            server.pause();
+            server.execute(
+                    "ALTER TABLE t REPLICA IDENTITY FULL; ALTER TABLE p0 REPLICA IDENTITY FULL",
+                    NEW_PARTITION,
+                    "INSERT INTO t VALUES (101, 1)",
+                    "TRUNCATE u",
+                    "TRUNCATE t, u",
+                    "INSERT INTO t VALUES (3, 3), (102, 2)",
+                    "TRUNCATE u",
+                    "REINDEX TABLE CONCURRENTLY u",
+                    "ALTER TYPE state RENAME VALUE 'open' TO 'pending'",
+                    "UPDATE t SET v = 4 WHERE id = 3");
+            server.declare("t", "u");
+            server.catchUp();
+            server.awaitSame("t");
+            // Two rows were copied, three inserted, one updated and three truncated.
+            assertThat(server.status().changes()).isEqualTo(9);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            "W5: a partition that is truncated in the transaction that created and filled it keeps its rows here")
+    void aPartitionThatIsTruncatedInItsFirstTransactionIsEmpty() throws SQLException {
+        try (FollowedServer server = follow(Table.PARTED)) {
+            server.pause();
+            server.execute(NEW_PARTITION + "; INSERT INTO t VALUES (101, 1); TRUNCATE p1");
+            server.declare("t", "u");
+            server.catchUp();
+            assertThat(server.rows("t")).isEqualTo(server.query("TABLE t"));
+        }
+    }
+
+    private static FollowedServer follow(Table table) throws SQLException {
+        var server = new FollowedServer(HERE, COMMON + table.sql);
+        server.follow("t", "u");
+        return server;
+    }
+}

@@ -1,0 +1,201 @@
+package dev.shunt.sources;
+
+import static dev.shunt.testing.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunt.admin.SourceSpec;
+import dev.shunt.admin.SourceStatus.State;
+import dev.shunt.sources.sink.Register;
+import dev.shunt.sources.sink.SourceRecord;
+import dev.shunt.testing.Postgres;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+/** A PostgreSQL source at moments that only a test which holds its commits can choose. */
+class PostgresSourceTest {
+    private static final String TABLES =
+            "CREATE TABLE t (id INT PRIMARY KEY, v INT); CREATE TABLE u (id INT PRIMARY KEY, v INT);";
+    private static final String FILLED = TABLES
+            + "CREATE PUBLICATION shunt FOR ALL TABLES; INSERT INTO t VALUES (1, 1); INSERT INTO u VALUES (2, 2)";
+    private static final String COPIES_T =
+            "SELECT query LIKE 'COPY%public.t %' FROM pg_stat_activity WHERE datname = current_database()";
+    private static final String NEXT_SEGMENT = "UPDATE u SET v = v + 1; SELECT pg_switch_wal()";
+    private static final String NOTES = """
+            CREATE TABLE t (id INT PRIMARY KEY, v SMALLINT, note TEXT);
+            CREATE TABLE rejects (source TEXT, place TEXT, record TEXT, reason TEXT, PRIMARY KEY (source, place));""";
+    private static final String LARGE_NOTES = """
+            CREATE TABLE t (id INT PRIMARY KEY, v INT, note TEXT); ALTER TABLE t ALTER note SET STORAGE EXTERNAL;
+            INSERT INTO t VALUES (-1, 1, repeat('a', 3000)), (1, 1, repeat('a', 3000));
+            CREATE PUBLICATION shunt FOR TABLE t WHERE (id > 0)""";
+
+    @Test
+    void itDoesNotStreamUntilItsCopyCanBeRead() throws SQLException {
+        try (var server = new FollowedServer(TABLES, FILLED)) {
+            server.declare("t");
+            for (int round = 0; round < 2; round++) {
+                String before = server.status().detail();
+                server.catchUp();
+                eventually(() ->
+                        assertThat(server.status().detail()).startsWith("slot").isNotEqualTo(before));
+            }
+            assertThat(server.status().staleness()).contains("source copying");
+            server.await(State.STREAMING, "");
+        }
+    }
+
+    @Test
+    void aTableThatIsRewrittenWhileAnotherIsCopiedIsNotCopiedAsEmpty() throws SQLException {
+        try (var server = new FollowedServer(TABLES, FILLED)) {
+            var tried = new AtomicBoolean();
+            Set<List<String>> copies = ConcurrentHashMap.newKeySet();
+            server.database.beforeCommit(() -> {
+                if (server.query(COPIES_T).contains("t") && !tried.getAndSet(true)) {
+                    server.execute("""
+                            DO $$ BEGIN LOCK u NOWAIT; ALTER TABLE u ALTER v TYPE BIGINT;
+                            EXCEPTION WHEN lock_not_available THEN END $$""");
+                }
+                if (hasWholeCopies(server, 2)) {
+                    copies.add(server.rows("u"));
+                }
+            });
+            server.follow("t", "u");
+            assertThat(tried).isTrue();
+            assertThat(copies).containsExactly(List.of("2 2"));
+        }
+    }
+
+    @Test
+    void theServerHearsFromASourceThatIsBusy() throws SQLException {
+        try (var server = new FollowedServer(TABLES, FILLED)) {
+            server.follow("t");
+            var busy = new CompletableFuture<Void>();
+            var released = new CompletableFuture<Void>();
+            server.database.beforeCommit(() -> {
+                busy.complete(null);
+                released.join();
+            });
+            try {
+                server.execute("TRUNCATE t");
+                eventually(() -> assertThat(busy).isDone());
+                String lastAnswer = "SELECT reply_time FROM pg_stat_replication WHERE pid IN (SELECT active_pid"
+                        + FollowedServer.OWN_SLOTS + ")";
+                for (int round = 0; round < 2; round++) {
+                    List<String> before = server.query(lastAnswer);
+                    eventually(() -> assertThat(server.query(lastAnswer)).isNotEqualTo(before));
+                }
+            } finally {
+                released.complete(null);
+            }
+            server.awaitSame("t");
+        }
+    }
+
+    @Test
+    void aRowThatEntersTheFilterHasItsLargeValue() throws SQLException {
+        try (var server = new FollowedServer(NOTES, LARGE_NOTES)) {
+            server.follow("t");
+            server.execute("UPDATE t SET id = 2 WHERE id = -1");
+            server.catchUp();
+            assertThat(server.rows("t")).isEqualTo(server.query("TABLE t"));
+        }
+    }
+
+    @Test
+    void aLargeValueIsNotTakenFromARowWhoseLastChangeWasRejected() throws SQLException {
+        try (var server = new FollowedServer(NOTES, LARGE_NOTES)) {
+            server.follow("t");
+            List<String> before = server.rows("t");
+            server.execute("DELETE FROM t WHERE id < 0", "UPDATE t SET v = 70000, note = repeat('b', 3000)");
+            server.catchUp();
+            server.pause();
+            server.execute("UPDATE t SET v = 2");
+            server.declare("t");
+            server.catchUp();
+            assertThat(server.rows("t")).isEqualTo(before);
+            assertThat(server.rows("rejects")).hasSize(2);
+
+            server.execute("UPDATE t SET note = repeat('c', 3000)", "UPDATE t SET v = 3");
+            server.awaitSame("t");
+        }
+    }
+
+    @Test
+    void tooManyStaleRowsToRememberAreCopiedAgainWhenOneIsNeeded() throws SQLException {
+        try (var server = new FollowedServer(NOTES, LARGE_NOTES)) {
+            server.follow("t");
+            server.execute(
+                    "DELETE FROM t WHERE id < 0; INSERT INTO t SELECT n, 1, '' FROM generate_series(2, 600) n",
+                    "UPDATE t SET v = 70000 WHERE id > 1",
+                    "UPDATE t SET v = 70000, note = repeat('b', 3000) WHERE id = 1",
+                    "UPDATE t SET v = 2");
+            server.awaitSame("t");
+        }
+    }
+
+    @Test
+    void twoNamesOfOneTableStopTheSource() throws SQLException {
+        try (var server = new FollowedServer(TABLES, FILLED)) {
+            server.declare(Map.of("source", server.spec(Map.of("t", "t", "u", "public.t"))));
+            server.await(State.STOPPED, "are one table");
+        }
+    }
+
+    @Test
+    void twoSourcesOfOneTableAreRefusedAndStopIfTheyWereDeclaredBefore() throws SQLException {
+        try (var server = new FollowedServer(TABLES, FILLED)) {
+            Map<String, SourceSpec> both =
+                    Map.of("first", server.spec(Map.of("t", "t")), "second", server.spec(Map.of("t", "u")));
+            assertThatThrownBy(() -> server.declare(both)).hasMessageContaining("both write table t");
+
+            var register = new Register(server.database, server.database::sourceOffsets);
+            both.forEach((name, spec) -> register.update(name, _ -> Optional.of(SourceRecord.of(spec))));
+            server.await(State.STOPPED, "both write table t");
+        }
+    }
+
+    @Test
+    void aServerThatWentBackStopsTheSourceThoughItsSlotWasMadeAnew() throws Exception {
+        try (var postgres = Postgres.ofItsOwn();
+                var server = new FollowedServer(postgres, TABLES, FILLED)) {
+            server.follow("t");
+            server.pause();
+            postgres.copyDisk();
+            server.reconnect();
+            server.execute("INSERT INTO t VALUES (3, 3)", NEXT_SEGMENT, NEXT_SEGMENT);
+            server.follow("t");
+            server.catchUp();
+            server.pause();
+
+            postgres.goBackToTheCopy(false);
+            server.reconnect();
+            String slot =
+                    server.query("SELECT slot_name" + FollowedServer.OWN_SLOTS).getFirst();
+            server.execute(
+                    NEXT_SEGMENT,
+                    "SELECT pg_drop_replication_slot('%s')".formatted(slot),
+                    "SELECT pg_create_logical_replication_slot('%s', 'pgoutput')".formatted(slot),
+                    NEXT_SEGMENT,
+                    NEXT_SEGMENT);
+            server.declare("t");
+            server.await(State.STOPPED, "gone back to an older copy");
+        }
+    }
+
+    /** Goes by the position's text, in which a table has a place only once its copy is whole. */
+    private static boolean hasWholeCopies(FollowedServer server, int tables) {
+        return new Register(server.database, server.database::sourceOffsets)
+                .read("source")
+                .record()
+                .flatMap(SourceRecord::position)
+                .filter(text -> text.split("\"lsn\"", -1).length == tables + 2)
+                .isPresent();
+    }
+}
