@@ -171,3 +171,36 @@ SELECT id, (SELECT sum(a) FROM staging.t WHERE staging.t.id = public.t.id) FROM 
 SELECT t.id, l.* FROM t, LATERAL (SELECT public.t.* FROM staging.t WHERE t.id = 9) l
 WITH t AS (SELECT id FROM u) SELECT id FROM public.t WHERE EXISTS (SELECT 1 FROM t WHERE t.id = public.t.id)
 SELECT id FROM t WHERE EXISTS (SELECT 1 FROM u AS t WHERE t.id = public.t.id)
+-- DISTINCT ON picks its rows before a set-returning function repeats them, unless that is a key
+SELECT DISTINCT ON (k) k, generate_series(1, z) FROM w ORDER BY k, j DESC
+SELECT DISTINCT ON (k) k, count(*) OVER (), lag(j) OVER (ORDER BY k, j), unnest(ARRAY[j, z]) FROM w ORDER BY k, j
+SELECT DISTINCT ON (k) k, generate_series(1, z) AS g FROM w ORDER BY k, g DESC
+SELECT DISTINCT ON (k) k, generate_series(1, z) FROM w ORDER BY k DESC, j LIMIT 3 -- not a view
+-- FILTER guards an aggregate's order
+SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY 100 / a) FILTER (WHERE a > 0), mode() WITHIN GROUP (ORDER BY 100 / a) FILTER (WHERE a > 0) FROM t
+SELECT f, array_agg(id ORDER BY 100 / a, id) FILTER (WHERE a > 0), array_agg(DISTINCT 100 / a) FILTER (WHERE a > 0) FROM t GROUP BY f
+SELECT array_agg(id ORDER BY (SELECT z FROM w WHERE k = t.id), id) FILTER (WHERE id > 2) FROM t
+-- A constant key leaves equal constants alone
+SELECT 'EQUAL', 1 = ANY (array_agg(id)) FROM t GROUP BY 1
+-- What needs an order and has none takes that of its subquery
+SELECT id, (SELECT array_agg(j) FROM (SELECT j FROM w WHERE k = t.id ORDER BY j DESC) o) FROM t
+SELECT id, l.* FROM t, LATERAL (SELECT jsonb_agg(z), string_agg(note, '') FROM (SELECT z, 'x' AS note FROM w WHERE k <= t.id ORDER BY j DESC, k) o) l
+SELECT id, l.* FROM t, LATERAL (SELECT j, row_number() OVER () FROM (SELECT j FROM w WHERE k = t.id ORDER BY j DESC) o) l -- not a view
+SELECT id, (SELECT j FROM (SELECT j FROM w WHERE k = t.id ORDER BY j DESC) o LIMIT 1) FROM t -- not a view
+SELECT id, lag(id) OVER (), sum(id) OVER (ROWS 1 PRECEDING), sum(id) OVER (), rank() OVER () FROM (SELECT * FROM t ORDER BY s, id) q
+SELECT jsonb_agg(id), array_agg(DISTINCT a), count(*) FROM (SELECT id, a FROM (SELECT * FROM t ORDER BY s DESC, id) q WHERE id > 1) r
+WITH o AS (SELECT DISTINCT k, j FROM w ORDER BY j DESC, k) SELECT j, array_agg(k), (SELECT array_agg(j) FROM o) FROM o GROUP BY j
+SELECT array_agg(a) FROM (SELECT a FROM t UNION SELECT a FROM u ORDER BY 1 DESC) o
+SELECT array_agg(id) FROM (SELECT id FROM t ORDER BY id DESC LIMIT 3) o
+-- Tiny doubles round to zero
+SELECT stddev(x * 1e-200), var_pop(x * 1e-200), covar_pop(x * 1e-200, x * 1e-200) FROM u
+SELECT id, avg(CASE id WHEN 1 THEN 5e-324::float8 ELSE 0 END) OVER (ORDER BY id) FROM u
+-- With COLLATE a name is an expression, so it means the input column
+SELECT upper(s) AS s FROM t WHERE id < 3 ORDER BY s COLLATE "C" LIMIT 1
+-- One column under two names is two keys
+SELECT a AS x, a AS y, count(*) FROM t GROUP BY x, ROLLUP (y)
+SELECT a, a AS y, count(*) FROM t GROUP BY CUBE (a, 2)
+-- Two untyped texts are a pattern and an escape
+SELECT substring('hello' FROM '2' FOR '3'), substring(s FROM 'a%' FOR '#') FROM t
+-- A single constant among columns is compared by itself
+SELECT id, d IN (d::timestamptz + interval '1 hour', '2024-01-31 10:00') FROM t

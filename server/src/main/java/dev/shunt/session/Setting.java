@@ -31,7 +31,7 @@ enum Setting {
     CURRENT_DATABASE("current_database", "shunt"),
     CURRENT_SCHEMA("current_schema", "public"),
     CLIENT_ENCODING("client_encoding", "UTF8", only("UTF8", "'?(utf[-_]?8|unicode|sql_ascii)'?")),
-    DATE_STYLE("DateStyle", "ISO, MDY", only("ISO, MDY", "iso(, *(mdy|ymd))?")),
+    DATE_STYLE("DateStyle", "ISO, MDY", only("ISO, MDY", "iso(, *mdy)?")),
     INTERVAL_STYLE("IntervalStyle", "postgres", only("postgres", "postgres")),
     STANDARD_CONFORMING_STRINGS("standard_conforming_strings", "on", only("on", "on|true")),
     DEFAULT_ISOLATION(

@@ -73,6 +73,11 @@ class ToolStatementsTest {
     }
 
     @Test
+    void anOrderOfDateFieldsThatIsNotFollowedIsRefused() {
+        assertThat(ServerRig.outcome(connection, "SET DateStyle = 'ISO, YMD'")).isEqualTo("0A000");
+    }
+
+    @Test
     void explainShowsThePlanAndWithAnalyzeWhatItGave() throws SQLException {
         Postgres.execute(connection, "INSERT INTO item VALUES (1), (2)");
 

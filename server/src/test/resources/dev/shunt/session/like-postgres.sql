@@ -196,6 +196,18 @@ SELECT k, n, s FROM pg_index i, unnest(i.indkey) WITH ORDINALITY AS u (k, n), ge
 SELECT conkey, conkey[1] AS first, array_position(conkey, 1::smallint) FROM pg_constraint WHERE conrelid = 'pair'::regclass
 SELECT ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = 'pair'::regclass AND attnum > 0 ORDER BY attnum DESC) AS names
 
+-- An interval's field says what its number counts. A constant key does not replace the zone that a call holds.
+SET TIME ZONE INTERVAL '-8' HOUR
+SELECT '2026-01-01 00:00Z'::timestamptz::text AS local
+SET TIME ZONE INTERVAL '-08:30' HOUR
+SELECT '2026-01-01 00:00Z'::timestamptz::text AS local
+SET TIME ZONE INTERVAL '90' HOUR TO MINUTE
+SELECT '2026-01-01 00:00Z'::timestamptz::text AS local
+SET TIME ZONE INTERVAL '1 day'
+SET TIME ZONE 'America/New_York'
+INSERT INTO item VALUES (1, '2024-01-10', 2)
+SELECT 'America/New_York' AS zone, to_timestamp(max(name), 'YYYY-MM-DD')::text AS local FROM item GROUP BY 1
+
 -- What drivers send as they connect and as they return to a pool.
 SET client_encoding = '''utf-8'''
 SET TIME ZONE INTERVAL '+05:30' HOUR TO MINUTE

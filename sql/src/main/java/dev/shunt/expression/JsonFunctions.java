@@ -8,7 +8,9 @@ import dev.shunt.expression.builtin.Jsons;
 import dev.shunt.value.ArrayValue;
 import dev.shunt.value.Type;
 import dev.shunt.value.Type.Kind;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** The descriptors of functions of JSON and JSONB. */
 final class JsonFunctions {
@@ -61,9 +63,21 @@ final class JsonFunctions {
 
     static FunctionDescriptor buildObject() {
         return function()
-                .typedBy((typing, a) -> new Call(Function.JSONB_BUILD_OBJECT, each(typing, a), Type.JSONB))
+                .typedBy((typing, a) ->
+                        new Call(Function.JSONB_BUILD_OBJECT, each(typing, withPrintedKeys(typing, a)), Type.JSONB))
                 .by(o -> o.withNulls(Jsons::object))
                 .takesNulls();
+    }
+
+    /** A key is the number's own text, such as 1e+20, which JSONB would write out. */
+    private static List<Expression> withPrintedKeys(Typing typing, List<Expression> parts) {
+        var result = new ArrayList<>(parts);
+        for (int key = 0; key < parts.size(); key += 2) {
+            if (Set.of(Type.DOUBLE, Type.REAL).contains(parts.get(key).type())) {
+                result.set(key, typing.cast(parts.get(key), Type.TEXT));
+            }
+        }
+        return result;
     }
 
     private static List<Expression> each(Typing typing, List<Expression> values) {

@@ -3,6 +3,7 @@ package dev.shunt.expression;
 import dev.shunt.expression.Expression.Call;
 import dev.shunt.expression.Expression.Constant;
 import dev.shunt.value.Lists;
+import dev.shunt.value.SqlException;
 import dev.shunt.value.Type;
 import dev.shunt.value.Type.Kind;
 import java.util.ArrayList;
@@ -59,7 +60,27 @@ final class SpecialForms {
         if (type.kind() == Kind.REAL || types(arguments).stream().anyMatch(each -> each.kind() == Kind.CHAR)) {
             return oneByOne(typing, value, arguments.subList(1, arguments.size()));
         }
+        if (mixesKinds(arguments, type)) {
+            try {
+                return oneByOne(typing, value, arguments.subList(1, arguments.size()));
+            } catch (SqlException unreadable) {
+                // PostgreSQL refuses a literal that only the common type can read, but a live view may have one.
+                if (!typing.ofDefinition()) {
+                    throw unreadable;
+                }
+            }
+        }
         return new Call(Function.IN, typing.arguments(arguments, type), Type.BOOLEAN);
+    }
+
+    /** Whether a column in the list would decide how a literal is read, or make other items be compared as doubles. */
+    private static boolean mixesKinds(List<Expression> arguments, Type common) {
+        List<Expression> items = arguments.subList(1, arguments.size());
+        Kind own = arguments.getFirst().type().kind();
+        return own != common.kind()
+                && !own.textual()
+                && items.stream().anyMatch(item -> !Expressions.columns(item).isEmpty())
+                && (common.kind() == Kind.DOUBLE || types(items).contains(Type.UNKNOWN));
     }
 
     static Expression choice(Typing typing, List<Expression> arguments) {

@@ -18,8 +18,14 @@ import java.util.Optional;
  * <p>An UNKNOWN literal is parsed as soon as it gets a type, and an UNKNOWN parameter becomes a typed one. An argument
  * is cast only if that could change it, so the operands of one call share a Java class but may differ in type: INT
  * beside BIGINT, or VARCHAR beside TEXT.
+ *
+ * @param ofDefinition whether the text may be that of a live view, which must go on loading if an earlier release accepted it
  */
-public record Typing(Zone zone) {
+public record Typing(Zone zone, boolean ofDefinition) {
+    public Typing(Zone zone) {
+        this(zone, false);
+    }
+
     public static boolean hasFunction(String name) {
         return Names.function(name).isPresent();
     }
@@ -76,17 +82,17 @@ public record Typing(Zone zone) {
 
     /** As {@code CAST(value AS type)}. */
     public Expression cast(Expression value, Type type) {
-        return new Coercions(zone, Context.EXPLICIT).coerce(value, type);
+        return coerce(value, type, Context.EXPLICIT);
     }
 
     /** As when the value is stored in a column of this type. */
     public Expression assign(Expression value, Type type) {
-        return new Coercions(zone, Context.ASSIGNMENT).coerce(value, type);
+        return coerce(value, type, Context.ASSIGNMENT);
     }
 
     /** As when the value is used where this type is expected. */
     public Expression implicit(Expression value, Type type) {
-        return new Coercions(zone, Context.IMPLICIT).coerce(value, type);
+        return coerce(value, type, Context.IMPLICIT);
     }
 
     /** The arguments, and then the name of the zone. */
@@ -108,6 +114,15 @@ public record Typing(Zone zone) {
         return values.stream()
                 .map(value -> value.type().kind() == Kind.UNKNOWN ? implicit(value, Type.TEXT) : value)
                 .toList();
+    }
+
+    /** Earlier releases read a date as an interval of years, months and negative seconds. */
+    private Expression coerce(Expression value, Type type, Context context) {
+        Expression readable =
+                ofDefinition && type.kind() == Kind.INTERVAL && value instanceof Constant(String text, Type written)
+                        ? new Constant(text.replaceAll("(\\d-\\d+)-", "$1 -"), written)
+                        : value;
+        return new Coercions(zone, context).coerce(readable, type);
     }
 
     private Expression prefix(String symbol, Expression operand) {

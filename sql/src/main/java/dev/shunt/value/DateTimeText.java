@@ -12,22 +12,31 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Reads and prints dates, times and timestamps. It prints ISO, and reads ISO, month/day/year and the forms with a month's name.
+ * Reads and prints dates, times and timestamps. It prints ISO, and reads ISO, month/day/year and the forms with a month's name, after any weekday.
  * A type without a zone ignores one, as in PostgreSQL; JDBC always sends it.
  */
 final class DateTimeText {
     private static final String TIME = "(?<hour>\\d{1,2}):(?<minute>\\d{1,2})"
-            + "(?::(?<second>\\d{1,2})(?<fraction>\\.\\d*)?)?(?:\\s*(?<half>am|pm))?";
+            + "(?::(?<second>\\d{1,2})(?<fraction>\\.\\d*)?)?(?:\\s*(?<half>am|pm)(?![a-z]))?";
     private static final String ZONE =
             "(?:\\s*(?:(?<sign>[+-])(?<hours>\\d{1,2}?)(?::?(?<minutes>\\d{2}))?(?::(?<seconds>\\d{2}))?"
-                    + "|(?<zone>(?!bc|ad\\b)[a-z][a-z0-9_/+-]*)))?";
+                    + "|(?<zone>(?!bc|ad\\b)[a-z][a-z0-9_/:+-]*)))?";
     private static final String TIME_AND_ZONE =
-            "(?:(?:t|\\s+)" + TIME + ")?(?<era>\\s+(?:bc|ad))?" + ZONE + "(?<lateEra>\\s+(?:bc|ad))?";
+            "(?:(?:t|\\s+)" + TIME + ")?(?<era>\\s+(?:bc|ad)(?![a-z]))?" + ZONE + "(?<lateEra>\\s+(?:bc|ad))?";
     private static final Pattern TIME_ALONE = Pattern.compile("(?:\\d{4}-\\d\\d-\\d\\d\\s+)?" + TIME + ZONE);
+    private static final Pattern WEEKDAY = Pattern.compile(
+            "^(?:(?:sun|mon|fri)(?:day)?|tue(?:s|sday)?|wed(?:s|nesday)?|thu(?:r|rs|rsday)?|sat(?:urday)?)[\\s,]+");
+
+    /** A time without colons, as in 103000 or 1030. */
+    private static final String COMPACT_TIME = "(\\d\\d)(\\d\\d)(?:(\\d\\d)|(?!\\.))(?![\\d:])";
+
+    private static final Pattern COMPACT_ALONE = Pattern.compile("^()" + COMPACT_TIME + "(?!-\\d\\d-)");
+    private static final Pattern COMPACT_AFTER_DATE =
+            Pattern.compile("^((?:\\d{8}|\\d{6}|\\d{4}-\\d\\d-\\d\\d)(?:t|\\s+))" + COMPACT_TIME);
     private static final int MOST_OFFSET_HOURS = 15;
     private static final List<Pattern> FORMS = List.of(
             form("(?<year>\\d{3,9})[-/.](?<month>\\d{1,2}|[a-z]{3,9})[-/.](?<day>\\d{1,2})"),
-            form("(?<year>\\d{4})(?<month>\\d{2})(?<day>\\d{2})"),
+            form("(?<year>\\d{4}|\\d{2})(?<month>\\d{2})(?<day>\\d{2})"),
             form("(?<month>\\d{1,2})[-/.](?<day>\\d{1,2})[-/.](?<year>\\d{1,9})"),
             form("(?<month>[a-z]{3,9})[ -]+(?<day>\\d{1,2})[ ,-]+(?<year>\\d{1,9})"),
             form("(?<day>\\d{1,2})[ -]+(?<month>[a-z]{3,9})[ ,-]+(?<year>\\d{1,9})"));
@@ -91,7 +100,8 @@ final class DateTimeText {
     }
 
     static Time parseTime(String text) {
-        Matcher fields = TIME_ALONE.matcher(text.trim().toLowerCase(Locale.ROOT));
+        Matcher fields =
+                TIME_ALONE.matcher(withColons(COMPACT_ALONE, text.trim().toLowerCase(Locale.ROOT)));
         if (!fields.matches() || !knowsZone(fields)) {
             throw ValueText.invalid(SqlState.INVALID_DATETIME_FORMAT, "time", text);
         }
@@ -216,8 +226,9 @@ final class DateTimeText {
 
     private static Moment parse(String text, String typeName) {
         String lower = text.trim().toLowerCase(Locale.ROOT);
+        String usual = withColons(COMPACT_AFTER_DATE, WEEKDAY.matcher(lower).replaceFirst(""));
         for (Pattern form : FORMS) {
-            Matcher fields = form.matcher(lower);
+            Matcher fields = form.matcher(usual);
             if (fields.matches() && month(fields.group("month")) >= 0 && knowsZone(fields)) {
                 return new Moment(days(fields, text), time(fields, text), zone(fields, text));
             }
@@ -229,6 +240,10 @@ final class DateTimeText {
                         SqlState.FEATURE_NOT_SUPPORTED, "the " + typeName + " \"" + lower + "\" is not supported");
             default -> throw ValueText.invalid(SqlState.INVALID_DATETIME_FORMAT, typeName, text);
         };
+    }
+
+    private static String withColons(Pattern compact, String text) {
+        return compact.matcher(text).replaceFirst(time -> time.group(4) == null ? "$1$2:$3" : "$1$2:$3:$4");
     }
 
     private static boolean knowsZone(Matcher fields) {

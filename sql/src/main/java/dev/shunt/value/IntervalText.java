@@ -13,7 +13,7 @@ final class IntervalText {
     private static final String NUMBER = "(?:\\d+\\.?\\d*|\\.\\d+)";
     private static final Pattern FIELD = Pattern.compile("\\G[\\s,@]*(?<sign>[+-]?)\\s*(?:"
             + "(?<hours>\\d+):(?<minutes>\\d+)(?::(?<seconds>\\d+))?(?<fraction>\\.\\d*)?"
-            + "|(?<years>\\d+)-(?<months>\\d+)"
+            + "|(?<years>\\d+)-(?<months>\\d++)(?!-)"
             + "|(?<amount>" + NUMBER + ")(?:\\s*(?<unit>[a-z]+)|(?<beforeTime>(?=\\s+[+-]?\\d+:))|$))");
     private static final Pattern ISO = Pattern.compile(
             "P(?=.)(?:(#)Y)?(?:(#)M)?(?:(#)W)?(?:(#)D)?(?:T(?:(#)H)?(?:(#)M)?(?:(#)S)?)?".replace("#", "-?" + NUMBER));

@@ -7,6 +7,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -33,12 +34,18 @@ public final class Zone {
 
     /** Minutes east of Greenwich. An abbreviation never changes with the season. */
     private static final Map<String, Integer> ABBREVIATIONS = Stream.of("""
-            utc=0 uct=0 ut=0 gmt=0 z=0 zulu=0 wet=0 bst=60 cet=60 cest=120 met=60 mest=120 eet=120 eest=180 msk=180 wat=60
-            sast=120 eat=180 ist=120 pkt=300 ict=420 hkt=480 sgt=480 pht=480 jst=540 kst=540 awst=480 acst=570 acdt=630
+            utc=0 uct=0 ut=0 gmt=0 z=0 zulu=0 wet=0 bst=60 cet=60 cest=120 met=60 mest=120 eet=120 eest=180 wat=60
+            sast=120 eat=180 ist=120 pkt=300 ict=420 hkt=480 pht=480 jst=540 kst=540 awst=480 acst=570 acdt=630
             aest=600 aedt=660 nzst=720 nzdt=780 hst=-600 akst=-540 akdt=-480 pst=-480 pdt=-420 mst=-420 mdt=-360 cst=-360
-            cdt=-300 est=-300 edt=-240 ast=-240 adt=-180 nst=-210 ndt=-150 brt=-180 art=-180""".split("\\s"))
+            cdt=-300 est=-300 edt=-240 ast=-240 adt=-180 nst=-210 ndt=-150 brt=-180""".split("\\s"))
             .map(entry -> entry.split("=", 2))
             .collect(Collectors.toMap(entry -> entry[0], entry -> Integer.valueOf(entry[1])));
+
+    /** PostgreSQL lets these follow their regions' history. */
+    private static final Map<String, String> REGIONS_BY_ABBREVIATION =
+            Map.of("art", "america/argentina/buenos_aires", "sgt", "asia/singapore");
+
+    private static final Zone MOSCOW_STANDARD = moscowStandard();
 
     private static final Map<String, Zone> REGIONS_IN_USE = new ConcurrentHashMap<>();
 
@@ -82,6 +89,12 @@ public final class Zone {
 
     static Optional<Zone> find(String name) {
         String lower = name.toLowerCase(Locale.ROOT);
+        if (lower.equals("msk")) {
+            return Optional.of(MOSCOW_STANDARD);
+        }
+        if (REGIONS_BY_ABBREVIATION.containsKey(lower)) {
+            return region(REGIONS_BY_ABBREVIATION.get(lower));
+        }
         if (ABBREVIATIONS.containsKey(lower)) {
             return Optional.of(ofOffset(60 * ABBREVIATIONS.get(lower)));
         }
@@ -148,6 +161,16 @@ public final class Zone {
             ZoneRules rules = ZoneId.of(id).getRules();
             return rules.equals(UTC.rules) ? UTC : new Zone(ABBREVIATIONS.containsKey(lower) ? REGION + id : id, rules);
         }));
+    }
+
+    /** MSK meant four hours ahead from 2011 to 2014, and otherwise three, also in the summers when Moscow's clocks showed more. */
+    private static Zone moscowStandard() {
+        ZoneOffset three = ZoneOffset.ofHours(3);
+        ZoneOffset four = ZoneOffset.ofHours(4);
+        List<ZoneOffsetTransition> changes = List.of(
+                ZoneOffsetTransition.of(LocalDateTime.of(2011, 3, 27, 2, 0), three, four),
+                ZoneOffsetTransition.of(LocalDateTime.of(2014, 10, 26, 2, 0), four, three));
+        return new Zone("MSK", ZoneRules.of(three, three, changes, changes, List.of()));
     }
 
     private static Optional<Zone> posix(String lower) {

@@ -18,6 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GraphReaderTest {
     private static final SourceFile ORDERS =
@@ -147,5 +148,23 @@ class GraphReaderTest {
 
     private Graph read(String text) {
         return reader.read(List.of(new SourceFile("b/test.sql", text), ORDERS));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT elsewhere.t.id FROM t",
+                "SELECT public.t.id FROM t AS t",
+                "SELECT upper(s) AS s FROM t GROUP BY 1 ORDER BY s COLLATE \"C\" LIMIT 1",
+                "SELECT substring(s FROM '2' FOR '10') FROM t",
+                "SELECT id IN (id * 1.5, '1.5') FROM t",
+                "SELECT '2024-03-10' + interval '1 day' FROM t"
+            })
+    void aMistakeThatAnEarlierReleaseAcceptedStillLoads(String query) {
+        String text = "CREATE TABLE t (id INT PRIMARY KEY, s TEXT); CREATE VIEW v AS " + query;
+        assertThat(new GraphReader()
+                        .read(List.of(new SourceFile("graph.sql", text)))
+                        .views())
+                .hasSize(1);
     }
 }

@@ -4,8 +4,11 @@ import dev.shunt.session.syntax.Command.Assignment;
 import dev.shunt.session.syntax.Command.Shown;
 import dev.shunt.sql.scan.TokenKind;
 import dev.shunt.value.Interval;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
 import dev.shunt.value.ValueText;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -133,11 +136,21 @@ final class SettingsParser {
     /** An offset given as an interval becomes its number of hours. */
     private String intervalZone() {
         lexer.require(lexer.atString());
-        var offset = (Interval) ValueText.parse(lexer.take(), Type.INTERVAL);
-        if (lexer.accept("hour") && lexer.accept("to")) {
+        String text = lexer.take();
+        TimeUnit last = lexer.accept("hour") ? TimeUnit.HOURS : TimeUnit.SECONDS;
+        if (last == TimeUnit.HOURS && lexer.accept("to")) {
             lexer.expect("minute");
+            last = TimeUnit.MINUTES;
         }
-        return Double.toString((double) offset.micros() / TimeUnit.HOURS.toMicros(1));
+        // The last field is what a bare number counts, and anything finer is dropped.
+        var offset = (Interval) ValueText.parse(text.matches("[-+.\\d\\s]+") ? text + " " + last : text, Type.INTERVAL);
+        if (offset.months() != 0 || offset.days() != 0) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE, "a time zone's interval cannot have months or days");
+        }
+        long seconds = last.toSeconds(last.convert(offset.micros(), TimeUnit.MICROSECONDS));
+        return BigDecimal.valueOf((double) seconds / TimeUnit.HOURS.toSeconds(1))
+                .toPlainString();
     }
 
     /** In quotes if it would otherwise be read back as something else. */

@@ -124,6 +124,12 @@ public final class DateTemplate {
                 hour = hour % 12 + 12 * field("AM");
             }
             year = year < 0 ? year + 1 : year;
+            if (field("DDD") > 0 && field("DDD") <= 337 + Gregorian.monthLength(year, 2)) {
+                // As in PostgreSQL, the day of the year decides a month or a day that is missing or is the first.
+                Gregorian.Day counted = Gregorian.day(Gregorian.days(year, 1, 1) + field("DDD") - 1);
+                month = month == 1 ? counted.month() : month;
+                day = day == 1 ? counted.day() : day;
+            }
             int micros = field("MS") * 1000 + field("US");
             if (!Gregorian.exists(year, month, day)
                     || hour > 23
@@ -137,7 +143,7 @@ public final class DateTemplate {
                         SqlState.DATETIME_OUT_OF_RANGE, "date/time field value out of range: \"" + text + "\"");
             }
             return Gregorian.timestamp(
-                    Gregorian.days(year, month, day) + (month == 1 && day == 1 ? Math.max(0, field("DDD") - 1) : 0),
+                    Gregorian.days(year, month, day),
                     ((hour * 60L + field("MI")) * 60 + field("SS")) * Gregorian.MICROS_PER_SECOND + micros);
         }
 

@@ -9,6 +9,7 @@ import dev.shunt.value.Supervision;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.stream.IntStream;
 
 /**
@@ -25,8 +26,11 @@ public final class RegularExpression {
             "\\\\.|\\(\\?:|\\[\\^?+]?+(?:\\[:[a-z]+:]|\\\\.|[^]])*+]|(?<quantifier>[*+?|]|\\{\\d+,\\d*})(?<lazy>\\?)?|.",
             java.util.regex.Pattern.DOTALL);
 
+    private static final java.util.regex.Pattern ESCAPE = java.util.regex.Pattern.compile("\\\\.");
+
     private final String source;
     private final boolean global;
+    private final boolean ignoreCase;
     private final Pattern pattern;
 
     /** Null where PostgreSQL would choose another match than RE2 can. */
@@ -41,7 +45,7 @@ public final class RegularExpression {
         }
         this.source = source;
         this.global = flags.contains("g");
-        boolean ignoreCase = flags.lastIndexOf('i') > flags.lastIndexOf('c');
+        this.ignoreCase = flags.lastIndexOf('i') > flags.lastIndexOf('c');
         // RE2 knows the case of every letter, and the C locale only that of ASCII.
         boolean foldsTooMuch = ignoreCase && source.chars().anyMatch(character -> character > Byte.MAX_VALUE);
         if (foldsTooMuch
@@ -49,7 +53,7 @@ public final class RegularExpression {
                 || FOREIGN.matcher(source.replace("\\\\", "_")).find()) {
             throw unsupported();
         }
-        String spelled = TOKEN.matcher(source).replaceAll(token -> token.group().equals("\\y") ? "\\\\b" : "$0");
+        String spelled = TOKEN.matcher(source).replaceAll(token -> Matcher.quoteReplacement(inRe2(token.group())));
         int options = Pattern.DOTALL | (ignoreCase ? Pattern.CASE_INSENSITIVE : 0);
         try {
             pattern = Pattern.compile(spelled, options | Pattern.LONGEST_MATCH);
@@ -67,6 +71,19 @@ public final class RegularExpression {
         forExtent = longest ? pattern : lazy.contains(false) ? null : Pattern.compile(spelled, options);
     }
 
+    /** RE2's own class of spaces lacks the vertical tab. */
+    private static String inRe2(String token) {
+        if (token.equals("\\y")) {
+            return "\\b";
+        }
+        String spelled = ESCAPE.matcher(token).replaceAll(escape -> switch (escape.group()) {
+            case "\\s" -> "[:space:]";
+            case "\\S" -> "[:^space:]";
+            default -> "$0";
+        });
+        return token.startsWith("\\") && !spelled.equals(token) ? "[" + spelled + "]" : spelled;
+    }
+
     /** Fails if the flags ask for every match. */
     public RegularExpression requireSingle() {
         if (global) {
@@ -77,7 +94,12 @@ public final class RegularExpression {
     }
 
     public boolean occursIn(String text) {
-        return pattern.matcher(cancellable(text)).find();
+        return pattern.matcher(subject(text)).find();
+    }
+
+    /** RE2 takes the long s and the Kelvin sign for cases of ASCII's letters. They are hidden from it, and all else keeps its place. */
+    private CharSequence subject(String text) {
+        return cancellable(ignoreCase ? text.replace('\u017f', '\ufffd').replace('\u212a', '\ufffd') : text);
     }
 
     private static CharSequence cancellable(String text) {
@@ -175,7 +197,7 @@ public final class RegularExpression {
         if (forExtent == null) {
             throw unsupported();
         }
-        return new Matches(forExtent.matcher(cancellable(text)), text);
+        return new Matches(forExtent.matcher(subject(text)), text);
     }
 
     private SqlException unsupported() {
@@ -217,7 +239,7 @@ public final class RegularExpression {
         }
 
         String group(int number) {
-            return matcher.group(number);
+            return matcher.start(number) < 0 ? null : text.substring(matcher.start(number), matcher.end(number));
         }
     }
 }

@@ -14,13 +14,20 @@ public final class SimilarPattern {
         }
         var out = new StringBuilder("^(?:");
         boolean escaped = false;
-        boolean inClass = false;
+        // Brackets nest, as in [[:alpha:]_], and one that comes first among the members is itself a member.
+        int depth = 0;
+        int firstMember = -1;
         for (String next : pattern.codePoints().mapToObj(Character::toString).toList()) {
             if (escaped) {
-                out.append(next.equals("\"") && !inClass ? "" : "\\" + next);
+                out.append(next.equals("\"") && depth == 0 ? "" : "\\" + next);
             } else if (!next.equals(escape)) {
-                out.append(inClass ? (next.equals("\\") ? "\\\\" : next) : translate(next));
-                inClass = inClass ? !next.equals("]") : next.equals("[");
+                boolean first = out.length() == firstMember;
+                boolean negates = first && next.equals("^") && out.charAt(firstMember - 1) == '[';
+                out.append(depth > 0 ? (next.equals("\\") ? "\\\\" : next) : translate(next));
+                if (negates || (depth == 0 && next.equals("["))) {
+                    firstMember = out.length();
+                }
+                depth += next.equals("[") ? 1 : next.equals("]") && depth > 0 && !first ? -1 : 0;
             }
             escaped = !escaped && next.equals(escape);
         }

@@ -30,7 +30,7 @@ public final class Binding {
 
     private Binding(Schema schema, Zone zone, Parameters parameters, Optional<Execution> execution) {
         this.schema = schema;
-        this.typing = new Typing(zone);
+        this.typing = new Typing(zone, execution.isEmpty());
         this.parameters = parameters;
         this.execution = execution;
     }

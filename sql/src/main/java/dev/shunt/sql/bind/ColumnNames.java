@@ -19,6 +19,7 @@ final class ColumnNames {
     private static Optional<String> ownName(Expr term, SubqueryBinder subqueries) {
         return switch (term) {
             case Expr.Reference reference -> Optional.of(reference.column());
+            case Expr.Collated collated -> ownName(collated.column(), subqueries);
             case Expr.Invocation invocation -> Optional.of(invocation.name());
             case Expr.Exists _ -> Optional.of("exists");
             case Expr.ArrayOf _ -> Optional.of("array");

@@ -19,6 +19,16 @@ sealed interface Deferred {
 
     List<Expression> inputs();
 
+    /** Whether it depends on the sequence of its rows, and names no order for them. */
+    default boolean lacksOrder() {
+        return switch (this) {
+            case Gathered(List<SortKey> order, WindowCall call) -> order.isEmpty() && call.dependsOnTies();
+            case Framed(var _, List<SortKey> order, WindowCall call) -> order.isEmpty() && call.dependsOnTies();
+            case Rank(RankKind kind, var _, List<SortKey> order) -> order.isEmpty() && kind == RankKind.ROW_NUMBER;
+            case Aggregate _, MissingKeys _, Numbered _, Total _, Nested _ -> false;
+        };
+    }
+
     record Aggregate(AggregateCall call) implements Deferred {
         @Override
         public Type type() {

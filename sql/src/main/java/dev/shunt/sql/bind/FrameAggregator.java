@@ -27,10 +27,7 @@ record FrameAggregator(BoundWindow window, Expression filter) implements Aggrega
                         new Constant(0L, type));
             case SUM -> sum(argument, type);
             case AVG ->
-                Calls.of(
-                        Function.DIVIDE,
-                        sum(argument, type),
-                        Calls.of(Function.NULLIF, count(argument), new Constant(0L, Type.BIGINT)));
+                mean(sum(argument, type), Calls.of(Function.NULLIF, count(argument), new Constant(0L, Type.BIGINT)));
             case MIN, BOOL_AND -> fold(WindowCall.Kind.MIN, argument, type);
             case MAX, BOOL_OR -> fold(WindowCall.Kind.MAX, argument, type);
         };
@@ -44,6 +41,21 @@ record FrameAggregator(BoundWindow window, Expression filter) implements Aggrega
     @Override
     public Expression ordered(WindowCall.Kind kind, Expression argument, Object parameter) {
         throw new IllegalArgumentException(kind + " takes no OVER clause");
+    }
+
+    private static Expression mean(Expression sum, Expression count) {
+        Expression quotient = Calls.of(Function.DIVIDE, sum, count);
+        if (!sum.type().equals(Type.DOUBLE)) {
+            return quotient;
+        }
+        // A division fails if it rounds to zero, but a mean does not. It does so at half of the least double or under.
+        Expression size = Calls.of(Function.ABS, sum);
+        Expression least = Calls.of(Function.MULTIPLY, count, new Constant(Double.MIN_VALUE, Type.DOUBLE));
+        return Calls.of(
+                Function.CASE,
+                Calls.of(Function.LESS_OR_EQUAL, size, Calls.of(Function.SUBTRACT, least, size)),
+                Calls.of(Function.MULTIPLY, sum, new Constant(0.0, Type.DOUBLE)),
+                quotient);
     }
 
     private Expression sum(Expression argument, Type type) {

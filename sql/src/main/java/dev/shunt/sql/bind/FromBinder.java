@@ -145,6 +145,7 @@ public final class FromBinder {
                         alias.name(),
                         table,
                         entries,
-                        key.stream().map(columns::get).toList()));
+                        key.stream().map(columns::get).toList()),
+                query.ordered());
     }
 }

@@ -5,6 +5,8 @@ import dev.shunt.algebra.Frame;
 import dev.shunt.algebra.SortKey;
 import dev.shunt.algebra.WindowCall;
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.logic.Facts;
+import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.value.Type;
 import java.util.List;
 import java.util.Optional;
@@ -43,9 +45,16 @@ record GroupAggregator(
         var call = new WindowCall(kind, Aggregator.when(filter, argument), Frame.WHOLE, parameter, type);
         Deferred onFirstRow = partition
                 .<Deferred>map(keys -> new Deferred.Framed(keys, order, call))
-                .orElse(new Deferred.Gathered(order, call));
+                .orElse(new Deferred.Gathered(SortKey.rewrite(order, this::guarded), call));
         return defer(new AggregateCall(
                 AggregateCall.Kind.MAX, scope.defer(onFirstRow, offset), false, Expression.TRUE, type));
+    }
+
+    /** FILTER keeps a row from the call's own order too. A key that cannot fail stays as it is, so that calls can share a sort. */
+    private Expression guarded(Expression key) {
+        boolean mayFail = Facts.canFail(key)
+                || Relations.leaves(key).anyMatch(leaf -> scope.deferred(leaf).isPresent());
+        return mayFail ? Aggregator.when(filter, key) : key;
     }
 
     private Expression defer(AggregateCall call) {

@@ -65,6 +65,21 @@ final class InvocationBinder {
             binding.refuseInDefinition(call.offset(), name + "()");
             throw SourceError.unsupported(call.offset(), name + "()");
         }
+        if (name.equals("substring")
+                && call.arguments().size() == 3
+                && call.arguments().get(1) instanceof Expr.Text pattern
+                && call.arguments().get(2) instanceof Expr.Text escape) {
+            // Two untyped texts are a pattern of SIMILAR TO and its escape, even if they look like numbers.
+            if (escape.value().length() <= 1 && !pattern.value().contains("\"")) {
+                var similar = Expr.Invocation.plain(call.offset(), "similar_to_escape", List.of(pattern, escape));
+                return scalar(Expr.Invocation.plain(
+                        call.offset(), name, List.of(call.arguments().getFirst(), similar)));
+            }
+            // A view that an earlier release accepted, taking them for numbers, must go on loading.
+            if (!binding.isDefinition()) {
+                throw SourceError.unsupported(call.offset(), "SUBSTRING with this pattern and escape");
+            }
+        }
         List<Expression> given = terms.bind(call.arguments());
         List<Expression> arguments = name.equals("age") && given.size() == 1
                 ? List.of(midnightFor(call, given.getFirst()), given.getFirst())

@@ -21,6 +21,10 @@ record Moments(Aggregator rows, Expression y, Expression x, Expression counted) 
     /** Gives a quotient more digits than a double has. */
     private static final Expression PRECISE_ONE = new Constant(BigDecimal.ONE.setScale(40), Type.NUMERIC);
 
+    /** Just over half of the least double. A cast refuses what is less, but a statistic is then 0. */
+    private static final Expression LEAST_THAT_ROUNDS_UP =
+            new Constant(new BigDecimal("2.4703282292062328e-324"), Type.NUMERIC);
+
     /** Of the rows that have both values. */
     static Moments ofPairs(Aggregator rows, List<Expression> arguments) {
         Expression y = AggregateFunction.as(arguments.getFirst(), Type.DOUBLE);
@@ -104,7 +108,12 @@ record Moments(Aggregator rows, Expression y, Expression x, Expression counted) 
     }
 
     private static Expression ratio(Expression dividend, Expression divisor) {
-        return Calls.cast(divide(times(dividend, PRECISE_ONE), divisor), Type.DOUBLE);
+        Expression exact = divide(times(dividend, PRECISE_ONE), divisor);
+        return Calls.of(
+                Function.CASE,
+                Calls.of(Function.LESS, Calls.of(Function.ABS, exact), LEAST_THAT_ROUNDS_UP),
+                new Constant(0.0, Type.DOUBLE),
+                Calls.cast(exact, Type.DOUBLE));
     }
 
     private static Expression divide(Expression dividend, Expression divisor) {

@@ -42,11 +42,15 @@ record Page(long skip, OptionalLong limit, boolean keepsOrder) {
         }
     }
 
+    boolean cuts() {
+        return skip > 0 || limit.isPresent();
+    }
+
     Relation apply(Relation input, List<SortKey> order) {
         if (limit.equals(OptionalLong.of(0)) && !keepsOrder) {
             return new Relation.Filter(input, Expression.FALSE);
         }
-        boolean needed = skip > 0 || limit.isPresent() || (keepsOrder && !order.isEmpty());
+        boolean needed = cuts() || (keepsOrder && !order.isEmpty());
         return needed ? new Relation.Sort(input, order, skip, limit) : input;
     }
 

@@ -45,6 +45,9 @@ public final class Pipeline {
 
     private final Set<Deferred> expanded = new HashSet<>();
 
+    /** The order of the subquery that is read, over the rows. */
+    private List<SortKey> inheritedOrder = List.of();
+
     public Pipeline(SelectScope block) {
         this(block, block.source().relation(), 0);
     }
@@ -58,6 +61,16 @@ public final class Pipeline {
 
     public Relation relation() {
         return rows.relation();
+    }
+
+    /** Before anything else is stacked: lets what needs an order, and has none, take that of the block's source. */
+    void inheritOrder(OrderedRows source) {
+        rows = new RelationBuilder(source.rows());
+        inheritedOrder = source.keys();
+    }
+
+    List<SortKey> inheritedOrder() {
+        return inheritedOrder;
     }
 
     public Relation project(List<Expression> columns) {
@@ -98,6 +111,7 @@ public final class Pipeline {
             computed.putAll(known);
         }
         rows = new RelationBuilder(Relations.unionAll(parts));
+        inheritedOrder = List.of();
         computed.clear();
         List<Expression> outputs = Lists.concatenate(
                 keys,
@@ -134,9 +148,21 @@ public final class Pipeline {
     /** Windows see the rows as they are before set-returning functions repeat them. */
     void expandAfterWindows(List<Expression> values) {
         if (!expanded.containsAll(deferred(Deferred.Numbered.class::isInstance))) {
-            deferred(Deferred.Windowed.class::isInstance).forEach(value -> resolve(block.columnOf(value)));
+            addWindows();
             expand(values);
         }
+    }
+
+    void addWindows() {
+        deferred(Deferred.Windowed.class::isInstance).forEach(value -> resolve(block.columnOf(value)));
+    }
+
+    /** Whether these values hold a set-returning function whose rows are yet to be made. */
+    boolean wouldExpand(List<Expression> values) {
+        return values.stream()
+                .flatMap(Relations::leaves)
+                .flatMap(leaf -> block.deferred(leaf).stream())
+                .anyMatch(value -> value instanceof Deferred.Numbered && !expanded.contains(value));
     }
 
     /** The rows of one grouping set, with NULL for the keys that it lacks, and the value of each GROUPING. */
@@ -177,7 +203,8 @@ public final class Pipeline {
 
     /** Restates an expression over {@link #relation}, which first grows whatever columns that takes. */
     Expression resolve(Expression expression) {
-        Expression known = computed.isEmpty() ? null : computed.get(expression);
+        // A constant may be a group's key too, but a call may need it as a constant, such as the name of a zone.
+        Expression known = computed.isEmpty() || expression instanceof Constant ? null : computed.get(expression);
         if (known != null) {
             return known;
         }
@@ -209,7 +236,11 @@ public final class Pipeline {
                             .anyMatch(other -> other instanceof Deferred.Framed
                                     && callOver(other, rank.partition(), rank.order()) != null) ->
                 addWindow(value, rank.partition(), rank.order());
-            case Deferred.Rank rank -> rows.addRank(rank.kind(), resolve(rank.partition()), resolveOrder(rank.order()));
+            case Deferred.Rank rank ->
+                rows.addRank(
+                        rank.kind(),
+                        resolve(rank.partition()),
+                        rank.lacksOrder() ? inheritedOrder : resolveOrder(rank.order()));
             case Deferred.Total total -> rows.addTotal(total.call().rewrite(this::resolve), resolve(total.partition()));
             case Deferred.Scalar scalar -> subquery(scalar).scalar();
             case Deferred.Exists exists -> subquery(exists).exists();
@@ -232,7 +263,9 @@ public final class Pipeline {
         List<Deferred> together = deferred(value -> callOf.apply(value) != null);
         List<WindowCall> calls =
                 WindowCall.rewrite(together.stream().map(callOf).toList(), this::resolve);
-        List<Expression> results = rows.addWindow(resolvedPartition, resolveOrder(order), calls);
+        List<SortKey> sequence =
+                together.stream().anyMatch(Deferred::lacksOrder) ? inheritedOrder : resolveOrder(order);
+        List<Expression> results = rows.addWindow(resolvedPartition, sequence, calls);
         for (int index = 0; index < results.size(); index++) {
             computed.put(block.columnOf(together.get(index)), results.get(index));
         }

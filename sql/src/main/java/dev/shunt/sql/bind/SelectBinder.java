@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Binds one SELECT with its ORDER BY and LIMIT. */
@@ -26,12 +27,16 @@ final class SelectBinder {
     private final TermBinder terms;
     private final Outputs outputs;
     private final Pipeline pipeline;
+    private final boolean nested;
+    private final boolean collatedMeansInput;
 
-    SelectBinder(Query.Select select, Environment environment) {
+    SelectBinder(Query.Select select, Environment environment, boolean collatedMeansInput) {
+        this.nested = environment.enclosing().isPresent();
+        this.collatedMeansInput = collatedMeansInput;
         this.select = select;
         this.block = new SelectScope(environment, new FromBinder(environment).bind(select.from()), select.windows());
         this.terms = new TermBinder(block);
-        this.outputs = new Outputs(terms.items(select.items(), Clause.SELECT));
+        this.outputs = withKeysApart(new Outputs(terms.items(select.items(), Clause.SELECT)));
         this.pipeline = new Pipeline(block);
     }
 
@@ -45,6 +50,11 @@ final class SelectBinder {
                 select.distinctOn().stream().map(this::sortKey).toList();
         List<List<Expression>> sets = groupingSets();
 
+        // Only a subquery can be correlated. Any other query's LIMIT meets its rows in their sequence.
+        boolean cutsWithoutOrder = nested && page.keepsOrder() && page.cuts() && order.isEmpty();
+        if (cutsWithoutOrder || block.deferred().stream().anyMatch(Deferred::lacksOrder)) {
+            block.source().ordered().ifPresent(pipeline::inheritOrder);
+        }
         pipeline.keep(where);
         if (isGrouped()) {
             var used = new ArrayList<>(outputs.values());
@@ -55,10 +65,21 @@ final class SelectBinder {
             pipeline.group(grouping.keys(), grouping.sets());
             pipeline.keep(having);
         }
-        pipeline.expandAfterWindows(
-                Lists.concatenate(outputs.values(), Lists.concatenate(SortKey.values(order), distinctOn)));
-        Relation result = select.distinct() ? distinct(orderBy, order, page) : project(distinctOn, order, page);
-        return new BoundQuery(select.offset(), result, outputs.names());
+        List<Expression> keys = Lists.concatenate(SortKey.values(order), distinctOn);
+        // As in PostgreSQL, set-returning functions wait until after a sort that does not need them, and so after
+        // DISTINCT ON.
+        boolean picksFirst = !distinctOn.isEmpty()
+                && !order.isEmpty()
+                && pipeline.wouldExpand(outputs.values())
+                && !pipeline.wouldExpand(keys);
+        if (picksFirst) {
+            pipeline.addWindows();
+            keepFirst(distinctOn, order);
+        }
+        pipeline.expandAfterWindows(Lists.concatenate(outputs.values(), keys));
+        return select.distinct()
+                ? distinct(orderBy, order, page)
+                : project(picksFirst ? List.of() : distinctOn, order, page);
     }
 
     private boolean isGrouped() {
@@ -95,14 +116,27 @@ final class SelectBinder {
         return sets;
     }
 
-    private Relation project(List<Expression> distinctOn, List<SortKey> order, Page page) {
+    private BoundQuery project(List<Expression> distinctOn, List<SortKey> order, Page page) {
         // Resolved first, as window functions must see the rows that DISTINCT ON drops.
         List<Expression> columns = pipeline.resolve(outputs.values());
-        List<SortKey> sortKeys = pipeline.resolveOrder(order);
+        List<SortKey> sortKeys =
+                order.isEmpty() && page.cuts() ? pipeline.inheritedOrder() : pipeline.resolveOrder(order);
         if (!distinctOn.isEmpty()) {
-            pipeline.keepFirst(distinctOn.stream().distinct().toList(), orderWithin(distinctOn, order));
+            keepFirst(distinctOn, order);
         }
-        return new Relation.Project(page.apply(pipeline.relation(), sortKeys), columns);
+        Relation rows = page.apply(pipeline.relation(), sortKeys);
+        FromClause source = block.source();
+        Optional<OrderedRows> ordered = OrderedRows.of(rows, order.isEmpty() ? pipeline.inheritedOrder() : sortKeys)
+                .or(() -> source.ordered().flatMap(own -> own.through(rows, source.relation())));
+        return new BoundQuery(
+                select.offset(),
+                new Relation.Project(rows, columns),
+                outputs.names(),
+                ordered.map(own -> own.project(columns)));
+    }
+
+    private void keepFirst(List<Expression> distinctOn, List<SortKey> order) {
+        pipeline.keepFirst(distinctOn.stream().distinct().toList(), orderWithin(distinctOn, order));
     }
 
     /** The part of the order that decides which row DISTINCT ON keeps. */
@@ -124,7 +158,7 @@ final class SelectBinder {
         return rest;
     }
 
-    private Relation distinct(List<Ordering> orderBy, List<SortKey> order, Page page) {
+    private BoundQuery distinct(List<Ordering> orderBy, List<SortKey> order, Page page) {
         List<Expression> values = outputs.values().stream()
                 .map(value -> block.binding().settled(select.offset(), value))
                 .toList();
@@ -139,24 +173,45 @@ final class SelectBinder {
         List<Expression> keys = pipeline.resolve(values);
         var distinct = new Relation.Aggregate(pipeline.relation(), keys, List.of());
         List<Expression> columns = Relations.columns(distinct);
-        return page.apply(distinct, SortKey.rewrite(order, value -> columns.get(values.indexOf(value))));
+        List<SortKey> sortKeys = SortKey.rewrite(order, value -> columns.get(values.indexOf(value)));
+        Relation rows = page.apply(distinct, sortKeys);
+        return new BoundQuery(select.offset(), rows, outputs.names(), OrderedRows.of(rows, sortKeys));
     }
 
-    /** A bare name in ORDER BY means an output column if it can. */
+    /** A bare name in ORDER BY means an output column if it can. With COLLATE it is no longer bare. */
     private Expression sortKey(Expr term) {
-        Expression value = outputs.find(term).orElseGet(() -> terms.bind(term, Clause.ORDER_BY));
+        boolean isInput = collatedMeansInput
+                && term instanceof Expr.Collated
+                && input(term).isPresent();
+        Optional<Expression> output = isInput ? Optional.empty() : outputs.find(term);
+        Expression value = output.orElseGet(() -> terms.bind(term, Clause.ORDER_BY));
         return block.binding().settled(term.offset(), value);
     }
 
     /** A bare name in GROUP BY means an input column if it can. */
     private Expression groupKey(Expr term) {
-        boolean isInput = term instanceof Expr.Reference reference
-                && reference.table().isEmpty()
-                && Namespace.find(block.source().names().columns(), reference.column(), term.offset())
-                        .isPresent();
-        Optional<Expression> output = isInput ? Optional.empty() : outputs.find(term);
+        Optional<Expression> output = input(term).isPresent() ? Optional.empty() : outputs.find(term);
         Expression value = output.orElseGet(() -> terms.bind(term));
         block.check(value, Clause.GROUP_BY);
         return block.binding().settled(term.offset(), value);
+    }
+
+    /** The column of FROM, if the term is just its name. */
+    private Optional<Expression> input(Expr term) {
+        return Expr.Collated.strip(term) instanceof Expr.Reference reference
+                        && reference.table().isEmpty()
+                ? Namespace.find(block.source().names().columns(), reference.column(), term.offset())
+                : Optional.empty();
+    }
+
+    /** Two output columns that grouping sets name are two keys even if they are equal, since a set may lack just one. */
+    private Outputs withKeysApart(Outputs given) {
+        if (select.groupBy().stream().allMatch(item -> item.sets().size() == 1)) {
+            return given;
+        }
+        return given.apart(select.groupBy().stream()
+                .flatMap(item -> item.sets().stream().flatMap(List::stream))
+                .map(term -> input(term).map(given.values()::indexOf).orElseGet(() -> given.positionOf(term)))
+                .collect(Collectors.toSet()));
     }
 }

@@ -90,6 +90,7 @@ public final class TermBinder {
             case Expr.Null _ -> UNTYPED_NULL;
             case Expr.Placeholder placeholder -> parameter(placeholder);
             case Expr.Reference reference -> block.column(reference);
+            case Expr.Collated collated -> block.column(collated.column());
             case Expr.Star _ -> throw SourceError.unsupported(term.offset(), "a whole row as a value");
             case Expr.Row _ -> throw SourceError.unsupported(term.offset(), "a row outside a comparison");
             case Expr.Default _ -> throw SourceError.syntax(term.offset(), "DEFAULT is not allowed in this context");

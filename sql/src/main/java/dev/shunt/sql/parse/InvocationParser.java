@@ -48,7 +48,11 @@ final class InvocationParser {
         queries.noteFunction(name);
         tokens.expect("(");
         boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
-        List<Expr> arguments = arguments();
+        return clauses(name, distinct, arguments());
+    }
+
+    /** Apart from the arguments, so that nested calls need little of the stack. */
+    private Expr clauses(Name name, boolean distinct, List<Expr> arguments) {
         List<Ordering> order = queries.orderBy();
         tokens.expect(")");
         boolean withinGroup = order.isEmpty() && tokens.accept("within", "group");

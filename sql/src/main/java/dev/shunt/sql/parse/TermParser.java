@@ -199,7 +199,7 @@ final class TermParser {
         }
         tokens.expect("collate");
         requirePlainCollation(tokens.name());
-        return value;
+        return value instanceof Expr.Reference column ? new Expr.Collated(column.offset(), column) : value;
     }
 
     /** All text is compared byte by byte, so only the collations that say so may be named. */

@@ -29,6 +29,13 @@ public sealed interface Expr {
 
     record Star(int offset, Optional<Qualifier> table) implements Expr {}
 
+    /** A column with COLLATE, which changes only what its name means in ORDER BY. */
+    record Collated(int offset, Reference column) implements Expr {
+        public static Expr strip(Expr term) {
+            return term instanceof Collated collated ? collated.column : term;
+        }
+    }
+
     record Default(int offset) implements Expr {}
 
     record Row(int offset, List<Expr> parts) implements Expr {}
