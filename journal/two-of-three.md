@@ -33,6 +33,8 @@ from a history that had itself been undone. No rule survives that, and the model
 **What the model missed.** Ratis refuses its vote to a node that its own log does not name. Two disks from the time of the pair therefore
 never elected the third node, though it was back. `TwoOfThreeTest` found that, and such a node now votes without Ratis.
 
+It also missed that Ratis ends a move at an election, committed or not. [The rule is stricter since](bug-elections-during-changes-of-voters.md).
+
 ## When the vote goes
 With two voters, the third cannot stand in for either. For a node whose process has ended that costs next to nothing, as it would have to hear from both
 anyway, so it loses its vote after 2 s. A node that is only silent may be behind a partition that next moves to another node, so it keeps its vote for 20 s.

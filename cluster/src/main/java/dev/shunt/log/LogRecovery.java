@@ -6,7 +6,6 @@ import dev.shunt.log.trust.LogReport;
 import dev.shunt.log.trust.Stalemate;
 import dev.shunt.loop.Futures;
 import dev.shunt.topology.ClusterShape;
-import dev.shunt.topology.MembershipState;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Transport;
 import java.util.Map;
@@ -29,7 +28,7 @@ public final class LogRecovery {
     /** Asks every node afresh. */
     public CompletableFuture<Optional<Stalemate>> findStalemate(ClusterShape shape) {
         Map<NodeId, LogReport> reports = new ConcurrentHashMap<>();
-        Set<NodeId> members = Set.copyOf(shape.nodes(MembershipState.MEMBER));
+        Set<NodeId> members = Set.copyOf(shape.possibleVoters());
         return Futures.all(shape.nodes().stream()
                         .map(node -> transport
                                 .call(node, LogMessages.REPORT, null)

@@ -18,6 +18,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
@@ -136,6 +137,11 @@ final class Member {
         voterSet = Floor.newestVoterSet(own.get(), survey.reports());
         if (!trusted && (voterSet.all().equals(Set.of(self)) ? isSurelySoleVoter() : survey.hasTried(voterSet.all()))) {
             Floor.of(self, own.get(), survey.reports(), members).ifPresent(this::lowerFloorTo);
+            // Any witnesses that suffice give a true floor, and a dead one may have had an entry that no other has.
+            Map<NodeId, LogReport> living = survey.reportsOfTheLiving();
+            if (Floor.newestVoterSet(own.get(), living).all().size() > 1) {
+                Floor.of(self, own.get(), living, members).ifPresent(this::lowerFloorTo);
+            }
         }
         boolean wanted = voterSet.includes(self) || calledByLeader();
         if (floor.isPresent() && (wanted || voter.isPresent())) {
@@ -175,13 +181,29 @@ final class Member {
     /** Refuses a candidate whose log might lack something that this voter has forgotten. */
     byte[] vote(Candidacy candidacy) throws IOException {
         review();
+        if (isRefusedForBeingNew(candidacy) && !candidacy.isTrial()) {
+            rest();
+        }
         Floor bound = floor.orElseThrow(() -> new IOException(self + " does not yet know what it has forgotten"));
         if (!trusted && !candidacy.last().reaches(bound.position())) {
             throw new IOException("%s votes only for a log that reaches %s".formatted(self, bound.position()));
         }
+        if (isRefusedForBeingNew(candidacy) && candidacy.isTrial()) {
+            long term = requireVoter().term();
+            return candidacy.answer(candidacy.term() >= term, term);
+        }
         return resting.isPresent()
                 ? voteAtRest(candidacy, resting.get(), bound)
                 : requireVoter().vote(candidacy);
+    }
+
+    /** Ratis votes only for a node that its own log names, but a voter that it has missed may be the only one that can win. */
+    private boolean isRefusedForBeingNew(Candidacy candidacy) {
+        return !calledByLeader()
+                && voter.filter(open -> !open.voterSet().current().contains(candidacy.node()))
+                        .flatMap(open -> open.report(intact))
+                        .filter(own -> !own.leads() && !own.last().reaches(candidacy.last()))
+                        .isPresent();
     }
 
     /** Raft's rules, without Ratis: a leader that logged this node's new voter and then died needs this vote. */
@@ -315,7 +337,7 @@ final class Member {
         VoterSet known = contents.voters()
                 .map(RatisNames::voterSet)
                 .orElse(justFormatted ? VoterSet.of(firstVoters) : VoterSet.UNKNOWN);
-        return new LogReport(contents.term(), contents.last(), known, contents.intact(), trusted, false);
+        return new LogReport(contents.term(), contents.last(), known, contents.intact(), false, false);
     }
 
     private boolean calledByLeader() {

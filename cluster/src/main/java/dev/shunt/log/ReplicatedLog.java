@@ -30,7 +30,7 @@ public interface ReplicatedLog {
      */
     boolean mayVote(NodeId node);
 
-    /** On the leader, makes these nodes the voters. They catch up before they count. */
+    /** On the leader, makes these nodes the voters: one more than now, which catches up before it counts, or one fewer. */
     CompletableFuture<Void> changeVoters(SortedSet<NodeId> voters);
 
     /** On the leader, has another voter stand for election as soon as it has every entry. Appends fail meanwhile. */

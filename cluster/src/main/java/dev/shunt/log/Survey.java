@@ -22,6 +22,7 @@ final class Survey {
     private final Map<NodeId, LogReport> reports = new HashMap<>();
     private final Set<NodeId> beingAsked = new HashSet<>();
     private final Set<NodeId> tried = new HashSet<>();
+    private final Set<NodeId> silent = new HashSet<>();
     private final Set<NodeId> leaders = new HashSet<>();
 
     /** {@code expected} are the peers that something other than this disk has told of. Others may change both sets. */
@@ -35,6 +36,13 @@ final class Survey {
 
     Map<NodeId, LogReport> reports() {
         return Collections.unmodifiableMap(reports);
+    }
+
+    /** Without those that did not answer when they were last asked. */
+    Map<NodeId, LogReport> reportsOfTheLiving() {
+        var living = new HashMap<>(reports);
+        living.keySet().removeAll(silent);
+        return living;
     }
 
     Set<NodeId> expected() {
@@ -77,7 +85,10 @@ final class Survey {
         beingAsked.remove(node);
         tried.add(node);
         leaders.remove(node);
-        if (reportOrNull != null) {
+        if (reportOrNull == null) {
+            silent.add(node);
+        } else {
+            silent.remove(node);
             reports.put(node, reportOrNull);
             if (reportOrNull.leads()) {
                 leaders.add(node);

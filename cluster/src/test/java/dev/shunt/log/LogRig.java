@@ -4,6 +4,8 @@ import static dev.shunt.testing.Eventually.eventually;
 import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.log.raft.LogMessages;
+import dev.shunt.log.trust.LogReport;
 import dev.shunt.log.trust.Stalemate;
 import dev.shunt.testing.Switchboard;
 import dev.shunt.topology.ClusterShape;
@@ -13,6 +15,7 @@ import dev.shunt.transport.NettyTransport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +26,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 
 /** Real servers, sockets and files in one process, and a record of every entry that was acknowledged. */
@@ -120,6 +124,51 @@ final class LogRig implements AutoCloseable {
             assertThat(leaders).hasSize(1);
         });
         return leaders.getFirst();
+    }
+
+    /** Waits until {@code voters} are healthy and {@code node} leads them. */
+    void lead(int node, int... voters) {
+        eventually(() -> {
+            assertHealthy(voters);
+            int leader = leader();
+            if (leader != node) {
+                log(leader).handOver(new NodeId(node)).exceptionally(_ -> null).join();
+            }
+            assertThat(leader).isEqualTo(node);
+        });
+    }
+
+    /** One at a time: first the additions, and last the removal of the leader. */
+    void moveVoters(int... numbers) {
+        int leader = leader();
+        SortedSet<NodeId> wanted = nodes(numbers);
+        var voters = new TreeSet<>(log(leader).voters());
+        for (NodeId node : wanted) {
+            if (voters.add(node)) {
+                log(leader).changeVoters(new TreeSet<>(voters)).join();
+            }
+        }
+        for (NodeId node : voters.stream()
+                .filter(voter -> !wanted.contains(voter))
+                .sorted(Comparator.comparing(voter -> voter.number() == leader))
+                .toList()) {
+            voters.remove(node);
+            log(leader).changeVoters(new TreeSet<>(voters)).join();
+        }
+    }
+
+    /** What the node would tell another. */
+    LogReport reportOf(int node) {
+        var report = new AtomicReference<LogReport>();
+        eventually(() -> {
+            report.set(running.get(node)
+                    .transport()
+                    .call(new NodeId(node), LogMessages.REPORT, null)
+                    .exceptionally(_ -> null)
+                    .join());
+            assertThat(report.get()).isNotNull();
+        });
+        return report.get();
     }
 
     /** Appends through the leader, all at once, and requires every entry to be acknowledged in order. */

@@ -10,11 +10,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RatisLogTest {
@@ -115,7 +116,7 @@ class RatisLogTest {
             int dead = (leader + 2) % 3;
             rig.stop(dead);
 
-            rig.log(leader).changeVoters(nodes(leader, stays, 3)).join();
+            rig.moveVoters(leader, stays, 3);
             rig.start(dead);
             eventually(() -> assertThat(rig.log(dead).voters()).isEqualTo(nodes(leader, stays, 3)));
             rig.writeLittle();
@@ -123,13 +124,13 @@ class RatisLogTest {
             assertThat(runsRatis(stays)).isTrue();
             eventually(() -> assertThat(runsRatis(dead)).isFalse());
 
-            rig.log(leader).changeVoters(nodes(stays, dead, 3)).join();
+            rig.moveVoters(stays, dead, 3);
             eventually(() -> assertThat(rig.ledger(leader).leads()).isFalse());
             rig.writeLittle();
             rig.assertHealthy(stays, dead, 3);
             eventually(() -> assertThat(rig.log(4).voters()).isEqualTo(nodes(stays, dead, 3)));
 
-            rig.log(rig.leader()).changeVoters(nodes(0, 1, 2, 3, 4)).join();
+            rig.moveVoters(0, 1, 2, 3, 4);
             rig.assertHealthy(0, 1, 2, 3, 4);
         }
     }
@@ -142,9 +143,7 @@ class RatisLogTest {
             rig.assertHealthy(0, 1, 2, 3, 4);
             int leader = rig.leader();
 
-            rig.log(leader)
-                    .changeVoters(nodes(leader, (leader + 1) % 5, (leader + 2) % 5))
-                    .join();
+            rig.moveVoters(leader, (leader + 1) % 5, (leader + 2) % 5);
             // Cut off, they cannot learn how it ended before their Ratis servers time out.
             rig.network.isolate(new NodeId((leader + 3) % 5));
             rig.network.isolate(new NodeId((leader + 4) % 5));
@@ -158,13 +157,15 @@ class RatisLogTest {
 
     /** The founder then needs the votes of nodes whose logs do not say that they are voters. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aMoveFromOneVoterToThreeOutlivesACrashJustAfterItWasLogged(boolean allCrash) throws Exception {
+    @CsvSource({"2, false", "2, true", "3, false", "3, true"})
+    void eachMoveFromOneVoterToThreeOutlivesACrashJustAfterItWasLogged(int voters, boolean allCrash) throws Exception {
         try (var rig = new LogRig(folder, 3, 1)) {
             rig.writeLittle();
+            rig.moveVoters(IntStream.range(0, voters - 1).toArray());
+            int[] next = IntStream.range(0, voters).toArray();
             rig.losesMovesOfVoters = true;
-            var _ = rig.log(0).changeVoters(nodes(0, 1, 2));
-            eventually(() -> assertThat(rig.log(0).voters()).hasSize(3));
+            var _ = rig.log(0).changeVoters(nodes(next));
+            eventually(() -> assertThat(rig.log(0).voters()).hasSize(voters));
             Thread.sleep(300);
             int[] crashed = allCrash ? new int[] {0, 1, 2} : new int[] {0};
             rig.stop(crashed);
@@ -172,6 +173,8 @@ class RatisLogTest {
 
             rig.start(crashed);
             rig.writeLittle();
+            rig.assertHealthy(next);
+            rig.moveVoters(0, 1, 2);
             rig.assertHealthy(0, 1, 2);
         }
     }

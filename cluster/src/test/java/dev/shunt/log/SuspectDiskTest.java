@@ -1,6 +1,6 @@
 package dev.shunt.log;
 
-import static dev.shunt.log.LogRig.nodes;
+import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.topology.NodeId;
@@ -151,7 +151,7 @@ class SuspectDiskTest {
         try (var rig = new LogRig(folder, 3, 1)) {
             rig.writeLittle();
             Disks.copy(rig.diskOf(0), oldCopy);
-            rig.log(0).changeVoters(nodes(0, 1, 2)).join();
+            rig.moveVoters(0, 1, 2);
             rig.writeLittle();
             rig.assertHealthy(0, 1, 2);
 
@@ -201,6 +201,28 @@ class SuspectDiskTest {
     }
 
     @Test
+    void fourOfFiveElectThoughTheFifthToldOfALaterEntryBeforeItDied() throws Exception {
+        try (var rig = new LogRig(folder, 5, 5)) {
+            rig.writeLittle();
+            rig.lead(0, 0, 1, 2, 3, 4);
+            rig.network.isolate(new NodeId(0));
+            long before = rig.reportOf(0).last().index();
+            var _ = rig.log(0).append(Ledger.entry(Long.MAX_VALUE, 20));
+            eventually(() -> assertThat(rig.reportOf(0).last().index()).isGreaterThan(before));
+            rig.stop(0, 1, 2, 3, 4);
+            rig.network.heal();
+
+            rig.start(0, 1, 2);
+            rig.assertNobodyServes();
+            rig.stop(0);
+            rig.start(3, 4);
+
+            rig.writeLittle();
+            rig.assertHealthy(1, 2, 3, 4);
+        }
+    }
+
+    @Test
     void votersWhoseVotesMetAFullDiskAreNotTakenForDamaged() throws IOException {
         try (var rig = new LogRig(folder, 3, 3)) {
             rig.writeLittle();
@@ -222,7 +244,7 @@ class SuspectDiskTest {
     private void growThenRestoreTheFounder(LogRig rig) throws IOException {
         rig.writeLittle();
         Disks.copy(rig.diskOf(0), oldCopy);
-        rig.log(0).changeVoters(nodes(0, 1, 2)).join();
+        rig.moveVoters(0, 1, 2);
         rig.writeLittle();
         rig.assertHealthy(0, 1, 2);
         rig.stop(0);

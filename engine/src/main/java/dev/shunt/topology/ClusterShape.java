@@ -1,5 +1,8 @@
 package dev.shunt.topology;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -62,6 +65,12 @@ public record ClusterShape(
                 membershipState == MembershipState.JOINING || membershipState == MembershipState.MEMBER);
     }
 
+    /** Those that may have a vote in the log, or may just have lost it. */
+    public List<NodeId> possibleVoters() {
+        return select(membershipState ->
+                membershipState == MembershipState.MEMBER || membershipState == MembershipState.DRAINING);
+    }
+
     public MembershipState membershipStateOf(NodeId node) {
         return places.get(node.number()).membershipState();
     }
@@ -99,9 +108,18 @@ public record ClusterShape(
         return Math.min(REPLICAS, staying().size());
     }
 
+    /** Five, unless there are too few members, or one host would have most of the five. */
     public int voterCount() {
-        int members = nodes(MembershipState.MEMBER).size();
-        return members >= MOST_VOTERS ? MOST_VOTERS : Math.min(REPLICAS, members);
+        List<NodeId> members = nodes(MembershipState.MEMBER);
+        long seats = members.stream().collect(groupingBy(this::hostOf, counting())).values().stream()
+                .mapToLong(count -> Math.min(count, mostOnOneHost(MOST_VOTERS)))
+                .sum();
+        return seats >= MOST_VOTERS ? MOST_VOTERS : Math.min(REPLICAS, members.size());
+    }
+
+    /** Whether one host could acknowledge a write alone, though there are enough hosts for one to be lost. */
+    public boolean hasMajorityOnOneHost(Collection<NodeId> voters) {
+        return voters.stream().anyMatch(voter -> neighbours(voter, voters) > mostOnOneHost(voters.size()));
     }
 
     /** Whether copies on these nodes outlive the loss of any one node, and of any one host, if members are on several. */
@@ -127,17 +145,25 @@ public record ClusterShape(
         return founding.addVoters(List.of(), founding.nodes());
     }
 
-    /** Adds candidates to the log's voting members until there are enough: spread over hosts, and otherwise in order. */
+    /** Adds candidates to the log's voting members until there are enough or their hosts are full: spread over hosts, and otherwise in order. */
     public SortedSet<NodeId> addVoters(Collection<NodeId> kept, List<NodeId> candidates) {
         var voters = new TreeSet<>(kept);
         var rest = new ArrayList<>(candidates);
         rest.removeAll(voters);
-        while (voters.size() < voterCount() && !rest.isEmpty()) {
+        int wanted = voterCount();
+        while (voters.size() < wanted && !rest.isEmpty()) {
             NodeId next = Collections.min(rest, Comparator.comparingLong(node -> neighbours(node, voters)));
+            if (neighbours(next, voters) >= mostOnOneHost(wanted)) {
+                break;
+            }
             rest.remove(next);
             voters.add(next);
         }
         return voters;
+    }
+
+    private int mostOnOneHost(int voters) {
+        return hostCount(nodes(MembershipState.MEMBER)) >= REPLICAS ? voters / 2 : voters;
     }
 
     private List<NodeId> select(Predicate<MembershipState> test) {

@@ -217,7 +217,7 @@ public final class Node {
 
     /** An address on the command line wins over the log's, so that a node can be moved by restarting the others. */
     private static void connect(ClusterShape shape, NettyTransport transport, RatisLog log) {
-        log.setMembers(shape.nodes(MembershipState.MEMBER));
+        log.setMembers(shape.possibleVoters());
         for (ClusterShape.Place place : shape.places()) {
             if (place.membershipState() == MembershipState.REMOVED) {
                 transport.removePeer(place.peer().id());

@@ -1,22 +1,28 @@
 package dev.shunt.coordinator.placement;
 
+import static java.util.function.Predicate.not;
+
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.MembershipState;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the log's voters on enough members, spread over hosts, and off nodes that are leaving or gone.
+ * Keeps the log's voters on enough members, spread over hosts, and off nodes that are leaving or gone. It adds or
+ * removes one at a time, and chooses anew after each.
  *
  * <p>One of three that is dead loses its vote even if no other node can take it, and gets it back when it returns. A write
  * needed both others anyway, and now each of them can restart on the word of the other alone.
@@ -24,6 +30,7 @@ import org.slf4j.LoggerFactory;
 public final class VoterKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(VoterKeeper.class);
     private static final Duration INTERVAL = Duration.ofMillis(250);
+    private static final Duration LONGEST_RETRY_DELAY = Duration.ofSeconds(8);
 
     /** A node whose process has ended could not stand in for another voter anyway, as it must first hear from both. */
     private static final Duration DEAD_IF_NOT_RUNNING = Duration.ofSeconds(2);
@@ -35,6 +42,9 @@ public final class VoterKeeper {
     private final Roster roster;
     private Duration nextReview;
     private boolean changingVoters;
+    private Set<NodeId> failed = Set.of();
+    private Duration retryDelay = INTERVAL;
+    private Duration nextRetry = Duration.ZERO;
 
     public VoterKeeper(LeaderTerm term, Roster roster) {
         this.term = term;
@@ -50,13 +60,69 @@ public final class VoterKeeper {
         SortedSet<NodeId> voters = term.log().voters();
         Predicate<NodeId> gone = voters.size() == 3 ? this::isDead : roster::isGone;
         SortedSet<NodeId> chosen = choose(term.shape(), voters, term.transport().self(), roster.usable(), gone);
-        SortedSet<NodeId> next =
-                chosen.equals(voters) ? withoutTheDead(voters, term.log().votersCaughtUp(), this::isDead) : chosen;
-        if (!next.equals(voters)) {
-            LOG.info("moving the log's voters from {} to {}", voters, next);
-            changingVoters = true;
-            term.afterwards(term.log().changeVoters(next), () -> changingVoters = false);
+        SortedSet<NodeId> caughtUp = term.log().votersCaughtUp();
+        SortedSet<NodeId> wanted = chosen.equals(voters) ? withoutTheDead(voters, caughtUp, this::isDead) : chosen;
+        stepTowards(term.shape(), voters, wanted, term.transport().self(), caughtUp)
+                .filter(next -> !next.equals(failed) || term.loop().now().compareTo(nextRetry) >= 0)
+                .ifPresent(next -> move(voters, next));
+    }
+
+    private void move(SortedSet<NodeId> voters, SortedSet<NodeId> next) {
+        LOG.info("moving the log's voters from {} to {}", voters, next);
+        changingVoters = true;
+        // One of two that logged its own removal and lost the lead could neither stand, nor vote for the shorter log.
+        boolean successorMoves =
+                next.size() == 1 && !next.contains(term.transport().self());
+        term.await(
+                successorMoves ? term.log().handOver(next.first()) : term.log().changeVoters(next),
+                _ -> {
+                    changingVoters = false;
+                    failed = Set.of();
+                },
+                failure -> {
+                    changingVoters = false;
+                    retryDelay = next.equals(failed)
+                            ? Collections.min(List.of(retryDelay.multipliedBy(2), LONGEST_RETRY_DELAY))
+                            : INTERVAL;
+                    failed = next;
+                    nextRetry = term.loop().now().plus(retryDelay);
+                    LOG.warn("cannot move the log's voters to {}: {}", next, failure.toString());
+                });
+    }
+
+    /**
+     * The next voters on the way, which differ by one node. A voter that is not keeping up goes first, as it only makes a
+     * majority harder to get. One that is stays until its successor is there, and the leader stays to the last.
+     */
+    static Optional<SortedSet<NodeId>> stepTowards(
+            ClusterShape shape, SortedSet<NodeId> voters, Set<NodeId> wanted, NodeId leader, Set<NodeId> caughtUp) {
+        List<NodeId> coming = wanted.stream().filter(not(voters::contains)).toList();
+        List<NodeId> going = voters.stream()
+                .filter(not(wanted::contains))
+                .sorted(Comparator.comparing(leader::equals))
+                .toList();
+        return Stream.of(
+                        going.stream().filter(node -> !caughtUp.contains(node) && voters.size() > 2),
+                        coming.stream().filter(_ -> voters.size() <= wanted.size()),
+                        going.stream().filter(_ -> voters.size() > wanted.size()),
+                        coming.stream())
+                .flatMap(nodes -> nodes)
+                .map(node -> withOrWithout(voters, node))
+                .filter(next -> 2
+                                * next.stream()
+                                        .filter(node -> caughtUp.contains(node) || coming.contains(node))
+                                        .count()
+                        > next.size())
+                .filter(next -> !shape.hasMajorityOnOneHost(next) || shape.hasMajorityOnOneHost(voters))
+                .findFirst();
+    }
+
+    private static SortedSet<NodeId> withOrWithout(SortedSet<NodeId> voters, NodeId node) {
+        var next = new TreeSet<>(voters);
+        if (!next.remove(node)) {
+            next.add(node);
         }
+        return next;
     }
 
     private boolean isDead(NodeId node) {

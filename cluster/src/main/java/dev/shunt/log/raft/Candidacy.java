@@ -1,8 +1,11 @@
 package dev.shunt.log.raft;
 
 import dev.shunt.log.trust.LogPosition;
+import dev.shunt.topology.NodeId;
 import java.io.IOException;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -11,6 +14,22 @@ import org.apache.ratis.server.protocol.TermIndex;
 public record Candidacy(RequestVoteRequestProto request) {
     public static Candidacy parse(byte[] bytes) throws IOException {
         return new Candidacy(RequestVoteRequestProto.parseFrom(bytes));
+    }
+
+    /** One with an empty log, which gets no vote, but moves the voter on to {@code term}. */
+    static Candidacy hopeless(NodeId voter, long term) {
+        return new Candidacy(RequestVoteRequestProto.newBuilder()
+                .setServerRequest(RaftRpcRequestProto.newBuilder()
+                        .setRequestorId(RatisNames.id(voter).toByteString())
+                        .setReplyId(RatisNames.id(voter).toByteString())
+                        .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(RatisNames.GROUP.toByteString())))
+                .setCandidateTerm(term)
+                .setCandidateLastEntry(RatisNames.termIndex(LogPosition.EMPTY).toProto())
+                .build());
+    }
+
+    public NodeId node() {
+        return RatisNames.node(request.getServerRequest().getRequestorId());
     }
 
     /** The candidate, as Ratis names it in a persisted vote. */

@@ -43,8 +43,6 @@ public record RaftSettings(long bytes) {
         Log.setLogMetadataEnabled(properties, false);
         Log.setAppendEntriesComposeEnabled(properties, false);
         Log.setPurgeGap(properties, 1);
-        // New voters catch up before they count, so going from one voter to three is as safe as any other change.
-        LeaderElection.setMemberMajorityAdd(properties, true);
         return properties;
     }
 

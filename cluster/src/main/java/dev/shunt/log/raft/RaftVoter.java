@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedSet;
@@ -125,15 +126,11 @@ public final class RaftVoter implements AutoCloseable {
                 .map(RatisNames::position)
                 .or(() -> machine.snapshot().map(SnapshotFile::last))
                 .orElse(LogPosition.EMPTY);
-        var report = new LogReport(
-                division.getInfo().getCurrentTerm(),
-                last,
-                voterSet(),
-                intact,
-                host.trusted().getAsBoolean(),
-                leads());
+        Optional<LogReport> report = DecidingVoters.of(division.getRaftConf(), division.getRaftLog())
+                .map(voters -> new LogReport(
+                        term(), last, voters, intact, host.trusted().getAsBoolean(), leads()));
         // A log that has just been closed looks empty.
-        return isAlive() ? Optional.of(report) : Optional.empty();
+        return isAlive() ? report : Optional.empty();
     }
 
     /** Whether this voter's log or snapshot has an entry that is known to be committed. */
@@ -157,16 +154,27 @@ public final class RaftVoter implements AutoCloseable {
         return termLed().equals(OptionalLong.of(term)) ? RollCall.hold(host.transport(), voterSet, term) : notLeading();
     }
 
+    /** Ratis's joint consensus does not outlast an election, so the old and the new majorities must meet by themselves. */
     public CompletableFuture<Void> changeVoters(SortedSet<NodeId> voters) {
         if (termLed().isEmpty()) {
             return notLeading();
         }
+        SortedSet<NodeId> now = voterSet().current();
+        if (!VoterSet.differByOne(now, voters)) {
+            return Appends.refusal("Voters change one at a time, and so not from %s to %s".formatted(now, voters));
+        }
+        dismissFormerVoters();
         var request = new SetConfigurationRequest(
                 ClientId.randomId(),
                 server.getId(),
                 RatisNames.GROUP,
                 CallId.getAndIncrement(),
-                RatisNames.peers(voters));
+                SetConfigurationRequest.Arguments.newBuilder()
+                        .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+                        .setServersInCurrentConf(RatisNames.peers(now))
+                        .setListenersInCurrentConf(List.of())
+                        .setServersInNewConf(RatisNames.peers(voters))
+                        .build());
         try {
             return server.setConfigurationAsync(request).thenAccept(Appends::requireSuccess);
         } catch (IOException e) {
@@ -256,6 +264,10 @@ public final class RaftVoter implements AutoCloseable {
                     null,
                     STEP_DOWN_MILLIS));
         }
+        if (termLed().isPresent()) {
+            dismissFormerVoters();
+            yieldToALaterTerm();
+        }
         machine.announceLeadership();
     }
 
@@ -280,6 +292,28 @@ public final class RaftVoter implements AutoCloseable {
         long term = info.getCurrentTerm();
         boolean leads = info.isLeaderReady() && isAlive() && info.getCurrentTerm() == term;
         return leads ? OptionalLong.of(term) : OptionalLong.empty();
+    }
+
+    /** A leader that was elected during a move goes on sending to the voter that it removed, and could never add it again. */
+    private void dismissFormerVoters() {
+        for (Replicator replicator : rpc.replicators()) {
+            // In this order, as a new voter is named before it counts as caught up.
+            if (!replicator.isForANewVoter() && !voterSet().includes(replicator.node())) {
+                replicator.dismiss();
+            }
+        }
+    }
+
+    /** Ratis ignores the term of a node that is not a voter yet, and that node ignores a leader of an earlier term. */
+    private void yieldToALaterTerm() throws IOException {
+        long latest = rpc.replicators().stream()
+                .mapToLong(Replicator::refusedInTerm)
+                .max()
+                .orElse(0);
+        if (latest > term()) {
+            LOG.info("Giving up the lead of the log, as a node that is to vote is in the later term {}", latest);
+            var _ = vote(Candidacy.hopeless(self, latest));
+        }
     }
 
     private SortedSet<NodeId> selfAnd(Predicate<Replicator> test) {

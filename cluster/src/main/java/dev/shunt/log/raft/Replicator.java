@@ -56,6 +56,7 @@ final class Replicator extends LogAppenderBase {
     private long commitSent = RaftLog.INVALID_LOG_INDEX;
     private volatile Timestamp lastCaughtUp = Timestamp.currentTime().addTimeMs(-RECENT_MILLIS);
     private volatile long oldestNeeded = Long.MAX_VALUE;
+    private volatile long refusedInTerm;
 
     Replicator(Host host, RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
         super(server, leader, follower);
@@ -78,6 +79,20 @@ final class Replicator extends LogAppenderBase {
     /** The first entry that the log should keep for this follower. A follower that is away has no claim. */
     long oldestNeeded() {
         return oldestNeeded;
+    }
+
+    /** The follower's term when it last refused this leader, or 0. */
+    long refusedInTerm() {
+        return refusedInTerm;
+    }
+
+    boolean isForANewVoter() {
+        return getLeaderState().isFollowerBootstrapping(getFollower());
+    }
+
+    /** For a node that is no voter, which Ratis therefore gives no new replicator. */
+    void dismiss() {
+        getLeaderState().restart(this);
     }
 
     @Override
@@ -169,6 +184,7 @@ final class Replicator extends LogAppenderBase {
                 getFollower().setNextIndex(Math.max(reply.getNextIndex(), reply.getFollowerCommit() + 1));
             }
             case NOT_LEADER, UNRECOGNIZED -> {
+                refusedInTerm = reply.getTerm();
                 getLeaderState().onFollowerTerm(getFollower(), reply.getTerm());
                 Thread.sleep(RETRY_MILLIS);
             }

@@ -21,16 +21,22 @@ import java.util.stream.Stream;
  * <p>This holds if, at one time, at most one disk is old without knowing it. Disks that are known to be empty or damaged
  * never vouch for one another.
  *
+ * <p>The witnesses must also meet the majorities of voters that they have not heard of. Ratis lets a leader that is elected
+ * during a move end it at once, so a log can be one move ahead of those that decide, or one behind. A move adds or removes
+ * one voter, so witnesses that are themselves a majority meet those too.
+ *
  * <p>When one of three voters is dead, the coordinator reduces the voters to the other two. Every decision then needs
- * both, so each is witness enough for the other. Three things make that safe:
+ * both, so each is witness enough for the other, though it is only half of the voters. Three things make that safe:
  *
  * <ul>
- *   <li>A log names the pair only once the move to it is committed. Until then it names both sets, and both must be met.
- *   <li>The voters cannot grow again without both of the pair. So if an old disk remembers the pair, the other one of the
- *       pair reports the newer set.
+ *   <li>The witness names the pair only once the move to it is committed. Until then it names both sets.
+ *   <li>The voters cannot grow again without an entry in the witness's log, or its vote for a leader with such an entry. So
+ *       it must be in no later term than that of its last entry.
  *   <li>That witness must be trusted. Two disks that both went back to the time of the pair would otherwise confirm each
- *       other, while the third node holds later writes. Without a trusted witness, a third node must be heard as before.
+ *       other, while the third node holds later writes.
  * </ul>
+ *
+ * <p>Otherwise every node that could be the third must be heard.
  */
 public record Floor(long term, LogPosition position) {
     public static final Floor NONE = new Floor(0, LogPosition.EMPTY);
@@ -42,16 +48,25 @@ public record Floor(long term, LogPosition position) {
      */
     public static Optional<Floor> of(NodeId self, LogReport own, Map<NodeId, LogReport> others, Set<NodeId> members) {
         VoterSet voters = newestVoterSet(own, others);
-        if (!voters.isPair() || members.size() <= 2) {
-            return witnessed(voters, self, own, others);
-        }
-        var trusted = new HashMap<>(others);
-        trusted.values().removeIf(report -> !report.trusted());
-        return witnessed(voters, self, own, trusted)
-                .or(() -> members.stream()
-                        .filter(third -> !voters.includes(third))
-                        .flatMap(third -> witnessed(voters.with(third), self, own, others).stream())
-                        .findFirst());
+        Map<NodeId, LogReport> witnesses = witnessesFor(own, others);
+        boolean allHeard = members.stream().allMatch(node -> node.equals(self) || witnesses.containsKey(node));
+        Floor ofAll = assuming(witnesses.values());
+        witnesses.keySet().retainAll(voters.all());
+        boolean enough = voters.all().equals(Set.of(self))
+                || voters.hasMajorityIn(witnesses.keySet())
+                || areInForce(voters, own, witnesses.values());
+        Optional<Floor> floor = witnessed(voters, self, own, others);
+        return enough ? floor : floor.filter(_ -> allHeard).map(_ -> ofAll);
+    }
+
+    /** Whether no other voters can have decided anything that the newest log lacks. */
+    private static boolean areInForce(VoterSet voters, LogReport own, Collection<LogReport> witnesses) {
+        long latest = Math.max(assuming(witnesses).term, own.last().term());
+        Stream<LogReport> confirming = voters.previous().isEmpty()
+                ? witnesses.stream().filter(LogReport::trusted)
+                : Stream.concat(Stream.of(own), witnesses.stream());
+        return confirming.anyMatch(
+                report -> report.voterSet().equals(voters) && report.last().term() >= latest);
     }
 
     /** The floor if an operator is right that no node but these knows of a later vote or entry. */
@@ -84,15 +99,18 @@ public record Floor(long term, LogPosition position) {
     }
 
     static Optional<Floor> witnessed(VoterSet voters, NodeId self, LogReport own, Map<NodeId, LogReport> others) {
-        var witnesses = new HashMap<>(others);
+        Map<NodeId, LogReport> witnesses = witnessesFor(own, others);
         witnesses.keySet().removeIf(node -> !voters.includes(node));
-        if (!own.intact()) {
-            witnesses.values().removeIf(report -> !report.intact());
-        }
         boolean alone = voters.all().equals(Set.of(self));
         if (!voters.isKnown() || (alone && !own.intact()) || !voters.isAlwaysMetBy(witnesses.keySet(), self)) {
             return Optional.empty();
         }
         return Optional.of(assuming(witnesses.values()));
+    }
+
+    private static Map<NodeId, LogReport> witnessesFor(LogReport own, Map<NodeId, LogReport> others) {
+        var witnesses = new HashMap<>(others);
+        witnesses.values().removeIf(report -> !own.intact() && !report.intact());
+        return witnesses;
     }
 }

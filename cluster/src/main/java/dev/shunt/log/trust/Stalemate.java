@@ -39,7 +39,8 @@ public record Stalemate(Cause cause, SortedMap<NodeId, LogReport> survivors, Sor
         var ableToVote = new TreeSet<>(survivors.keySet());
         ableToVote.removeIf(node ->
                 !reports.get(node).trusted() && floorOf(node, reports, members).isEmpty());
-        Set<NodeId> witnesses = voters.isPair() ? members : voters.all();
+        Set<NodeId> witnesses =
+                voters.needsEveryVoter() && survivors.keySet().equals(voters.all()) ? members : voters.all();
         return voters.hasMajorityIn(ableToVote)
                 ? Optional.empty()
                 : Optional.of(new Stalemate(Cause.TOO_FEW_WITNESSES, survivors, absent(witnesses, reports)));

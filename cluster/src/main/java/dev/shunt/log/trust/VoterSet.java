@@ -27,10 +27,19 @@ public record VoterSet(SortedSet<NodeId> current, SortedSet<NodeId> previous) {
         return current.size() == 2 && previous.isEmpty();
     }
 
-    VoterSet with(NodeId node) {
-        var more = new TreeSet<>(current);
-        more.add(node);
-        return new VoterSet(more, previous);
+    /** Only an even number of voters has a half that meets every majority without being one. */
+    public boolean isEven() {
+        return current.size() % 2 == 0 && previous.isEmpty();
+    }
+
+    /** Whether one is the other and one node more. Every majority of the one then meets every majority of the other. */
+    public static boolean differByOne(Set<NodeId> some, Set<NodeId> others) {
+        return Math.abs(some.size() - others.size()) == 1 && (some.containsAll(others) || others.containsAll(some));
+    }
+
+    /** Whether the other voters are too few to be a majority without one of them. */
+    boolean needsEveryVoter() {
+        return groups().stream().anyMatch(group -> group.size() <= 2);
     }
 
     public boolean includes(NodeId node) {

@@ -73,9 +73,23 @@ class FloorTest {
     void aPairThatBothRestartedNeedsAThirdNodeIfThereIsOne() {
         Map<NodeId, LogReport> other = Map.of(node(1), at(9, PAIR));
         assertThat(floorOf(at(9, PAIR), other)).isEmpty();
-        assertThat(floorOf(at(9, PAIR), Map.of(node(1), at(9, PAIR), node(2), at(5, THREE))))
-                .isPresent();
+        Map<NodeId, LogReport> both = Map.of(node(1), at(9, PAIR), node(2), at(5, THREE));
+        assertThat(Floor.of(SELF, at(9, PAIR), both, nodes(0, 1, 2))).isPresent();
+        assertThat(Floor.of(SELF, at(9, PAIR), both, nodes(0, 1, 2, 3))).isEmpty();
         assertThat(Floor.of(SELF, at(9, PAIR), other, nodes(0, 1))).isPresent();
+    }
+
+    @Test
+    void halfOfTheVotersAreTooFewIfTheyMayHaveElectedALeaderThatKnewOfOthers() {
+        var voted = new LogReport(2, new LogPosition(1, 9), PAIR, true, true, false);
+        assertThat(floorOf(at(9, PAIR), Map.of(node(1), voted))).isEmpty();
+
+        VoterSet four = VoterSet.of(nodes(0, 1, 2, 3));
+        var votedOfFour = new LogReport(2, new LogPosition(1, 9), four, true, true, false);
+        assertThat(floorOf(at(9, four), Map.of(node(1), votedOfFour, node(2), votedOfFour)))
+                .isEmpty();
+        assertThat(floorOf(at(9, four), Map.of(node(1), votedOfFour, node(2), votedOfFour, node(3), at(9, four))))
+                .isPresent();
     }
 
     private static Optional<Floor> floorOf(LogReport own, Map<NodeId, LogReport> others) {

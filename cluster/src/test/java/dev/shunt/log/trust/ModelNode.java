@@ -27,9 +27,10 @@ final class ModelNode {
     boolean leads;
     Optional<Floor> floor = Optional.empty();
     final Map<NodeId, LogReport> reports = new HashMap<>();
-    /** While it leads, how many entries each follower has acknowledged, and how many are committed. */
+    /** While it leads, how many entries each follower has acknowledged. */
     final Map<NodeId, Integer> matched = new HashMap<>();
 
+    /** How many entries it knows to be committed. */
     int committed;
 
     ModelNode(NodeId id, Disk disk) {
@@ -52,6 +53,7 @@ final class ModelNode {
         running = false;
         trusted = false;
         leads = false;
+        committed = 0;
         floor = Optional.empty();
         reports.clear();
     }
@@ -64,8 +66,25 @@ final class ModelNode {
         return log.isEmpty() ? VoterSet.UNKNOWN : log.getLast().voters();
     }
 
+    /** Ratis lets a leader append nothing more until its first entry is committed. */
+    boolean isReady() {
+        return committed > 0 && log.get(committed - 1).term() == term;
+    }
+
     LogReport report() {
-        return new LogReport(term, last(), voters(), intact, trusted, leads);
+        return new LogReport(term, last(), trusted ? decidingVoters() : voters(), intact, trusted, leads);
+    }
+
+    /** As {@code DecidingVoters} reads them from Ratis's log. */
+    private VoterSet decidingVoters() {
+        int index = log.size() - 1;
+        while (voters().isEven()
+                && index >= Math.max(1, committed)
+                && log.get(index).voters().equals(voters())
+                && log.get(index).term() != log.get(index - 1).term()) {
+            index--;
+        }
+        return index < committed ? voters() : log.get(index).voters();
     }
 
     /** The first floor spends this node's vote in every term up to the floor's. */

@@ -10,6 +10,7 @@ import dev.shunt.ledger.Ledger;
 import dev.shunt.ledger.Verdict;
 import dev.shunt.log.LogApplier;
 import dev.shunt.log.ReplicatedLog;
+import dev.shunt.log.trust.VoterSet;
 import dev.shunt.simulation.network.Network;
 import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.Observer;
@@ -35,9 +36,12 @@ import java.util.function.Supplier;
 public final class LogGroup {
     private static final Duration TICK = ofMillis(200);
     private static final Duration SLOWEST_FLUSH = ofMillis(12);
+    private static final Duration SLOWEST_MOVE = ofMillis(100);
     private static final Duration SLOWEST_NEWS = ofSeconds(3);
 
     record Proposal(long term, byte[] bytes, Entry entry) {}
+
+    private record Move(SortedSet<NodeId> next, Consumer<Boolean> answer) {}
 
     record Committed(Proposal proposal, byte[] verdict) {}
 
@@ -50,6 +54,7 @@ public final class LogGroup {
     private final Ledger witness = new Ledger(new Bystander());
     private SortedSet<NodeId> voters;
     private Optional<SimulatedLog> leader = Optional.empty();
+    private Optional<Move> move = Optional.empty();
     private long term;
 
     public LogGroup(World world, Network network, Supplier<Weather> weather, SortedSet<NodeId> voters) {
@@ -88,6 +93,10 @@ public final class LogGroup {
     public void elect(NodeId favourite, Duration ignorance) {
         leader.ifPresent(old -> old.lose(ignorance));
         leader = Optional.empty();
+        if (move.isPresent()) {
+            world.count("log: an election fell into a move of the voters");
+            endMove(world.chance(0.5), false);
+        }
         List<NodeId> candidates = voters.stream().filter(this::reachesMajority).toList();
         if (candidates.isEmpty()) {
             return;
@@ -148,18 +157,42 @@ public final class LogGroup {
         return reached;
     }
 
-    boolean changeVoters(SimulatedLog author, SortedSet<NodeId> next) {
+    /** A move takes a while, and in bad weather an election often falls into it. */
+    void changeVoters(SimulatedLog author, SortedSet<NodeId> next, Consumer<Boolean> answer) {
+        world.check(
+                !leads(author) || VoterSet.differByOne(voters, next), "the voters jumped from %s to %s", voters, next);
         if (!leads(author)
+                || move.isPresent()
                 || !reachesMajority(author.node())
-                || !next.stream().allMatch(voter -> network.connects(author.node(), voter))) {
-            return false;
+                || !next.stream().allMatch(voter -> voters.contains(voter) || network.connects(author.node(), voter))) {
+            answer.accept(false);
+            return;
         }
-        world.count("log: voters moved", next);
-        voters = next;
-        if (!voters.contains(author.node())) {
-            world.after(Duration.ZERO, () -> elect(voters.first()));
+        move = Optional.of(new Move(next, answer));
+        long began = term;
+        world.after(world.upTo(SLOWEST_MOVE), () -> {
+            if (term != began || move.isEmpty()) {
+                return;
+            }
+            if (!canCommit() || (weather().logFailure() > 0 && world.chance(0.4))) {
+                elect(world.pick(List.copyOf(voters)));
+                return;
+            }
+            endMove(true, true);
+            if (!voters.contains(author.node())) {
+                world.after(Duration.ZERO, () -> elect(voters.first()));
+            }
+        });
+    }
+
+    private void endMove(boolean made, boolean known) {
+        Move ended = move.orElseThrow();
+        move = Optional.empty();
+        if (made) {
+            world.count("log: voters moved", ended.next);
+            voters = ended.next;
         }
-        return true;
+        ended.answer.accept(known);
     }
 
     private void tick() {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** One process's view of the log. It hears late that it was deposed, and may apply its successor's entries before. */
 final class SimulatedLog implements ReplicatedLog {
@@ -61,16 +62,7 @@ final class SimulatedLog implements ReplicatedLog {
     @Override
     public CompletableFuture<Void> confirmLead(long term) {
         var result = new CompletableFuture<Void>();
-        group.callRoll(
-                this,
-                term,
-                confirmed -> thread.execute(() -> {
-                    if (confirmed) {
-                        result.complete(null);
-                    } else {
-                        result.completeExceptionally(unknown());
-                    }
-                }));
+        group.callRoll(this, term, answering(result));
         return result;
     }
 
@@ -91,9 +83,9 @@ final class SimulatedLog implements ReplicatedLog {
 
     @Override
     public CompletableFuture<Void> changeVoters(SortedSet<NodeId> voters) {
-        return group.changeVoters(this, voters)
-                ? CompletableFuture.completedFuture(null)
-                : CompletableFuture.failedFuture(unknown());
+        var result = new CompletableFuture<Void>();
+        group.changeVoters(this, voters, answering(result));
+        return result;
     }
 
     @Override
@@ -139,6 +131,16 @@ final class SimulatedLog implements ReplicatedLog {
 
     void catchUp() {
         thread.execute(this::applyAll);
+    }
+
+    private Consumer<Boolean> answering(CompletableFuture<Void> result) {
+        return succeeded -> thread.execute(() -> {
+            if (succeeded) {
+                result.complete(null);
+            } else {
+                result.completeExceptionally(unknown());
+            }
+        });
     }
 
     private void stepDown() {
