@@ -46,4 +46,4 @@ With one node dead for 10 s, restarting another paused writes for 6.3 s on a bus
 What is left needs a person, and `shunt vouch` gives the survivors a floor from their own logs. It is a message to running processes. A flag would stay in
 a service file, and a file would come back with an old disk. Logging in needs the users, which only a coordinator knew, so each node now saves them.
 
-**Not covered.** If the operator is wrong, a survivor's replicas can be ahead of its log. Nothing detects that; the documents say to restore.
+**Not covered.** If the operator is wrong, a survivor's replicas can be ahead of its log. That went unnoticed at first: see [the fix](bug-replicas-ahead-of-the-log.md).

@@ -54,6 +54,14 @@ public record ClusterState(
                 new ClusterState(shape, users, placement, step.generation(), checkpoint, published, journal));
     }
 
+    Optional<ClusterState> skipGenerations(long upTo) {
+        if (upTo <= generation.number()) {
+            return Optional.empty();
+        }
+        var next = new Generation(upTo, generation.leaders());
+        return Optional.of(new ClusterState(shape, users, placement, next, checkpoint, published, journal));
+    }
+
     Optional<ClusterState> record(Step.RecordCheckpoint step) {
         if (!step.checkpoint().id().equals(nextCheckpoint())) {
             return Optional.empty();

@@ -279,6 +279,7 @@ public final class Ledger implements LogApplier {
             case Step.ChangeUsers(Users users) -> moveTo(state.change(users));
             case Step.Place(Placement placement) -> moveTo(Optional.of(state.placed(placement)));
             case Step.StartGeneration step -> moveTo(state.start(step));
+            case Step.SkipGenerations(long upTo) -> moveTo(state.skipGenerations(upTo));
             case Step.RecordCheckpoint step -> moveTo(state.record(step));
             case Step.Publish step -> moveTo(state.publish(step));
             case Step.Enqueue(QueuedMigration queued) ->

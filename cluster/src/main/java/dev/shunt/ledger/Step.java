@@ -10,6 +10,7 @@ import dev.shunt.protocol.WritePart;
 import dev.shunt.security.Users;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.ClusterShape;
+import dev.shunt.value.Since;
 import java.util.List;
 
 /** A record in the log. Each names the state that it was decided on, and is void if that has moved on. */
@@ -47,6 +48,10 @@ public sealed interface Step {
     record Place(Placement placement) implements Step {}
 
     record StartGeneration(Generation generation, CheckpointId from) implements Step {}
+
+    /** Ends the generation, and leaves the numbers up to this one unused. */
+    @Since(2)
+    record SkipGenerations(long upTo) implements Step {}
 
     record RecordCheckpoint(Checkpoint checkpoint, List<FillProgress> progress, long atMillis) implements Step {}
 

@@ -38,9 +38,16 @@ public final class LogRecovery {
                 .thenApply(_ -> Stalemate.among(reports, members));
     }
 
-    /** Has the survivors take each other's word. That lasts until they next restart, so no copy of a disk has it. */
+    /**
+     * Has the survivors take each other's word. That lasts until they next restart, so no copy of a disk has it.
+     *
+     * <p>If the word is wrong, nobody here knows which terms were used in the history that is given up, and that may have begun
+     * with a vouch for these very disks. The clock is the only thing that was not put back, so the terms go on from that.
+     */
     public CompletableFuture<?> vouchFor(Stalemate stalemate) {
-        Floor floor = Floor.assuming(stalemate.survivors().values());
+        Floor known = Floor.assuming(stalemate.survivors().values());
+        long unused = Math.max(System.currentTimeMillis(), ReplicatedLog.FIRST_TERM_AFTER_A_VOUCH);
+        var floor = new Floor(Math.max(known.term(), unused), known.position());
         return Futures.all(stalemate.survivors().keySet().stream()
                 .map(node -> transport.call(node, LogMessages.VOUCH, floor))
                 .toList());

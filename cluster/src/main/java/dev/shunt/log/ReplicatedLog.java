@@ -6,6 +6,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** This node's part in the log. A node that is not a voter runs one too, and may be given a voter later. */
 public interface ReplicatedLog {
+    /** No run of elections gets this far. Only a vouch does, which makes the time of day in milliseconds the term. */
+    long FIRST_TERM_AFTER_A_VOUCH = 1_000_000_000_000L;
+
     int MAX_ENTRY_BYTES = 15 << 20;
 
     /**

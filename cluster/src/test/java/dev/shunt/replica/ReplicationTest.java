@@ -32,6 +32,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicationTest {
     @TempDir
@@ -199,6 +201,35 @@ class ReplicationTest {
         eventually(() -> assertThat(kept).doesNotExist());
         rig.node(C).repair(SHARD, B).join();
         assertRows(rig.lead(C), SPACE, 30_010);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aReplicaOfAHistoryThatWasGivenUpIsReplaced(int newCheckpoints) {
+        rig.write(0, 5_000);
+        rig.checkpoint(B, C);
+        CheckpointId common = rig.recorded;
+        rig.stop(B);
+        rig.write(5_000, 5_100);
+        rig.checkpoint(C);
+        rig.checkpoint(C);
+
+        rig.stop(C);
+        rig.start(B);
+        rig.node(A).discard(SHARD).join();
+        rig.stop(A);
+        rig.start(A);
+        rig.recorded = common;
+        rig.node(A).repair(SHARD, B).join();
+        rig.node(A).keepInstalledFiles(Set.of(SHARD));
+        rig.lead(A);
+        for (int i = 0; i < newCheckpoints; i++) {
+            rig.checkpoint(B);
+        }
+
+        rig.start(C);
+        rig.node(C).repair(SHARD, A).join();
+        assertRows(rig.lead(C), SPACE, 5_000);
     }
 
     @Test

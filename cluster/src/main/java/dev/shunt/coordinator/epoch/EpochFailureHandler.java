@@ -11,6 +11,7 @@ import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Verdict;
+import dev.shunt.log.ReplicatedLog;
 import dev.shunt.loop.Futures;
 import dev.shunt.planner.Downstream;
 import dev.shunt.planner.GraphVersion;
@@ -175,8 +176,10 @@ final class EpochFailureHandler {
     }
 
     private long generationsSincePublication() {
-        return term.state().generation().number()
-                - term.ledger().latest().epoch().generation();
+        long current = term.state().generation().number();
+        // The numbers that were skipped after a vouch are no generations that failed.
+        long skipped = current < ReplicatedLog.FIRST_TERM_AFTER_A_VOUCH ? 0 : Math.min(current, term.number());
+        return current - Math.max(skipped, term.ledger().latest().epoch().generation());
     }
 
     private boolean split(Epoch failed) {

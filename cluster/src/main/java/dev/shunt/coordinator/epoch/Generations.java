@@ -10,6 +10,7 @@ import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.FillProgress;
 import dev.shunt.ledger.Generation;
 import dev.shunt.ledger.Step;
+import dev.shunt.log.ReplicatedLog;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
@@ -91,10 +92,31 @@ public final class Generations {
                 && !isBalanced()) {
             abandon("its leaders are no longer the best placed");
         }
-        if (running.isPresent()) {
+        if (mayRepeatALostGeneration()) {
+            skipGenerations();
+        } else if (running.isPresent()) {
             running.get().review(urgent);
         } else if (!starting && roster.isSettled() && roster.isCurrent()) {
             bestLeaders(node -> roster.isSlow(node) || roster.isSuspect(node)).ifPresent(this::start);
+        }
+    }
+
+    /**
+     * A wrong vouch gives up the end of the log, but replicas may still hold that end's checkpoints. They would pass for new
+     * ones with the same numbers. Generations come far more slowly than milliseconds, so none has got as far as the term.
+     */
+    private boolean mayRepeatALostGeneration() {
+        return term.number() >= ReplicatedLog.FIRST_TERM_AFTER_A_VOUCH
+                && term.state().generation().number() < term.number()
+                && term.tooNew(new Step.SkipGenerations(term.number())).isEmpty();
+    }
+
+    private void skipGenerations() {
+        if (running.isPresent()) {
+            abandon("its number may have been used before");
+        } else if (!starting) {
+            starting = true;
+            term.afterwards(term.append(new Step.SkipGenerations(term.number())), () -> starting = false);
         }
     }
 

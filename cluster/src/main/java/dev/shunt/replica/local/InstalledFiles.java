@@ -60,7 +60,8 @@ final class InstalledFiles {
 
     private Optional<List<Kept>> lackedBy(Holdings other, CheckpointId installed) {
         var lacking = new ArrayList<Kept>();
-        for (CheckpointId step = installed; step.number() > other.installed().number(); ) {
+        CheckpointId step = installed;
+        while (other.installed().precedes(step)) {
             if (other.staged().containsKey(step)) {
                 step = other.staged().get(step).parent();
             } else if (files.containsKey(step)) {
@@ -70,7 +71,8 @@ final class InstalledFiles {
                 return Optional.empty();
             }
         }
-        return Optional.of(lacking);
+        // If the way back has passed the other's checkpoint by, that one is of another history.
+        return step.equals(installed) || step.equals(other.installed()) ? Optional.of(lacking) : Optional.empty();
     }
 
     private void dropOldest() {

@@ -387,8 +387,7 @@ public final class Replica {
                         && !reaches(export.installed(), recordedAtStart)) {
                     throw new StorageException("The copy is too old to replace the damaged replica in " + folder);
                 }
-                if (export.whole()
-                        && export.installed().number() >= slot.checkpoint().number()) {
+                if (export.whole() && !export.installed().precedes(slot.checkpoint())) {
                     closeState();
                     slot.replaceWith(copy.path());
                 } else if (!isLed()) {

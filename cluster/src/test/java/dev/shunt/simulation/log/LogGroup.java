@@ -84,6 +84,11 @@ public final class LogGroup {
         return term;
     }
 
+    /** The next election is in a term as late as a vouch makes it. */
+    public void skipTerms() {
+        term += ReplicatedLog.FIRST_TERM_AFTER_A_VOUCH;
+    }
+
     /** Holds an election now, which {@code favourite} wins if it can. */
     public void elect(NodeId favourite) {
         elect(favourite, world.upTo(world.chance(0.5) ? SLOWEST_NEWS : ofMillis(50)));
