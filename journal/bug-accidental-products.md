@@ -7,9 +7,8 @@ or if the keys were cast.
 the rows without that condition, which for a join's key are all pairs.
 
 **Fix.** A lookup that gives a key is not free to come last. `PendingConditions` checks each side's key over that side's rows, in the order in
-which the joins are written, if the other side has a row.
+which the joins are written, if the row has a match by the keys that cannot fail.
 
 **Test.** `JoinsOnKeysTest`.
 
-**Cost.** A key that fails now fails the view even if a later join would have dropped its row, as it may in PostgreSQL. Two sides that are also tied by
-a key which cannot fail are still checked pair by pair within that key.
+**Cost.** A key that fails now fails the view even if a later join would have dropped its row, as it may in PostgreSQL.

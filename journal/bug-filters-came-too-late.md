@@ -9,7 +9,7 @@ subquery was computed for all its rows.
 
 **Fix.** `EarlyFilters` moves a condition below a set-returning function, and below an outer join, a grouping, a window or a set operation under which
 something can fail. Other conditions stay, so that editing them still touches no store. `Lifter` joins a subquery with the outer values first, if
-it takes the value of another.
+it takes the value of another. `LateralInputs` applies a `WHERE` to the values for which a `LATERAL` subquery is computed, in queries too.
 
 **Left.** A condition on the time is not moved. A subquery that is not correlated, or that stands in a `CASE`, is still computed when no row uses it.
 

@@ -15,9 +15,9 @@ class JoinsOnKeysTest {
     private static final int ROWS = 300;
 
     private static final String TABLES = """
-CREATE TABLE parcels (id INT PRIMARY KEY, route INT, code TEXT, tags TEXT[]);
-CREATE TABLE routes (id INT PRIMARY KEY, depot INT, code TEXT);
-CREATE TABLE depots (id INT PRIMARY KEY, name TEXT);
+CREATE TABLE parcels (id INT PRIMARY KEY, route INT, code TEXT, tags TEXT[], firm INT);
+CREATE TABLE routes (id INT PRIMARY KEY, depot INT, code TEXT, firm INT);
+CREATE TABLE depots (id INT PRIMARY KEY, name TEXT, firm INT);
 """;
 
     static final List<String> QUERIES = List.of(
@@ -30,6 +30,15 @@ CREATE TABLE depots (id INT PRIMARY KEY, name TEXT);
             "SELECT p.id, d.name FROM parcels p JOIN routes r ON r.id = p.code::int JOIN depots d ON d.id = r.code::int",
             "SELECT p.id, d.name FROM parcels p, depots d, routes r WHERE d.id = r.depot + 1 AND r.id + 1 = p.route + 1 AND p.id / r.id > 0",
             "SELECT p.id, d.name FROM parcels p JOIN routes r ON r.id = p.code::int JOIN depots d ON d.id = r.code::int WHERE p.code::int + d.id > extract(year FROM now()) - 3000",
+            "SELECT p.id, d.name FROM parcels p JOIN routes r ON r.firm = p.firm AND r.id = p.code::int JOIN depots d ON d.firm = r.firm AND d.id = r.code::int",
+            "SELECT p.id, d.name FROM parcels p JOIN routes r ON r.firm = p.firm AND r.id = p.route JOIN depots d ON d.firm = r.firm AND d.name::int = r.code::int",
+            "SELECT p.id, d.name FROM parcels p JOIN routes r ON r.firm = p.firm AND r.id = p.route + 0 JOIN depots d ON d.firm = p.firm AND d.id = p.code::int WHERE d.firm > 0",
+            "SELECT p.id, n FROM parcels p, routes r, LATERAL (SELECT count(*) AS n FROM depots d WHERE d.id = r.depot + p.id) s WHERE r.id = p.route",
+            "SELECT p.id, n FROM parcels p, routes r, LATERAL (SELECT count(*) AS n FROM depots d WHERE d.id = r.depot AND d.name = p.code) s WHERE r.id = p.route",
+            "SELECT p.id, name FROM parcels p, routes r, LATERAL (SELECT name FROM depots d WHERE d.id = r.depot ORDER BY name LIMIT 1) s WHERE r.id = p.route",
+            "SELECT p.id, d.name FROM parcels p CROSS JOIN routes r LEFT JOIN depots d ON d.id = r.code::int WHERE r.id = p.code::int",
+            "SELECT p.id FROM parcels p, routes r WHERE r.id = p.code::int AND EXISTS (SELECT 1 FROM depots d WHERE d.id = r.code::int)",
+            "SELECT p.id FROM parcels p, routes r WHERE r.id = (SELECT d.id FROM depots d WHERE d.name = p.code)",
             "SELECT p.id, r.depot, tag FROM parcels p, routes r, unnest(p.tags) tag WHERE r.id = p.route",
             "SELECT p.id, r.depot, tag FROM parcels p, routes r, unnest(p.tags) tag, depots d WHERE r.id = p.code::int AND d.id = r.depot");
 
@@ -41,9 +50,9 @@ CREATE TABLE depots (id INT PRIMARY KEY, name TEXT);
             var graph = List.of(new SourceFile("graph.sql", TABLES + "CREATE MATERIALIZED VIEW v AS " + query));
             try (var rig = new PlannerRig(postgres, graph)) {
                 rig.mirror("""
-INSERT INTO parcels SELECT n, n, n, '{a}' FROM generate_series(1, %1$d) n;
-INSERT INTO routes SELECT n, n, n FROM generate_series(1, %1$d) n;
-INSERT INTO depots SELECT n, n FROM generate_series(1, %1$d) n
+INSERT INTO parcels SELECT n, n, n, '{a}', 1 FROM generate_series(1, %1$d) n;
+INSERT INTO routes SELECT n, n, n, 1 FROM generate_series(1, %1$d) n;
+INSERT INTO depots SELECT n, n, 1 FROM generate_series(1, %1$d) n
 """.formatted(ROWS));
 
                 assertThat(rig.entriesTouched()).isLessThan(ROWS * ROWS / 4);

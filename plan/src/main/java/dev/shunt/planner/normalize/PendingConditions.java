@@ -4,6 +4,7 @@ import dev.shunt.algebra.JoinKind;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Function;
 import dev.shunt.planner.form.Canonical;
+import dev.shunt.planner.form.Dependencies;
 import dev.shunt.planner.form.Instance;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
@@ -15,16 +16,19 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Applies a draft's conditions that can fail, and says over which rows they are evaluated.
  *
- * <p>Those are the rows that pass the other conditions, unless the condition is all that ties two sides together. Then they
- * would be a product. So, as in a hash join, each side's key is evaluated for its own rows, if the other side has any.
+ * <p>Those are the rows that pass the other conditions, unless the condition is a join's key. Without it they
+ * could be a product. So, as in a hash join, each side's key is evaluated for its own rows, if they have any match by the rest.
  */
 final class PendingConditions {
     private final BiConsumer<Rows, Term> note;
@@ -77,12 +81,25 @@ final class PendingConditions {
                 .toList();
     }
 
-    private Optional<Term.Call> nextKey() {
+    private Stream<Term.Call> keys() {
         return conjuncts().stream()
                 .filter(conjunct -> hasTwoSides(conjunct) && !Terms.usesClock(conjunct))
-                .map(Term.Call.class::cast)
-                .filter(key -> Collections.disjoint(joinedWith(key.argument(0)), joinedWith(key.argument(1))))
+                .map(Term.Call.class::cast);
+    }
+
+    private Optional<Term.Call> nextKey() {
+        return keys().filter(
+                        key -> !isLookup(key) && Collections.disjoint(sideOf(key.argument(0)), sideOf(key.argument(1))))
                 .findFirst();
+    }
+
+    /** Whether the other conditions already leave each row of one side a single match. */
+    private boolean isLookup(Term.Call key) {
+        Set<Instance> both = manyRowsIn(key);
+        return both.stream()
+                        .map(instance -> Dependencies.ofRowOf(draft.block().rows(), instance))
+                        .anyMatch(fixed -> both.stream().allMatch(fixed::fixes))
+                && !Collections.disjoint(joinedWith(key.argument(0), Set.of()), manyRowsIn(key.argument(1)));
     }
 
     private void join(Term.Call key) {
@@ -90,15 +107,15 @@ final class PendingConditions {
                 conjuncts().stream().filter(other -> !other.equals(key)).toList();
         for (int side = 0; side < 2; side++) {
             if (Risks.canFail(key.argument(side))) {
-                watchKey(key.argument(side), key.argument(1 - side), others);
+                watchKey(key.argument(side), sideOf(key.argument(1 - side)), others);
             }
         }
         draft = new Draft(
                 Draft.of(draft.block(), draft.risky(), others).carried().where(key), draft.risky());
     }
 
-    private void watchKey(Term value, Term opposite, List<Term> others) {
-        Set<Instance> own = joinedWith(value);
+    private void watchKey(Term value, Set<Instance> opposite, List<Term> others) {
+        Set<Instance> own = sideOf(value);
         // A filter on this side alone comes first, even if it can fail.
         List<Term> guards = others.stream()
                 .filter(other -> !Terms.usesClock(other) && own.containsAll(manyRowsIn(other)))
@@ -108,55 +125,94 @@ final class PendingConditions {
                 : Terms.when(
                         Terms.present(Terms.call(Function.FAILURE_OF, Type.TEXT, value)),
                         Terms.and(Lists.concatenate(guards, List.of(Terms.present(value)))));
-        NormalRelation rows = Joins.attach(
-                JoinKind.SEMI,
-                part(own, List.of(watched)),
-                Draft.safe(part(joinedWith(opposite), List.of()).trimmed()),
-                Expression.TRUE);
-        Term restated = rows.columns().getFirst();
+        NormalRelation rows = withMatchIn(own, watched, opposite);
         // As a condition, it keeps all but the failing rows out of the join's index.
-        NormalRelation failing =
-                rows.where(Terms.present(Terms.call(Function.FAILURE_OF, Type.TEXT, Risks.culprit(restated))));
+        NormalRelation failing = rows.where(Terms.present(Terms.call(
+                Function.FAILURE_OF, Type.TEXT, Risks.culprit(rows.columns().getFirst()))));
         note.accept(failing.rows(), failing.columns().getFirst());
     }
 
-    /** The rows of some instances, under the conditions that read no others. */
+    /** The rows of one side that have a match in the other by the conditions applied so far, with one column. */
+    private NormalRelation withMatchIn(Set<Instance> own, Term column, Set<Instance> opposite) {
+        Set<Instance> both = new HashSet<>(own);
+        both.addAll(opposite);
+        Term between = Terms.and(conjunctsWithin(both).stream()
+                .filter(link -> !own.containsAll(manyRowsIn(link)) && !opposite.containsAll(manyRowsIn(link)))
+                .toList());
+        Map<Boolean, List<Term>> leaves = Terms.leaves(between).stream()
+                .collect(Collectors.partitioningBy(
+                        leaf -> opposite.contains(leaf.instance()),
+                        Collectors.mapping(Term.class::cast, Collectors.toList())));
+        List<Term> left = Lists.concatenate(List.of(column), leaves.get(false));
+        List<Term> seen = Lists.concatenate(left, leaves.get(true));
+        NormalRelation matched = Joins.attach(
+                JoinKind.SEMI,
+                part(own, left),
+                Draft.safe(part(opposite, leaves.get(true)).trimmed()),
+                Terms.toExpression(between, leaf -> new Expression.Column(seen.indexOf(leaf), leaf.type())));
+        return matched.with(matched.columns().subList(0, 1));
+    }
+
     private NormalRelation part(Set<Instance> instances, List<Term> columns) {
-        Rows rows = draft.block().rows();
-        boolean untimed = draft.pending().stream().anyMatch(Terms::usesClock);
-        List<Term> kept = rows.conjuncts().stream()
-                .filter(conjunct -> instances.containsAll(manyRowsIn(conjunct)))
-                .filter(conjunct -> !untimed || !Terms.usesClock(conjunct))
-                .toList();
         var canonical = new Canonical(
-                rows.instances().stream()
+                draft.block().rows().instances().stream()
                         .filter(instance -> instances.contains(instance) || isSingleRow(instance))
                         .toList(),
-                kept);
+                conjunctsWithin(instances));
         return new NormalRelation(canonical.rows(), canonical.restate(columns));
     }
 
-    /** The instances that the term reads, and all that keys or anchors tie to them. */
-    private Set<Instance> joinedWith(Term term) {
+    /** What the conditions applied so far say of these instances alone. */
+    private List<Term> conjunctsWithin(Set<Instance> instances) {
+        Rows rows = draft.block().rows();
+        Predicate<Term> isWithin = term -> instances.containsAll(manyRowsIn(term));
+        boolean untimed = draft.pending().stream().anyMatch(Terms::usesClock);
+        var conjuncts = new ArrayList<Term>();
+        rows.classes()
+                .forEach(members -> conjuncts.addAll(
+                        Terms.allEqual(members.stream().filter(isWithin).toList())));
+        rows.conditions().stream()
+                .filter(condition -> !untimed || !Terms.usesClock(condition))
+                .map(condition -> Terms.replaceLeaves(
+                        condition,
+                        leaf -> rows.classOf(leaf).stream()
+                                .filter(isWithin)
+                                .findFirst()
+                                .orElse(leaf)))
+                .filter(isWithin)
+                .forEach(conjuncts::add);
+        return conjuncts;
+    }
+
+    /** What is joined with the value's instances. Where a key has yet to narrow that join, its other tables are left out. */
+    private Set<Instance> sideOf(Term value) {
+        Set<Instance> all = joinedWith(value, Set.of());
+        Set<Instance> unjoined = manyRowsIn(keys().filter(key -> all.containsAll(manyRowsIn(key)) && !isLookup(key))
+                .toList());
+        return unjoined.isEmpty() ? all : joinedWith(value, unjoined);
+    }
+
+    /** The instances that the term reads, and all that keys or anchors tie to them. A tie that reaches one avoided does not count. */
+    private Set<Instance> joinedWith(Term term, Set<Instance> avoided) {
         Rows rows = draft.block().rows();
         var links = new ArrayList<Set<Instance>>();
         rows.classes().forEach(members -> links.add(manyRowsIn(members)));
         rows.conditions().stream().filter(Terms::isEquality).forEach(equality -> links.add(manyRowsIn(equality)));
         for (Instance instance : rows.instances()) {
-            if (!isSingleRow(instance)) {
+            if (instance.isAttachment()) {
                 Set<Instance> link = manyRowsIn(instance.anchors());
                 link.add(instance);
                 links.add(link);
             }
         }
         Set<Instance> found = manyRowsIn(term);
-        boolean grew = true;
-        while (grew) {
-            grew = false;
-            for (Set<Instance> link : links) {
-                grew |= !Collections.disjoint(link, found) && found.addAll(link);
-            }
-        }
+        links.removeIf(link -> link.stream().anyMatch(each -> avoided.contains(each) && !found.contains(each)));
+        int before;
+        do {
+            before = found.size();
+            List.copyOf(found).forEach(instance -> found.addAll(manyRowsIn(instance.anchors())));
+            links.stream().filter(link -> !Collections.disjoint(link, found)).forEach(found::addAll);
+        } while (found.size() > before);
         return found;
     }
 

@@ -9,6 +9,7 @@ import dev.shunt.expression.Expression.Parameter;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.sql.bind.Namespace.Entry;
+import dev.shunt.sql.decorrelate.LateralInputs;
 import dev.shunt.sql.decorrelate.RelationBuilder;
 import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.sql.decorrelate.Subquery;
@@ -187,7 +188,7 @@ final class JoinBinder {
                 && (kind() == JoinKind.INNER || condition.equals(Expression.TRUE))) {
             return Relations.filter(expanded(count, columns, lateral), List.of(condition));
         }
-        var rows = new RelationBuilder(first);
+        var rows = new RelationBuilder(LateralInputs.marked(first));
         new Subquery(rows, second, lateral).joinLaterally(kind(), condition);
         return rows.relation();
     }

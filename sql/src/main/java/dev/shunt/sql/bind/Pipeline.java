@@ -85,7 +85,7 @@ public final class Pipeline {
         for (Expression conjunct : Expressions.conjuncts(condition)) {
             (hasSubquery(conjunct) ? nested : plain).add(conjunct);
         }
-        rows.keep(resolve(plain));
+        rows.keepEarly(resolve(plain));
         nested.forEach(conjunct -> keepIf(conjunct, true));
     }
 

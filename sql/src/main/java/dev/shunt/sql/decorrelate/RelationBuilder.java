@@ -36,6 +36,11 @@ public final class RelationBuilder {
         replace(Relations.filter(current, conditions));
     }
 
+    /** As {@link #keep}, and the LATERAL subqueries so far are computed only for rows that pass. */
+    public void keepEarly(List<Expression> conditions) {
+        replace(Relations.filter(LateralInputs.narrowed(current, conditions), conditions));
+    }
+
     public Expression addRank(RankKind kind, List<Expression> partition, List<SortKey> order) {
         current = new Relation.Rank(current, kind, partition, order);
         return Relations.columns(current).getLast();

@@ -1,0 +1,134 @@
+package dev.shunt.sql.decorrelate;
+
+import dev.shunt.algebra.JoinKind;
+import dev.shunt.algebra.Relation;
+import dev.shunt.expression.Clock;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
+import dev.shunt.expression.Function;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
+/**
+ * A LATERAL subquery may be computed for all the values on its left, which are then read twice. It is bound before the WHERE
+ * is, so it would fail on, or work through, rows that the WHERE leaves out. This adds the conditions to both readings.
+ */
+@SuppressWarnings("ReferenceEquality") // An equal relation elsewhere in the query has other readers.
+public final class LateralInputs {
+    private LateralInputs() {}
+
+    /** The same rows, as an object by which a LATERAL join's left side is known again. Nothing else is filtered by TRUE. */
+    public static Relation marked(Relation left) {
+        return new Relation.Filter(left, Expression.TRUE);
+    }
+
+    /** Has at least the rows that pass the conditions, which must still be applied. */
+    public static Relation narrowed(Relation from, List<Expression> conditions) {
+        if (!hasMark(from)) {
+            return from;
+        }
+        Relation result = from;
+        for (Expression condition : conditions) {
+            result = narrowed(result, condition);
+        }
+        return result;
+    }
+
+    private static Relation narrowed(Relation relation, Expression condition) {
+        if (relation instanceof Relation.Project project) {
+            // Through a formula, a condition could grow with each level of a query.
+            boolean isPlain = Expressions.columns(condition).stream()
+                    .allMatch(column -> project.columns().get(column) instanceof Expression.Column);
+            return isPlain
+                    ? over(project, narrowed(project.input(), Expressions.substitute(condition, project.columns())))
+                    : project;
+        }
+        if (relation instanceof Relation.Filter filter) {
+            return over(filter, narrowed(filter.input(), condition));
+        }
+        if (relation instanceof Relation.Expand expand && readsOnly(condition, expand.input())) {
+            return over(expand, narrowed(expand.input(), condition));
+        }
+        return relation instanceof Relation.Join join && join.kind() != JoinKind.FULL
+                ? narrowed(join, condition)
+                : relation;
+    }
+
+    private static Relation narrowed(Relation.Join join, Expression condition) {
+        int width = Relations.width(join.left());
+        if (!readsOnly(condition, join.left())) {
+            return join.kind() == JoinKind.INNER
+                            && Expressions.columns(condition).nextSetBit(0) >= width
+                    ? over(join, join.left(), narrowed(join.right(), Expressions.shift(condition, -width)))
+                    : join;
+        }
+        if (!isMark(join.left())) {
+            return over(join, narrowed(join.left(), condition), join.right());
+        }
+        Relation input = join.left().inputs().getFirst();
+        Relation below = narrowed(input, condition);
+        if (mayComeFirst(condition, input)) {
+            Relation left = marked(new Relation.Filter(below, condition));
+            Relation right = replaced(join.right(), join.left(), left);
+            if (right != join.right()) {
+                return over(join, left, right);
+            }
+        }
+        Relation left = over(join.left(), below);
+        return over(join, left, replaced(join.right(), join.left(), left));
+    }
+
+    /** One that can fail stays behind the join, unless it may be all that averts a product. No store may depend on the time. */
+    private static boolean mayComeFirst(Expression condition, Relation input) {
+        boolean joins = condition instanceof Expression.Call call
+                && call.function() == Function.EQUAL
+                && call.arguments().stream()
+                        .noneMatch(side -> Expressions.columns(side).isEmpty());
+        return !Clock.isIn(condition) && (joins || !Relations.canFailOver(input, condition));
+    }
+
+    private static Relation replaced(Relation within, Relation old, Relation replacement) {
+        Map<Relation, Relation> done = new IdentityHashMap<>();
+        done.put(old, replacement);
+        return old == replacement ? within : replaced(within, done);
+    }
+
+    private static Relation replaced(Relation relation, Map<Relation, Relation> done) {
+        Relation result = done.get(relation);
+        if (result == null) {
+            result = over(
+                    relation,
+                    relation.inputs().stream()
+                            .map(input -> replaced(input, done))
+                            .toArray(Relation[]::new));
+            done.put(relation, result);
+        }
+        return result;
+    }
+
+    private static boolean isMark(Relation relation) {
+        return relation instanceof Relation.Filter filter && filter.condition().equals(Expression.TRUE);
+    }
+
+    private static boolean hasMark(Relation relation) {
+        return isMark(relation)
+                || (!(relation instanceof Relation.Aggregate)
+                        && relation.inputs().stream().anyMatch(LateralInputs::hasMark));
+    }
+
+    private static boolean readsOnly(Expression condition, Relation leading) {
+        return Expressions.columns(condition).length() <= Relations.width(leading);
+    }
+
+    /** The operator itself, if its inputs are the same objects. */
+    private static Relation over(Relation operator, Relation... inputs) {
+        for (int i = 0; i < inputs.length; i++) {
+            if (inputs[i] != operator.inputs().get(i)) {
+                return operator.with(List.of(inputs), UnaryOperator.identity());
+            }
+        }
+        return operator;
+    }
+}
