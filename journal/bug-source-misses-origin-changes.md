@@ -11,7 +11,7 @@ The copy locked nothing, and a snapshot sees no rows in a file that is newer tha
 **Fix.**
 - `Coverage` has the key's constraint, the transaction that attached each partition, and a digest of each column's enums and composites.
   A new partition must still be in its first file, and one that the stream has named must still exist. Each `Relation` message must have our key.
-- `GapWatch` reads the catalog before a commit. If a file is new, nothing is committed until the stream has reached the place of that
+- `GapWatch` reads the catalog before a commit. If a file or a shared column is new, nothing is committed until the stream has reached the place of that
   reading, where its own truncations must explain the file. Otherwise all that is pending is dropped, and the table is copied again.
 - `Copier` locks all tables after it has its snapshot, and starts over unless the catalog is still as the snapshot has it. Locking
   first would deadlock, unseen by the server: making a slot waits for a transaction that waits for the lock.

@@ -9,6 +9,8 @@ import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.sources.sink.Register;
 import dev.shunt.sources.sink.SourceRecord;
 import dev.shunt.testing.Postgres;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** A PostgreSQL source at moments that only a test which holds its commits can choose. */
@@ -27,7 +30,7 @@ class PostgresSourceTest {
             + "CREATE PUBLICATION shunt FOR ALL TABLES; INSERT INTO t VALUES (1, 1); INSERT INTO u VALUES (2, 2)";
     private static final String COPIES_T =
             "SELECT query LIKE 'COPY%public.t %' FROM pg_stat_activity WHERE datname = current_database()";
-    private static final String NEXT_SEGMENT = "UPDATE u SET v = v + 1; SELECT pg_switch_wal()";
+    private static final String NEXT_SEGMENT = "SELECT pg_logical_emit_message(true, 'filler', ''), pg_switch_wal()";
     private static final String NOTES = """
             CREATE TABLE t (id INT PRIMARY KEY, v SMALLINT, note TEXT);
             CREATE TABLE rejects (source TEXT, place TEXT, record TEXT, reason TEXT, PRIMARY KEY (source, place));""";
@@ -91,6 +94,33 @@ class PostgresSourceTest {
                     List<String> before = server.query(lastAnswer);
                     eventually(() -> assertThat(server.query(lastAnswer)).isNotEqualTo(before));
                 }
+            } finally {
+                released.complete(null);
+            }
+            server.awaitSame("t");
+        }
+    }
+
+    @Test
+    void aColumnThatTheServerGainsIsNotMissedInTheChangesBeforeIt() throws SQLException {
+        try (var server = new FollowedServer("CREATE TABLE t (id INT PRIMARY KEY, v INT, w INT);", FILLED)) {
+            server.follow("t");
+            var commits = new AtomicInteger();
+            var released = new CompletableFuture<Void>();
+            server.database.beforeCommit(() -> {
+                if (commits.incrementAndGet() == 3) {
+                    throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "the run ends while it is behind");
+                }
+                released.join();
+            });
+            try {
+                server.execute("INSERT INTO t VALUES (2, 2)");
+                eventually(() -> assertThat(commits).hasValue(1));
+                server.execute(
+                        "INSERT INTO t SELECT n, n FROM generate_series(10, 40000) n",
+                        "DELETE FROM t",
+                        "ALTER TABLE t ADD w INT",
+                        "INSERT INTO t VALUES (3, 3, 3)");
             } finally {
                 released.complete(null);
             }

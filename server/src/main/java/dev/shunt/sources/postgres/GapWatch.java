@@ -15,8 +15,8 @@ import java.util.Set;
  * Compares each table's {@link Coverage} with the server's catalog, before the stream's transactions are committed. If the
  * catalog is unchanged after they were sent, nothing unannounced lies among them.
  *
- * <p>The catalog is ahead of the stream, and may show a TRUNCATE that the stream has yet to bring. Such a reading is judged
- * when the stream has reached its place, and nothing is committed until then.
+ * <p>The catalog is ahead of the stream, and may show a TRUNCATE or a column that the stream has yet to bring. Such a reading
+ * is judged when the stream has reached its place, and nothing is committed until then.
  */
 final class GapWatch {
     private static final int TRUNCATIONS_KEPT = 16;
@@ -80,12 +80,21 @@ final class GapWatch {
             long end = server.endOfLog();
             Map<Origin, Coverage.Reading> tables = read(position);
             restsUntil = System.nanoTime() + REST * (System.nanoTime() - start);
-            if (origins.stream().allMatch(origin -> hasSameFiles(position, origin, tables.get(origin)))) {
+            if (origins.stream().noneMatch(origin -> isAheadOfStream(position, origin, tables.get(origin)))) {
                 return Optional.of(judge(position, new Readings(tables, end)));
             }
             waiting = Optional.of(locate(tables, position));
         }
         return waiting.filter(readings -> readings.lsn <= position.lsn()).map(readings -> judge(position, readings));
+    }
+
+    /** A column that is noted early would be missed in the changes that came before it. */
+    private boolean isAheadOfStream(Position position, Origin origin, Coverage.Reading reading) {
+        List<String> known = position.copyOf(origin.target()).columns();
+        return !hasSameFiles(position, origin, reading)
+                || origin.target().columnNames().stream()
+                        .anyMatch(
+                                column -> reading.coverage().columns().containsKey(column) && !known.contains(column));
     }
 
     /** Finds a place at which a reading is true: one between two that are equal. */
