@@ -28,6 +28,19 @@ final class OperandParser {
     }
 
     Expr operand() {
+        // The rules for other operands need much of the stack, which nested calls must not take at each level.
+        return seesPlainCall() ? invocations.invocation(tokens.name()) : otherOperand();
+    }
+
+    private boolean seesPlainCall() {
+        return tokens.peek().isName()
+                && tokens.peek(1).is("(")
+                && !tokens.sees("exists")
+                && !tokens.sees("row")
+                && !TypeParser.seesTypedLiteral(tokens);
+    }
+
+    private Expr otherOperand() {
         int offset = tokens.offset();
         return switch (tokens.peek().kind()) {
             case NUMBER -> new Expr.Numeral(offset, tokens.next().text());
@@ -113,9 +126,6 @@ final class OperandParser {
         }
         if (tokens.accept("pg_catalog", ".")) {
             return invocations.invocation(tokens.label());
-        }
-        if (tokens.peek(1).is("(")) {
-            return invocations.invocation(tokens.name());
         }
         return column(offset);
     }
