@@ -234,7 +234,7 @@ has already seen the other point. `LargeTransactionIT` expected the `55000`, and
 **(k) A source's view was called 0.2 s behind, and lacked 7.6 s. Fixed (e878119).** The source had just caught up, and its commits were young
 but could not be read yet. `ProgressTest` has those figures. The window is short, so runs 56 and 57 are weak evidence.
 
-**(l) A `DELETE` gave the warning `01000` and not an exact count. Partly fixed (8e9f7d6).** It now waits if a swap or a failover has taken the point
+**(l) A `DELETE` gave the warning `01000` and not an exact count. [Since fixed](bug-delete-count.md), and at first partly (8e9f7d6).** It then waited if a swap or a failover has taken the point
 before a load away. It still warns when the connection's own older writes are behind the load, as [documented](../docs/clients.md#differences-from-postgresql);
 that is the only such case left in the code, so we take run 60 for it. The audit counts the warning as `CLEAR_ERRORS`. Waiting would stop such writers for the rest of the load.
 

@@ -158,6 +158,28 @@ class LargeTransactionIT {
         }
     }
 
+    @Test
+    void aDeleteCountsExactlyBehindALargeCopy(@TempDir Path ownFolder) throws Exception {
+        try (LocalCluster slow = moveToASlowCluster(ownFolder);
+                Connection third = slow.connect(0);
+                var threads = Executors.newSingleThreadExecutor();
+                Statement statement = other.createStatement()) {
+            Future<?> copy = threads.submit(() -> {
+                copy(large, 0, 5 * ROWS);
+                return null;
+            });
+            awaitCatchingUp(other, copy);
+            long last = 2 * (5L * ROWS - 1);
+            copy(other, 1, 80_000);
+            Postgres.execute(third, "DELETE FROM items WHERE id = " + (last - 2));
+            assertThat(statement.executeUpdate(
+                            "DELETE FROM items WHERE id IN (-7, 0, 1, %d, %d, %d)".formatted(last - 2, last - 1, last)))
+                    .as("0 and the last of the large COPY, and 1 of the small one")
+                    .isEqualTo(3);
+            copy.get();
+        }
+    }
+
     private LocalCluster moveToASlowCluster(Path ownFolder) throws Exception {
         var slow = LocalCluster.start(ownFolder, 1, "--memory", "1g", "--shards", "1");
         try {
@@ -239,6 +261,22 @@ class LargeTransactionIT {
                     .isEqualTo(4);
             assertThat(statement.executeUpdate("DELETE FROM items WHERE id IN (1, 2)"))
                     .isZero();
+        }
+    }
+
+    @Test
+    void deleteByKeyCountsWhatAnotherConnectionHasJustWritten() throws SQLException {
+        try (Statement one = large.createStatement();
+                Statement two = other.createStatement()) {
+            for (int id = 1; id < 40; id += 2) {
+                one.execute("INSERT INTO items VALUES (%d, 1)".formatted(id));
+                assertThat(two.executeUpdate("DELETE FROM items WHERE id = " + id))
+                        .isOne();
+                assertThat(two.executeUpdate("DELETE FROM items WHERE id = " + (id + 1)))
+                        .isOne();
+                assertThat(one.executeUpdate("DELETE FROM items WHERE id IN (%d, %d)".formatted(id, id + 1)))
+                        .isZero();
+            }
         }
     }
 

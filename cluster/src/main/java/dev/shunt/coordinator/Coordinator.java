@@ -25,6 +25,7 @@ import dev.shunt.coordinator.term.Roster;
 import dev.shunt.coordinator.term.Surroundings;
 import dev.shunt.coordinator.traffic.Layouts;
 import dev.shunt.coordinator.traffic.LoadKeeper;
+import dev.shunt.coordinator.traffic.PendingWrites;
 import dev.shunt.coordinator.traffic.ReadPoints;
 import dev.shunt.coordinator.traffic.WriteIntake;
 import dev.shunt.database.CommitPoint;
@@ -131,6 +132,10 @@ final class Coordinator {
             loads.expectReadingWrites();
         }
         return reads.find(request);
+    }
+
+    CompletableFuture<ToCoordinator.Pending> pending(ToCoordinator.FindPending request) {
+        return new PendingWrites(term, reads).find(request);
     }
 
     CompletableFuture<byte[]> layout(ToCoordinator.UpdateLayout request) {

@@ -66,6 +66,9 @@ public final class CoordinatorService implements Ledger.Leadership {
                 ToCoordinator.FRONTIER,
                 (_, request) -> loop.submit(() -> current().frontier(request)));
         transport.serve(
+                ToCoordinator.PENDING,
+                (_, request) -> loop.submit(() -> current().pending(request)));
+        transport.serve(
                 ToCoordinator.LAYOUT,
                 (_, request) -> loop.submit(() -> current().layout(request)));
         transport.serve(

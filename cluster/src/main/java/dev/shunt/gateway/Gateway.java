@@ -44,7 +44,7 @@ public final class Gateway implements Database, Worker.Readers {
     private final Transport transport;
     private final CoordinatorLink coordinator;
     private final Pins pins = new Pins();
-    private final RecentFrontier recentFrontier = new RecentFrontier();
+    private final KeyLookup keyLookup;
     private final LayoutCache layouts;
     private final WriteSender writes;
     private final Loads loads;
@@ -68,6 +68,7 @@ public final class Gateway implements Database, Worker.Readers {
         this.transport = transport;
         this.maxWriteBytes = maxWriteBytes;
         coordinator = new CoordinatorLink(transport);
+        keyLookup = new KeyLookup(transport, coordinator, pins, new PendingRows(loadFiles), shape);
         layouts = new LayoutCache(coordinator);
         writes = new WriteSender(incarnation, coordinator);
         loads = new Loads(
@@ -121,12 +122,8 @@ public final class Gateway implements Database, Worker.Readers {
     }
 
     @Override
-    public Optional<FoundKeys> findKeys(Store.Table table, List<byte[]> keys, CommitPoint atLeast) {
-        var lookup = new KeyLookup(transport, () -> pinReadable(table, atLeast), atLeast);
-        return recentFrontier
-                .get()
-                .map(recent -> lookup.find(table, keys, recent))
-                .orElseGet(() -> lookup.find(table, keys));
+    public boolean[] findKeys(Store.Table table, List<byte[]> keys) {
+        return keyLookup.find(table, keys);
     }
 
     @Override
@@ -191,21 +188,10 @@ public final class Gateway implements Database, Worker.Readers {
                 .json();
     }
 
-    /** Waits for a large load of the table if a failover or a swap has taken the point before that away. */
-    private ClusterSnapshot pinReadable(Store.Table table, CommitPoint atLeast) {
-        ClusterSnapshot latest = pin(FindFrontier.latest(atLeast, false));
-        if (KeyLookup.readable(latest.frontier(), table).isPresent()) {
-            return latest;
-        }
-        latest.close();
-        return pin(new FindFrontier(atLeast, false));
-    }
-
     private ClusterSnapshot pin(FindFrontier request) {
         Pins.Asking asking = pins.beginAsking();
         try {
             Frontier frontier = coordinator.ask(ToCoordinator.FRONTIER, request);
-            recentFrontier.offer(frontier);
             LayoutCache.Version version = layouts.get(ToCoordinator.FetchLayout.of(frontier.publication()));
             return new ClusterSnapshot(transport, frontier, version, pins, _ -> true);
         } finally {

@@ -1,13 +1,16 @@
 package dev.shunt.gateway;
 
 import dev.shunt.database.CommitPoint;
-import dev.shunt.database.Database;
 import dev.shunt.dataflow.Partitioner;
 import dev.shunt.dataflow.Store;
 import dev.shunt.protocol.EpochId;
-import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToCoordinator;
+import dev.shunt.protocol.ToCoordinator.FindFrontier;
+import dev.shunt.protocol.ToCoordinator.FindPending;
+import dev.shunt.protocol.ToCoordinator.Frontier;
+import dev.shunt.protocol.ToCoordinator.Pending;
 import dev.shunt.protocol.ToWorker;
+import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Transport;
@@ -23,59 +26,77 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Finds which of many keys have rows, with one request to each node that leads some of them. */
-record KeyLookup(Transport transport, Supplier<ClusterSnapshot> snapshots, CommitPoint atLeast) {
+/**
+ * Finds which of many keys have rows after all acknowledged writes. It reads the newest epoch, with one request to each node
+ * that leads some of them, and lays the writes that are still to be computed over that.
+ */
+record KeyLookup(
+        Transport transport,
+        CoordinatorLink coordinator,
+        Pins pins,
+        PendingRows pendingRows,
+        Supplier<ClusterShape> shape) {
+    private static final int LEVEL_WITH_PENDING_WRITES = 2;
+
     /** Tries through a failover, and fails as a read does if the cluster cannot be read for longer. */
-    Optional<Database.FoundKeys> find(Store.Table table, List<byte[]> keys) {
+    boolean[] find(Store.Table table, List<byte[]> keys) {
         long deadline = System.nanoTime() + CoordinatorLink.PATIENCE.toNanos();
-        do {
-            try (ClusterSnapshot snapshot = snapshots.get()) {
-                return findAt(snapshot.frontier(), table, keys);
-            } catch (SqlException e) {
-                // No epoch can finish, and deleting rows may be how that is mended.
-                if (e.state() == SqlState.INTERNAL_ERROR) {
-                    return Optional.empty();
-                }
-                throw e;
+        for (int attempt = 0; attempt < 2 || System.nanoTime() - deadline < 0; attempt++) {
+            try {
+                return attempt(table, keys);
             } catch (InterruptedException _) {
                 throw CoordinatorLink.cancelled();
             } catch (ExecutionException _) {
-                // The point was lost, and after the failover there will be another.
+                // The point or a file was lost, and after the failover or the checkpoint there will be another point.
                 if (!CoordinatorLink.pause()) {
                     throw CoordinatorLink.cancelled();
                 }
             }
-        } while (System.nanoTime() - deadline < 0);
+        }
         throw Loads.notCommitted("a node that has some of its keys cannot be reached; run it again");
     }
 
-    /** The same, but first at a frontier that some read has just been given. It is not pinned, and so may be gone. */
-    Optional<Database.FoundKeys> find(Store.Table table, List<byte[]> keys, ToCoordinator.Frontier recent) {
+    private boolean[] attempt(Store.Table table, List<byte[]> keys) throws InterruptedException, ExecutionException {
+        Pending pending;
+        var present = new boolean[keys.size()];
+        Pins.Asking asking = pins.beginAsking();
         try {
-            return findAt(recent, table, keys).or(() -> find(table, keys));
-        } catch (InterruptedException _) {
-            throw CoordinatorLink.cancelled();
-        } catch (ExecutionException _) {
-            return find(table, keys);
+            pending = shape.get().featureLevel() >= LEVEL_WITH_PENDING_WRITES
+                    ? coordinator.ask(ToCoordinator.PENDING, FindPending.of(table.id(), keys))
+                    : new Pending(Optional.of(awaitAllWrites(table)), List.of());
+            if (pending.frontier().isPresent()) {
+                Frontier frontier = pending.frontier().get();
+                present = ask(frontier.publication().epoch(), frontier.leaders(), table, keys);
+            }
+        } finally {
+            pins.endAsking(asking);
         }
+        Boolean[] later = pendingRows.find(
+                table.id(),
+                keys,
+                pending.writes(),
+                shape.get().shardCount(),
+                pending.frontier().map(Frontier::leaders).orElse(List.of()));
+        for (int i = 0; i < present.length; i++) {
+            if (later[i] != null) {
+                present[i] = later[i];
+            } else if (pending.frontier().isEmpty()) {
+                throw new SqlException(
+                        SqlState.INTERNAL_ERROR,
+                        "the rows cannot be counted, as an internal error stops all epochs; see the nodes' logs");
+            }
+        }
+        return present;
     }
 
-    /** The newest epoch in which the table is not in the middle of a large load. */
-    static Optional<Publication> readable(ToCoordinator.Frontier frontier, Store.Table table) {
-        boolean loading = frontier.interim()
-                .filter(epoch -> epoch.unfinished().contains(table.id()))
-                .isPresent();
-        return loading ? frontier.beforeLoad() : Optional.of(frontier.publication());
-    }
-
-    private Optional<Database.FoundKeys> findAt(ToCoordinator.Frontier frontier, Store.Table table, List<byte[]> keys)
-            throws InterruptedException, ExecutionException {
-        Optional<Publication> readable =
-                readable(frontier, table).filter(epoch -> epoch.point().covers(atLeast));
-        return readable.isEmpty()
-                ? Optional.empty()
-                : Optional.of(new Database.FoundKeys(
-                        readable.get().point(), ask(readable.get().epoch(), frontier.leaders(), table, keys)));
+    /** A coordinator of an earlier release cannot say what is pending. */
+    private Frontier awaitAllWrites(Store.Table table) {
+        Frontier latest = coordinator.ask(ToCoordinator.FRONTIER, FindFrontier.latest(CommitPoint.START, true));
+        return latest.interim()
+                        .filter(epoch -> epoch.unfinished().contains(table.id()))
+                        .isPresent()
+                ? coordinator.ask(ToCoordinator.FRONTIER, new FindFrontier(CommitPoint.START, true))
+                : latest;
     }
 
     private boolean[] ask(EpochId epoch, List<NodeId> leaders, Store.Table table, List<byte[]> keys)

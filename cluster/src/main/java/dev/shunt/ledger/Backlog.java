@@ -117,6 +117,14 @@ final class Backlog {
                 last.load));
     }
 
+    /** Empty if they have been trimmed. */
+    Optional<Stream<Portion>> after(CommitPoint point) {
+        return point.position() < start
+                ? Optional.empty()
+                : Optional.of(pieces.subList((int) (point.position() - start), pieces.size()).stream()
+                        .map(Piece::writes));
+    }
+
     boolean hasLargeLoadAfter(CommitPoint point) {
         return pieces.stream().skip(Math.max(0, point.position() - start)).anyMatch(piece -> piece.load.isPresent());
     }

@@ -131,6 +131,11 @@ final class LargeLoad {
         return queue.stream().flatMap(portion -> portion.files().stream());
     }
 
+    /** All that waits here, unless none of it can be of these keys. */
+    Stream<Portion> queuedFor(KeyBounds keys) {
+        return bounds.stream().anyMatch(keys::overlaps) ? queue.stream() : Stream.empty();
+    }
+
     /** Whether writers to its tables should wait. {@code slackRows} may be deferred before any have been released. */
     boolean isFull(long slackRows, long mostBytes) {
         return (awaited.isEmpty() && deferredRows > slackRows + MOST_DEFERRED_SHARE * releasedRows)

@@ -10,7 +10,9 @@ import dev.shunt.log.LogApplier;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.protocol.Interim;
 import dev.shunt.protocol.KeptFiles;
+import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.LoadFile;
+import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.WritePart;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Applies the log's entries. The log's thread writes it while the coordinator reads it. */
 public final class Ledger implements LogApplier {
@@ -167,6 +170,18 @@ public final class Ledger implements LogApplier {
                 .backlog()
                 .between(from, to, maxRows, maxBytes)
                 .map(writes -> new Work(writes, journal, setAside.inForceAfter(from)));
+    }
+
+    /**
+     * The committed writes after a point that may be of these keys, in the order in which they will be computed. Empty if a
+     * checkpoint has passed the point.
+     */
+    public synchronized Optional<List<Portion>> portionsAfter(CommitPoint point, KeyBounds keys) {
+        Stream<Portion> queued = transactions.largeLoad().stream().flatMap(load -> load.queuedFor(keys));
+        return transactions
+                .backlog()
+                .after(point)
+                .map(backlog -> Stream.concat(backlog, queued).toList());
     }
 
     public synchronized long unpublishedRows() {

@@ -5,6 +5,7 @@ import dev.shunt.dataflow.StoreId;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Row changes packed into one array, as they travel through the log and on to the shards. */
@@ -16,6 +17,25 @@ public record ChangeBlock(byte[] bytes, int rows) {
         while (input.hasRemaining()) {
             action.accept(new RowChange(new StoreId(input.getInt()), readArray(input), readArray(input)));
         }
+    }
+
+    /** Gives the keys of one table's changes, each with whether it gets a row. */
+    public void forEachKey(StoreId table, BiConsumer<byte[], Boolean> action) {
+        var input = ByteBuffer.wrap(bytes);
+        while (input.hasRemaining()) {
+            if (input.getInt() == table.number()) {
+                action.accept(readArray(input), skipArray(input) > 0);
+            } else {
+                skipArray(input);
+                skipArray(input);
+            }
+        }
+    }
+
+    private static int skipArray(ByteBuffer input) {
+        int length = Objects.checkIndex(input.getInt(), input.remaining() + 1);
+        input.position(input.position() + length);
+        return length;
     }
 
     private static byte[] readArray(ByteBuffer input) {

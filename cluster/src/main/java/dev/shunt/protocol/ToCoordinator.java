@@ -9,6 +9,7 @@ import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Endpoint;
+import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,6 +29,10 @@ public interface ToCoordinator {
     Endpoint<FindRoutes, Routes> ROUTES = new Endpoint<>("routes", FindRoutes.class, Routes.class);
     Endpoint<FindWrites, RecentWrites> RECENT_WRITES =
             new Endpoint<>("recent-writes", FindWrites.class, RecentWrites.class);
+
+    @Since(2)
+    Endpoint<FindPending, Pending> PENDING = new Endpoint<>("pending", FindPending.class, Pending.class);
+
     /** Gives whether the load now has its place. */
     Endpoint<Reserve, Boolean> RESERVE = new Endpoint<>("reserve", Reserve.class, Boolean.class);
 
@@ -110,6 +115,25 @@ public interface ToCoordinator {
 
     /** If {@code paused}, nothing will be written after {@code upTo} until the load commits, provided that it does so at once. */
     record RecentWrites(List<KeysWritten> keys, CommitPoint upTo, boolean paused) {}
+
+    /** Asks for the committed changes to some keys of one table, each given as its {@link WritePart#keyHash}. */
+    record FindPending(KeyBounds bounds, long[] hashes) {
+        public static FindPending of(StoreId table, List<byte[]> keys) {
+            var bounds = new KeyBounds.Builder();
+            keys.forEach(key -> bounds.add(table, key));
+            return new FindPending(
+                    bounds.build().getFirst(),
+                    keys.stream()
+                            .mapToLong(key -> WritePart.keyHash(table, key))
+                            .toArray());
+        }
+    }
+
+    /**
+     * @param frontier the newest epoch, even in the middle of a large load; empty if an internal error stops them all
+     * @param writes the changes after it in order, without the rows' contents, and the files that may hold more
+     */
+    record Pending(Optional<Frontier> frontier, List<Portion> writes) {}
 
     /** Puts an open load ahead of all later changes of the keys within these bounds. */
     record Reserve(long load, List<KeyBounds> bounds) {}

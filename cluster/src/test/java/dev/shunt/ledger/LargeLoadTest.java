@@ -9,6 +9,7 @@ import dev.shunt.database.Write;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.KeysWritten;
 import dev.shunt.protocol.LoadFile;
@@ -93,20 +94,41 @@ class LargeLoadTest {
         assertThat(nextEpoch()).containsExactly("1:15", "readable");
     }
 
+    @Test
+    void whatIsPendingForAKeyIsInTheOrderInWhichItWillBeComputed() {
+        commitLoad(open(1), 2, delete(TABLE, 10), delete(TABLE, 20));
+        apply(new Step.AdvanceLoad(1));
+        write(KeysRead.NONE, delete(TABLE, 15), delete(TABLE, 21));
+        assertThat(pendingFor(15)).containsExactly("file 1/0", "1:21", "file 1/1", "1:15");
+        assertThat(pendingFor(21)).containsExactly("file 1/0", "1:21");
+        nextEpoch();
+        assertThat(pendingFor(15)).containsExactly("file 1/1", "1:15");
+    }
+
+    private List<String> pendingFor(int key) {
+        KeyBounds bounds = KeysWritten.of(block(delete(TABLE, key))).bounds().getFirst();
+        return describe(ledger.portionsAfter(computed, bounds).orElseThrow());
+    }
+
     /** Its changes and files in order, and what kind of point it ends at. */
     private List<String> nextEpoch() {
         Stretch epoch = ledger.workAfter(computed, Long.MAX_VALUE, Long.MAX_VALUE)
                 .orElseThrow()
                 .writes();
         computed = epoch.end();
+        List<String> contents = describe(epoch.portions());
+        contents.add(epoch.load().isPresent() ? "interim" : "readable");
+        return contents;
+    }
+
+    private static List<String> describe(List<Portion> portions) {
         var contents = new ArrayList<String>();
-        for (Portion portion : epoch.portions()) {
+        for (Portion portion : portions) {
             portion.changes().forEach(change -> contents.add(change.table().number() + ":" + change.key()[0]));
             portion.files()
                     .forEach(file -> contents.add(
                             "file " + file.name().load() + "/" + file.name().number()));
         }
-        contents.add(epoch.load().isPresent() ? "interim" : "readable");
         return contents;
     }
 

@@ -27,12 +27,11 @@ public interface Database {
     Snapshot latestSnapshot(CommitPoint atLeast, boolean flush);
 
     /**
-     * Tells which of these keys have rows, at the newest published point that covers {@code atLeast}. It is empty
-     * if there will be no such point for long: behind a large transaction, or while an internal error stops all epochs.
+     * Tells which of these keys have rows after every write acknowledged before this call, on any node.
      *
-     * @param keys from {@code KeyCodec}
+     * @param keys from {@code KeyCodec}; at least one
      */
-    Optional<FoundKeys> findKeys(Store.Table table, List<byte[]> keys, CommitPoint atLeast);
+    boolean[] findKeys(Store.Table table, List<byte[]> keys);
 
     /** Pins a backup's point again. It has only the tables, and of those only the rows in the part with this handle. */
     Snapshot backupPart(String handle);
@@ -64,8 +63,6 @@ public interface Database {
 
     /** Runs one of the command line's requests. Both texts are JSON. */
     String administer(String command, String request);
-
-    record FoundKeys(CommitPoint point, boolean[] present) {}
 
     sealed interface Outcome {
         record Committed(CommitPoint point) implements Outcome {}

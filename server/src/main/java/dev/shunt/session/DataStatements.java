@@ -134,15 +134,9 @@ final class DataStatements {
     private Affected write(Prepared statement, List<Object> parameters) {
         transaction.requireWritable();
         Catalog catalog = catalogFor(statement);
-        Affected affected = new BlindWrites(transaction, catalog, parameters)
+        return new BlindWrites(transaction, catalog, parameters)
                 .attempt(statement.bind(catalog, settings, parameters))
                 .orElseGet(() -> readAndModify(statement, parameters));
-        if (!affected.isExact()) {
-            client.warn(
-                    SqlState.WARNING,
-                    "the table cannot be read just now, so the count is of the keys that were named, and not of their rows");
-        }
-        return affected;
     }
 
     private static Result resultOf(Affected affected) {

@@ -56,9 +56,9 @@ public record GuardedDatabase(Database database, Login login) implements Databas
     }
 
     @Override
-    public Optional<FoundKeys> findKeys(Store.Table table, List<byte[]> keys, CommitPoint atLeast) {
+    public boolean[] findKeys(Store.Table table, List<byte[]> keys) {
         login.requireConfirmed(Role.READ, "reading", FAILOVER_PATIENCE);
-        return database.findKeys(table, keys, atLeast);
+        return database.findKeys(table, keys);
     }
 
     @Override

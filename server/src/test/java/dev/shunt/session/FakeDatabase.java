@@ -157,17 +157,13 @@ public final class FakeDatabase implements Database {
     }
 
     @Override
-    public synchronized Optional<FoundKeys> findKeys(Store.Table table, List<byte[]> keys, CommitPoint atLeast) {
-        if (atLeast.position() > publishedPosition) {
-            published = committed;
-            publishedPosition = position;
-        }
+    public synchronized boolean[] findKeys(Store.Table table, List<byte[]> keys) {
         var present = new boolean[keys.size()];
         for (int i = 0; i < present.length; i++) {
-            Row row = published.get(new Key(table.id(), ByteBuffer.wrap(keys.get(i))));
+            Row row = committed.get(new Key(table.id(), ByteBuffer.wrap(keys.get(i))));
             present[i] = row != null && !row.change().deletes();
         }
-        return Optional.of(new FoundKeys(new CommitPoint(publishedPosition), present));
+        return present;
     }
 
     @Override

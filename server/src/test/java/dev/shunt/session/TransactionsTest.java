@@ -63,21 +63,35 @@ class TransactionsTest {
     }
 
     @Test
-    void deleteByKeyCountsPublishedRowsAndItsOwnWithoutWaitingForAny() throws SQLException {
+    void deleteByKeyCountsAllCommittedRowsAndItsOwn() throws SQLException {
         execute(one, "FLUSH; INSERT INTO item (id) VALUES (2), (3)");
         execute(one, "DELETE FROM item WHERE id = 3");
         execute(two, "INSERT INTO item (id) VALUES (4)");
         try (Statement statement = one.createStatement()) {
             statement.execute("BEGIN; INSERT INTO item (id) VALUES (5), (6); DELETE FROM item WHERE id = 6");
             assertThat(statement.executeUpdate("DELETE FROM item WHERE id IN (1, 1, 2, 3, 4, 5, 6, 9, NULL)"))
-                    .as("1 is published, 2 and 5 are its own, and nobody can see 4 yet")
-                    .isEqualTo(3);
+                    .as("1 is published, 2 and 5 are its own, and another connection has committed 4")
+                    .isEqualTo(4);
             assertThat(statement.executeUpdate("DELETE FROM item WHERE id IN (1, 2, 5)"))
                     .isZero();
         }
         execute(two, "INSERT INTO item (id) VALUES (1)");
         assertThat(outcome(one, "COMMIT")).isEqualTo("ok");
         assertThat(rows(one, "SELECT id FROM item")).isEmpty();
+    }
+
+    @Test
+    void anUpsertKeepsTheSpellingOfItsKeyUnlessItSetsThat() throws SQLException {
+        rig.database()
+                .define(ServerRig.TABLES
+                        + "CREATE TABLE rate (share NUMERIC, span INTERVAL, n INT, PRIMARY KEY (share, span));");
+        String upsert =
+                "INSERT INTO rate VALUES (2.5, '24:00:00', 2) ON CONFLICT (share, span) DO UPDATE SET n = EXCLUDED.n";
+        execute(one, "INSERT INTO rate VALUES (2.50, '1 day', 1)");
+        execute(one, upsert);
+        assertThat(rows(one, "TABLE rate")).isEqualTo("2.50,1 day,2");
+        execute(one, upsert + ", share = EXCLUDED.share");
+        assertThat(rows(one, "TABLE rate")).isEqualTo("2.5,1 day,2");
     }
 
     @Test

@@ -22,7 +22,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -44,7 +43,6 @@ public final class Transaction {
     private final Map<String, Catalog.Writable> tables = new LinkedHashMap<>();
 
     private final Map<StoreId, CommitPoint> lastWrites = new HashMap<>();
-    private final RecentCommits recentCommits = new RecentCommits();
 
     private Isolation isolation = Isolation.READ_COMMITTED;
     private boolean readOnly;
@@ -241,29 +239,22 @@ public final class Transaction {
     }
 
     /**
-     * Counts the rows that these deletions would find: at the published point, or among this connection's own writes.
-     * It neither waits for those to be computed nor makes the commit depend on anything. Empty if that cannot be known.
+     * Counts the rows that these deletions would find after all acknowledged writes, and this transaction's own. It does
+     * not make the commit depend on anything.
      */
-    public OptionalLong countRows(Store.Table table, List<RowChange> deletions) {
+    public long countRows(Store.Table table, List<RowChange> deletions) {
         List<byte[]> keys = deletions.stream().map(RowChange::key).toList();
         if (keys.isEmpty()) {
-            return OptionalLong.of(0);
+            return 0;
         }
-        CommitPoint atLeast = Collections.min(List.of(recentCommits.forgottenUpTo(), lastWriteTo(table.id())));
-        Optional<Database.FoundKeys> found = cancellation.interruptibly(() -> database.findKeys(table, keys, atLeast));
-        if (found.isEmpty()) {
-
-            return OptionalLong.empty();
-        }
-        boolean[] present = found.get().present();
-        recentCommits.applyAfter(found.get().point(), deletions, present);
+        boolean[] present = cancellation.interruptibly(() -> database.findKeys(table, keys));
         Optional<OwnRows> uncommitted = buffer.changesOf(table.id());
-        return OptionalLong.of(IntStream.range(0, present.length)
+        return IntStream.range(0, present.length)
                 .filter(i -> uncommitted
-                        .map(rows -> rows.latest(deletions.get(i).key(), buffer.size()))
+                        .map(rows -> rows.latest(keys.get(i), buffer.size()))
                         .map(row -> row.length > 0)
                         .orElse(present[i]))
-                .count());
+                .count();
     }
 
     public void write(RowChange change) {
@@ -325,7 +316,6 @@ public final class Transaction {
                     lastCommit = point;
                     tables.values()
                             .forEach(table -> lastWrites.put(table.store().id(), point));
-                    recentCommits.add(point, buffer.changesInMemory());
                     yield Optional.empty();
                 }
                 case Database.Outcome.Conflict _ ->

@@ -156,11 +156,6 @@ public final class WriteBuffer implements AutoCloseable {
         return Optional.ofNullable(indexes.get(table));
     }
 
-    /** The changes, unless they have left memory. */
-    Optional<List<RowChange>> changesInMemory() {
-        return load.isPresent() ? Optional.empty() : Optional.of(changes);
-    }
-
     /** {@code tables} are the definitions that the rows were checked against. */
     public Database.Outcome commit(List<Catalog.Writable> tables, Optional<SourceOffset> sourceOffset) {
         requireIntact();

@@ -21,7 +21,6 @@ public final class Affected {
     private final List<byte[]> encodedRows = new ArrayList<>();
     private long count;
     private long widestBytes;
-    private boolean exact = true;
 
     /** {@code verb} is the command tag without its count. */
     Affected(
@@ -50,15 +49,6 @@ public final class Affected {
     /** For rows that are not at hand, in a statement that returns none. */
     void count(long rows) {
         count += rows;
-    }
-
-    void countAtMost(long rows) {
-        count += rows;
-        exact = false;
-    }
-
-    public boolean isExact() {
-        return exact;
     }
 
     /** Takes the room in which the returned rows can be sent, one after another. */

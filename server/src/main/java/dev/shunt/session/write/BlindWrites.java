@@ -55,9 +55,16 @@ public final class BlindWrites {
     }
 
     private static boolean isProposedValue(List<Expression> newRow, int column, TableDefinition table) {
-        return newRow.get(column) instanceof Expression.Column(int source, Type _)
+        return newRow.get(column) instanceof Expression.Column(int source, Type type)
                 && (source == newRow.size() + column
-                        || (source == column && table.primaryKey().contains(column)));
+                        || (source == column && table.primaryKey().contains(column) && hasOneSpelling(type)));
+    }
+
+    /** If not, the row must be read for the key that it has: 2.50 stays, though 2.5 is proposed. */
+    private static boolean hasOneSpelling(Type type) {
+        boolean fixedWidth = (type.kind() == Type.Kind.NUMERIC || type.kind() == Type.Kind.CHAR)
+                && type.precision() != Type.UNCONSTRAINED;
+        return fixedWidth || !type.hasInexactEquality();
     }
 
     private Optional<Stream<Object[]>> givenRows(Relation rows) {
@@ -106,9 +113,7 @@ public final class BlindWrites {
             }
         }
         Store.Table table = catalog.tables().get(delete.table().name()).store();
-        transaction
-                .countRows(table, deletions)
-                .ifPresentOrElse(affected::count, () -> affected.countAtMost(deletions.size()));
+        affected.count(transaction.countRows(table, deletions));
         deletions.forEach(transaction::write);
         return affected;
     }

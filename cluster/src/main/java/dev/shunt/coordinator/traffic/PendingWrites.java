@@ -1,0 +1,74 @@
+package dev.shunt.coordinator.traffic;
+
+import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.loop.Futures;
+import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.Portion;
+import dev.shunt.protocol.ToCoordinator.FindFrontier;
+import dev.shunt.protocol.ToCoordinator.FindPending;
+import dev.shunt.protocol.ToCoordinator.Frontier;
+import dev.shunt.protocol.ToCoordinator.Pending;
+import dev.shunt.protocol.WritePart;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** Tells a gateway what has been committed to some keys beyond the newest epoch, so that it need not wait for the next. */
+public record PendingWrites(LeaderTerm term, ReadPoints reads) {
+    private static final byte[] SOME_ROW = {0};
+
+    /** The frontier comes once the lead has been confirmed, so the ledger then has every write that was acknowledged. */
+    public CompletableFuture<Pending> find(FindPending request) {
+        return reads.find(FindFrontier.latest(CommitPoint.START, false))
+                .thenApply(Optional::of)
+                .exceptionally(PendingWrites::noneIfEpochsHaveStopped)
+                .thenComposeAsync(frontier -> after(frontier, request), term.loop());
+    }
+
+    /** Deleting the rows to blame may be how that is mended. */
+    private static Optional<Frontier> noneIfEpochsHaveStopped(Throwable failure) {
+        if (Futures.cause(failure) instanceof SqlException error && error.state() == SqlState.INTERNAL_ERROR) {
+            return Optional.empty();
+        }
+        throw new CompletionException(Futures.cause(failure));
+    }
+
+    private CompletableFuture<Pending> after(Optional<Frontier> frontier, FindPending request) {
+        CommitPoint from = frontier.map(found -> found.publication().point())
+                .orElseGet(() -> term.state().checkpoint().point());
+        List<Portion> all = term.ledger()
+                .portionsAfter(from, request.bounds())
+                .orElseThrow(
+                        () -> new SqlException(SqlState.CLUSTER_UNAVAILABLE, "a checkpoint has passed the frontier"));
+        return term.inBackground(() -> new Pending(frontier, narrowed(all, request)));
+    }
+
+    private static List<Portion> narrowed(List<Portion> all, FindPending request) {
+        StoreId table = request.bounds().table();
+        var wanted = new LongOpenHashSet(request.hashes());
+        var kept = new ArrayList<Portion>();
+        var changes = new ChangeBlock.Builder();
+        for (Portion portion : all) {
+            ChangeBlock.Builder current = changes;
+            portion.changes().forEachKey(table, (key, hasRow) -> {
+                if (wanted.contains(WritePart.keyHash(table, key))) {
+                    current.add(hasRow ? new RowChange(table, key, SOME_ROW) : RowChange.delete(table, key));
+                }
+            });
+            if (!portion.files().isEmpty()) {
+                kept.add(new Portion(changes.build(), portion.files()));
+                changes = new ChangeBlock.Builder();
+            }
+        }
+        kept.add(new Portion(changes.build(), List.of()));
+        return kept;
+    }
+}
