@@ -135,7 +135,7 @@ final class Coordinator {
     }
 
     CompletableFuture<ToCoordinator.Pending> pending(ToCoordinator.FindPending request) {
-        return new PendingWrites(term, reads).find(request);
+        return new PendingWrites(term, roster, reads).find(request);
     }
 
     CompletableFuture<byte[]> layout(ToCoordinator.UpdateLayout request) {

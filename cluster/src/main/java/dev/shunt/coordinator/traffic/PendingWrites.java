@@ -1,5 +1,7 @@
 package dev.shunt.coordinator.traffic;
 
+import dev.shunt.coordinator.term.FileCopies;
+import dev.shunt.coordinator.term.Roster;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.dataflow.RowChange;
@@ -22,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /** Tells a gateway what has been committed to some keys beyond the newest epoch, so that it need not wait for the next. */
-public record PendingWrites(LeaderTerm term, ReadPoints reads) {
+public record PendingWrites(LeaderTerm term, Roster roster, ReadPoints reads) {
     private static final byte[] SOME_ROW = {0};
 
     /** The frontier comes once the lead has been confirmed, so the ledger then has every write that was acknowledged. */
@@ -48,10 +50,11 @@ public record PendingWrites(LeaderTerm term, ReadPoints reads) {
                 .portionsAfter(from, request.bounds())
                 .orElseThrow(
                         () -> new SqlException(SqlState.CLUSTER_UNAVAILABLE, "a checkpoint has passed the frontier"));
-        return term.inBackground(() -> new Pending(frontier, narrowed(all, request)));
+        FileCopies copies = roster.files();
+        return term.inBackground(() -> new Pending(frontier, narrowed(all, request, copies)));
     }
 
-    private static List<Portion> narrowed(List<Portion> all, FindPending request) {
+    private static List<Portion> narrowed(List<Portion> all, FindPending request, FileCopies copies) {
         StoreId table = request.bounds().table();
         var wanted = new LongOpenHashSet(request.hashes());
         var kept = new ArrayList<Portion>();
@@ -64,7 +67,7 @@ public record PendingWrites(LeaderTerm term, ReadPoints reads) {
                 }
             });
             if (!portion.files().isEmpty()) {
-                kept.add(new Portion(changes.build(), portion.files()));
+                kept.add(new Portion(changes.build(), portion.files().stream().map(copies::locate).toList()));
                 changes = new ChangeBlock.Builder();
             }
         }
