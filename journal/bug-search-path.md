@@ -5,7 +5,7 @@
 **Cause.** Nothing read the setting, which had been harmless until there were schemas.
 
 **Fix.** The three ways to a table (the binder, the quick binder of literal writes, and `COPY`) ask `Schema.resolve` for a bare name, and a
-session answers by its `SearchPath`. A prepared statement is bound again when the path changes. A graph's files are not affected.
+session answers by its `SearchPath`. A prepared statement is bound again when the path changes. `current_schema` follows it too. A graph's files are not affected.
 
 **Test.** `SearchPathTest`.
 

@@ -3,6 +3,7 @@ package dev.shunt.session;
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Schema;
 import dev.shunt.algebra.TableDefinition;
+import dev.shunt.dataflow.Catalog;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -28,7 +29,7 @@ record SearchPath(List<String> schemas) {
         return schemas.size() > 1 && !schemas.getFirst().equals(PUBLIC);
     }
 
-    Schema over(Schema names) {
+    Schema over(Catalog names) {
         return new Searched(this, names);
     }
 
@@ -42,7 +43,7 @@ record SearchPath(List<String> schemas) {
         return schema.equals(PUBLIC) ? name : schema + "." + name;
     }
 
-    private record Searched(SearchPath path, Schema names) implements Schema {
+    private record Searched(SearchPath path, Catalog names) implements Schema {
         @Override
         public String resolve(String bareName) {
             // A catalog's own spelling of a qualified name, in one pair of quotes.
@@ -62,6 +63,14 @@ record SearchPath(List<String> schemas) {
                             ? PUBLIC
                             : path.schemas.stream().findFirst().orElse(""),
                     bareName);
+        }
+
+        @Override
+        public Optional<String> currentSchema() {
+            return path.schemas.stream()
+                    .filter(schema -> schema.equals(PUBLIC)
+                            || names.relations().keySet().stream().anyMatch(name -> name.startsWith(schema + ".")))
+                    .findFirst();
         }
 
         @Override

@@ -29,7 +29,6 @@ enum Setting {
     VERSION("version", "PostgreSQL 15.0 (Shunt)"),
     PASSWORD_ENCRYPTION("password_encryption", "scram-sha-256"),
     CURRENT_DATABASE("current_database", "shunt"),
-    CURRENT_SCHEMA("current_schema", "public"),
     CLIENT_ENCODING("client_encoding", "UTF8", only("UTF8", "'?(utf[-_]?8|unicode|sql_ascii)'?")),
     DATE_STYLE("DateStyle", "ISO, MDY", only("ISO, MDY", "iso(, *mdy)?")),
     INTERVAL_STYLE("IntervalStyle", "postgres", only("postgres", "postgres")),

@@ -70,6 +70,15 @@ class SearchPathTest {
     }
 
     @Test
+    void theCurrentSchemaIsTheFirstThatExists() throws SQLException {
+        assertThat(connection.getSchema()).isEqualTo("staging");
+        execute(connection, "SET search_path = nowhere, public, staging");
+        assertThat(connection.getSchema()).isEqualTo("public");
+        execute(connection, "SET search_path = nowhere");
+        assertThat(connection.getSchema()).isNull();
+    }
+
+    @Test
     void aPreparedStatementFollowsThePath() throws SQLException {
         try (PreparedStatement insert = connection.prepareStatement("INSERT INTO item (id) VALUES (7)")) {
             insert.execute();

@@ -14,4 +14,9 @@ public interface Schema {
     default String resolve(String bareName) {
         return bareName;
     }
+
+    /** The first schema in which bare names are looked for, of those that exist. */
+    default Optional<String> currentSchema() {
+        return Optional.of("public");
+    }
 }

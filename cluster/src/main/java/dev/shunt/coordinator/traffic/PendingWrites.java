@@ -1,8 +1,8 @@
 package dev.shunt.coordinator.traffic;
 
 import dev.shunt.coordinator.term.FileCopies;
-import dev.shunt.coordinator.term.Roster;
 import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.coordinator.term.Roster;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
@@ -67,7 +67,9 @@ public record PendingWrites(LeaderTerm term, Roster roster, ReadPoints reads) {
                 }
             });
             if (!portion.files().isEmpty()) {
-                kept.add(new Portion(changes.build(), portion.files().stream().map(copies::locate).toList()));
+                kept.add(new Portion(
+                        changes.build(),
+                        portion.files().stream().map(copies::locate).toList()));
                 changes = new ChangeBlock.Builder();
             }
         }

@@ -23,13 +23,11 @@ final class SettingsParser {
             "version", "version",
             "current_database", "current_database",
             "current_catalog", "current_database",
-            "current_schema", "current_schema",
             "current_user", "session_authorization",
             "session_user", "session_authorization");
 
     /** The functions that need no parentheses, as their names are reserved. */
-    private static final Set<String> RESERVED =
-            Set.of("current_catalog", "current_schema", "current_user", "session_user");
+    private static final Set<String> RESERVED = Set.of("current_catalog", "current_user", "session_user");
 
     private final Lexer lexer;
 

@@ -23,7 +23,11 @@ final class SessionFunctions {
         return Optional.ofNullable(
                 switch (call.name() + "/" + call.arguments().size()) {
                     case "current_database/0", "current_catalog/0" -> text(offset, "shunt");
-                    case "current_schema/0" -> text(offset, "public");
+                    case "current_schema/0" ->
+                        binding.schema()
+                                .currentSchema()
+                                .map(name -> text(offset, name))
+                                .orElseGet(() -> asText(new Expr.Null(offset)));
                     case "current_user/0", "current_role/0", "session_user/0", "user/0" ->
                         setting(offset, text(offset, "session_authorization"));
                     case "version/0" -> setting(offset, text(offset, "version"));
@@ -34,7 +38,11 @@ final class SessionFunctions {
     }
 
     private static Expr text(int offset, String value) {
-        return new Expr.Cast(offset, new Expr.Text(offset, value), new TypeName(offset, "text", List.of()));
+        return asText(new Expr.Text(offset, value));
+    }
+
+    private static Expr asText(Expr value) {
+        return new Expr.Cast(value.offset(), value, new TypeName(value.offset(), "text", List.of()));
     }
 
     /** The odd names of the table and its columns cannot capture a column in the argument. */
