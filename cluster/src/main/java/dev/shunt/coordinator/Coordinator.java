@@ -7,6 +7,7 @@ import dev.shunt.coordinator.command.Upgrades;
 import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.epoch.Pace;
 import dev.shunt.coordinator.migration.Admissions;
+import dev.shunt.coordinator.migration.BulkFallback;
 import dev.shunt.coordinator.migration.Explanations;
 import dev.shunt.coordinator.migration.MigrationIntake;
 import dev.shunt.coordinator.migration.Migrations;
@@ -57,6 +58,7 @@ final class Coordinator {
     private final Migrations migrations;
     private final QueueRunner queue;
     private final SetAsideRebuilds rebuilds;
+    private final BulkFallback fallback;
     private final RetentionTimer retention;
     private final Monitor monitor;
     private final Upgrades upgrades;
@@ -81,6 +83,7 @@ final class Coordinator {
         queue = new QueueRunner(term, admissions, starter);
         var intake = new MigrationIntake(term, admissions, starter, migrations);
         rebuilds = new SetAsideRebuilds(term, intake::apply);
+        fallback = new BulkFallback(term, generations, admissions, starter);
         retention = new RetentionTimer(term);
         monitor = new Monitor(term, roster, generations, pace);
         voters = new VoterKeeper(term, roster);
@@ -184,6 +187,7 @@ final class Coordinator {
         migrations.review();
         queue.review();
         rebuilds.review(generations.isServing());
+        fallback.review();
         retention.review();
         layouts.review();
         monitor.review();

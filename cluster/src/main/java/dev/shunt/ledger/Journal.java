@@ -240,6 +240,30 @@ public record Journal(
                         migration.id(), migration.submission(), migration.plan().nextFreeNumber()));
     }
 
+    /** Void where a beginning would be, and once the migration has been built or has ended. */
+    Optional<Journal> replan(Step.Replan step) {
+        Migration migration = step.migration();
+        return running(migration.id())
+                .filter(RunningMigration::canBeReplanned)
+                .filter(current -> step.firstFreeNumber() == firstFreeNumber
+                        && migration.plan().next().number() == live.number() + 1
+                        && migration.plan().rebuild().isEmpty()
+                        && without(current).stream()
+                                .allMatch(other ->
+                                        migration.claim().blockedBy(other).isEmpty()))
+                .map(current -> with(new RunningMigration(
+                                migration,
+                                false,
+                                FillProgress.none(migration.id()),
+                                current.refusedSteps(),
+                                Optional.empty(),
+                                Optional.empty()))
+                        .numbered(
+                                migration.id(),
+                                migration.submission(),
+                                migration.plan().nextFreeNumber()));
+    }
+
     Journal progressed(FillProgress progress) {
         return beforeSwap(progress.migration())
                 .filter(current ->
@@ -262,7 +286,7 @@ public record Journal(
     }
 
     /** With nothing else going on, it is the one that was planned. */
-    private GraphVersion versionAfter(RunningMigration current) {
+    public GraphVersion versionAfter(RunningMigration current) {
         GraphVersion planned = current.plan().next();
         return running.size() == 1 && planned.number() == live.number() + 1
                 ? planned

@@ -303,6 +303,7 @@ public final class Ledger implements LogApplier {
                 moveTo(journal.dequeue(step.migration(), step.outcome(), step.detail(), step.atMillis())
                         .map(state::journalled));
             case Step.BeginMigration step -> begin(step);
+            case Step.Replan step -> moveTo(journal.replan(step).map(state.withGenerationEnded()::journalled));
             case Step.Swap step -> moveTo(state.swap(step));
             case Step.RollBack step -> moveTo(journal.rollBack(step).map(state::journalled));
             case Step.Release(long version) -> moveTo(journal.release(version).map(state::journalled));

@@ -1,9 +1,11 @@
 package dev.shunt.ledger;
 
 import dev.shunt.admin.Backup;
+import dev.shunt.change.Budget;
 import dev.shunt.change.Estimate;
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.Store;
+import dev.shunt.estimate.Forecast;
 import dev.shunt.estimate.Pacing;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.PlanFootprint;
@@ -38,6 +40,22 @@ public record Migration(
     /** Whether only a promotion swaps it in. */
     public boolean hold() {
         return submission.hold();
+    }
+
+    /** The same change, by another plan. It keeps its share of the cluster, if it has one. */
+    public Migration carriedOutBy(Plan other, PlanFootprint itsFootprint, Forecast forecast) {
+        return new Migration(
+                id,
+                submission,
+                other,
+                itsFootprint,
+                edits,
+                undoes,
+                forecast.estimate(),
+                new Pacing(forecast.pacing().surcharges(), pacing.allowedRowsPerSecond()),
+                Math.max(reservedDiskBytes, forecast.diskToReserve(Budget.UNLIMITED)),
+                windowMillis,
+                startedAtMillis);
     }
 
     public Claim claim() {

@@ -33,6 +33,11 @@ public record RunningMigration(
         return !swapped && (migration.hold() || migration.needsFilling());
     }
 
+    /** A rebuild has stopped views on account of its plan, and cannot take another. */
+    public boolean canBeReplanned() {
+        return phase() == Phase.FILLING && !progress.finished() && standstill.isEmpty();
+    }
+
     boolean isBuilding() {
         return isInTransition() && phase() != Phase.HELD;
     }

@@ -65,6 +65,13 @@ public sealed interface Step {
 
     record BeginMigration(Migration migration, int firstFreeNumber) implements Step {}
 
+    /**
+     * Carries a running migration out by another plan, from its start, and ends the generation, so that nothing which was
+     * built by the old plan can be recorded for the new.
+     */
+    @Since(2)
+    record Replan(Migration migration, int firstFreeNumber) implements Step {}
+
     /** The point of no return: the new catalog and dataflow replace the old. */
     record Swap(long migration, long atMillis) implements Step {}
 

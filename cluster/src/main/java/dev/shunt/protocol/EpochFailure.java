@@ -10,4 +10,20 @@ import java.util.Optional;
  * @param stores those that are to blame; none if the error was in no store's work
  * @param error the exception, or empty if the stores passed the epoch's limit of work
  */
-public record EpochFailure(List<StoreId> stores, Optional<String> error) {}
+public record EpochFailure(List<StoreId> stores, Optional<String> error) {
+    /** It travels as an error, which is what a coordinator of an older release takes it for. */
+    private static final String INDIVISIBLE = "over the limit: ";
+
+    /** For work that passes the limit however short the epoch is. */
+    public static EpochFailure indivisible(List<StoreId> stores, String why) {
+        return new EpochFailure(stores, Optional.of(INDIVISIBLE + why));
+    }
+
+    public Optional<String> whyIndivisible() {
+        return error.filter(text -> text.startsWith(INDIVISIBLE)).map(text -> text.substring(INDIVISIBLE.length()));
+    }
+
+    public boolean isOverrun() {
+        return error.isEmpty() || whyIndivisible().isPresent();
+    }
+}

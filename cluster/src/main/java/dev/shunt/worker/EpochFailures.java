@@ -29,8 +29,9 @@ final class EpochFailures {
         return switch (Futures.cause(failure)) {
             case StoreFailure overrun
             when overrun.getCause() == null ->
-                CompletableFuture.completedFuture(
-                        ToWorker.EpochReport.of(new EpochFailure(overrun.stores(), Optional.empty())));
+                CompletableFuture.completedFuture(ToWorker.EpochReport.of(overrun.whyIndivisible()
+                        .map(why -> EpochFailure.indivisible(overrun.stores(), why))
+                        .orElseGet(() -> new EpochFailure(overrun.stores(), Optional.empty()))));
             case StoreFailure bug -> internalError(epoch, bug.stores(), bug.getCause());
             case SqlException _,
                     StorageException _,

@@ -50,6 +50,7 @@ final class GenerationRun {
     private final List<ShardId> led;
     private final Map<NodeId, Long> brokenConnections = new HashMap<>();
     private final SortedMap<ShardId, ShardState> states = new TreeMap<>();
+    private final Map<NodeId, SendWindow> exchanges = new HashMap<>();
     private final WriteMeter meter = new WriteMeter();
     private volatile Engine engine;
     private volatile boolean messageLost;
@@ -83,6 +84,9 @@ final class GenerationRun {
                 .mapToObj(ShardId::new)
                 .toList();
         start.leaders().forEach(node -> brokenConnections.put(node, transport.brokenConnections(node)));
+        start.leaders()
+                .forEach(node -> exchanges.put(
+                        node, new SendWindow(message -> send(node, ToWorker.EXCHANGE, message), threads.loop())));
         sealed = new EpochId(start.generation(), 0);
         lastCut = start.checkpoint();
     }
@@ -106,9 +110,11 @@ final class GenerationRun {
                             transport.self(),
                             start.leaders(),
                             states,
-                            (to, message) -> send(to, ToWorker.EXCHANGE, message),
+                            (to, message) -> exchanges.get(to).add(message),
                             threads.compute(),
-                            threads.builds().sendingBy((to, message) -> send(to, ToWorker.SHUFFLE, message)));
+                            threads.builds().sendingBy((to, message) -> {
+                                var _ = send(to, ToWorker.SHUFFLE, message);
+                            }));
                 },
                 threads.loop());
     }
@@ -192,6 +198,7 @@ final class GenerationRun {
     /** Completes once the replicas may be led again. Snapshots stay, so that reads under way can finish. */
     CompletableFuture<Void> end() {
         ended = true;
+        exchanges.values().forEach(SendWindow::clear);
         running.completeExceptionally(over());
         CompletableFuture<Void> stopped = engine == null ? CompletableFuture.completedFuture(null) : engine.close();
         return CompletableFuture.allOf(stopped, touchingStates)
@@ -242,6 +249,9 @@ final class GenerationRun {
     private CompletableFuture<EpochReport> seal(ToWorker.RunEpoch order, EpochOutcome outcome) {
         EpochId epoch = order.epoch();
         checkNotEnded();
+        if (!order.endsTransaction()) {
+            engine.continueTransaction();
+        }
         Map<StoreId, Long> written = meter.sinceLastEpoch(dataflow, engine);
         var snapshots = new ConcurrentHashMap<ShardId, StateSnapshot>();
         CompletableFuture<Void> sealing = CompletableFuture.allOf(led.stream()
@@ -261,8 +271,8 @@ final class GenerationRun {
                         threads.loop());
     }
 
-    private void send(NodeId to, Endpoint<ToWorker.Exchange, Void> endpoint, byte[] message) {
-        var _ = transport
+    private CompletableFuture<Void> send(NodeId to, Endpoint<ToWorker.Exchange, Void> endpoint, byte[] message) {
+        return transport
                 .send(to, endpoint, new ToWorker.Exchange(generation(), message))
                 .exceptionally(_ -> {
                     messageLost = true;

@@ -9,6 +9,7 @@ import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.engine.build.BulkBuilder;
 import dev.shunt.engine.build.ScanGrant;
 import dev.shunt.engine.guard.EpochGuard;
+import dev.shunt.engine.guard.NodeLimit;
 import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.engine.program.Program;
 import dev.shunt.engine.shard.Shard;
@@ -40,7 +41,9 @@ public final class Engine {
 
     private Dataflow compiled;
     private Program program;
-    private EpochGuard latestGuard = new EpochGuard(WorkLimit.NONE);
+    private final NodeLimit nodeLimit;
+    private EpochGuard latestGuard = new EpochGuard(WorkLimit.NONE, NodeLimit.NONE);
+    private boolean continuesTransaction;
     private CompletableFuture<EpochOutcome> latest = CompletableFuture.completedFuture(null);
 
     /**
@@ -61,6 +64,7 @@ public final class Engine {
         }
         this.states = new TreeMap<>(led);
         this.shardCount = leaders.size();
+        this.nodeLimit = resources.limit();
         this.tasks = new Tasks(executor);
         this.exchange = new Exchange(self, leaders, outbox);
         this.builder = new BulkBuilder(self, leaders, led.keySet(), resources);
@@ -76,7 +80,7 @@ public final class Engine {
      */
     public CompletableFuture<EpochOutcome> run(
             long epoch, Dataflow dataflow, Map<ShardId, List<RowChange>> changes, BuildOrder order, WorkLimit limit) {
-        var guard = new EpochGuard(limit);
+        EpochGuard guard;
         CompletableFuture<EpochOutcome> outcome = new CompletableFuture<>();
         synchronized (this) {
             if (!latest.isDone()) {
@@ -86,6 +90,8 @@ public final class Engine {
                 return latest.copy();
             }
             latest = outcome;
+            guard = continuesTransaction ? latestGuard.continued(limit) : new EpochGuard(limit, nodeLimit);
+            continuesTransaction = false;
             latestGuard = guard;
         }
         var _ = adopt(dataflow)
@@ -102,6 +108,11 @@ public final class Engine {
                     }
                 });
         return outcome;
+    }
+
+    /** Says that the last epoch ended within a transaction, so that the next has only the time that it left. */
+    public synchronized void continueTransaction() {
+        continuesTransaction = true;
     }
 
     @SuppressWarnings("ReferenceEquality") // Comparing whole dataflows each epoch would cost more than an idle epoch.

@@ -19,9 +19,11 @@ import dev.shunt.expression.Expressions;
 import dev.shunt.inspect.Definitions;
 import dev.shunt.query.QueryRunner;
 import dev.shunt.query.operator.MemoryAllowance;
+import dev.shunt.value.LongValues;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Supervision;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -40,6 +42,9 @@ final class PlainEvaluation implements Snapshot {
     private static final int MOST_ROWS = 20_000;
 
     private static final long MOST_BYTES = 32 << 20;
+    /** For the long values of one view. The rows of all views are held together. */
+    private static final long MOST_LONG_BYTES = 1 << 20;
+
     private static final int OTHER_ORDERS = 12;
 
     private final ViewDefinition view;
@@ -63,8 +68,11 @@ final class PlainEvaluation implements Snapshot {
     static List<Object[]> rowsOf(RowCursor cursor) {
         try (cursor) {
             var rows = new ArrayList<Object[]>();
+            long bytes = 0;
             for (Object[] row = cursor.next(); row != null; row = cursor.next()) {
-                if (rows.size() == MOST_ROWS) {
+                Supervision.nextRow();
+                bytes += LongValues.bytesIn(row);
+                if (rows.size() == MOST_ROWS || bytes > MOST_LONG_BYTES) {
                     throw new SqlException(SqlState.OUT_OF_MEMORY, "too many rows for a rehearsal");
                 }
                 rows.add(row);

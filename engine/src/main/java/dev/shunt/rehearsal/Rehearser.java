@@ -1,19 +1,20 @@
 package dev.shunt.rehearsal;
 
 import dev.shunt.algebra.Graph;
+import dev.shunt.engine.guard.BackgroundGuard;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,16 +78,16 @@ public final class Rehearser {
             try {
                 var rows = new RandomRows(mix, keys, TestedValues.of(excerpt, live, plan.next()), seed);
                 return new RehearsalRun(live, plan.next(), excerpt, rows, compared).run();
-            } catch (CompletionException failure) {
+            } catch (CompletionException | BackgroundGuard.Overrun failure) {
                 LOG.debug("could not rehearse with {} rows in each table", keys, failure);
             }
         }
         return Optional.empty();
     }
 
-    private RehearsalOutcome within(Duration limit, Callable<Optional<RehearsalOutcome.Failed>> rehearsal) {
+    private RehearsalOutcome within(Duration limit, Supplier<Optional<RehearsalOutcome.Failed>> rehearsal) {
         if (!excerpt.views().isEmpty()) {
-            var task = new FutureTask<>(rehearsal);
+            var task = new FutureTask<>(() -> new BackgroundGuard(Sandbox.MEMORY, () -> false).call(rehearsal));
             Thread.ofPlatform().name("rehearsal").daemon().start(task);
             try {
                 Optional<RehearsalOutcome.Failed> failed = task.get(limit.toMillis(), TimeUnit.MILLISECONDS);

@@ -14,13 +14,16 @@ import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.build.BuildResources;
 import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.engine.build.MemorySpillFile;
+import dev.shunt.engine.guard.NodeLimit;
 import dev.shunt.engine.guard.StoreFailure;
+import dev.shunt.engine.guard.ThreadMeter;
 import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.query.operator.Interrupts;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.memory.MemoryState;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,6 +49,10 @@ final class Sandbox implements AutoCloseable {
     /** Joins of many to many can make millions of rows of a few dozen. */
     private static final WorkLimit LIMIT = new WorkLimit(0, 4_000_000);
 
+    /** Its time is up when its thread is interrupted. */
+    static final NodeLimit MEMORY =
+            new NodeLimit(32 << 20, Duration.ofMinutes(1), Duration.ofMinutes(1), ThreadMeter.ofThisProcess());
+
     private final Map<ShardId, ShardState> states = new TreeMap<>();
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final Engine engine;
@@ -56,7 +63,7 @@ final class Sandbox implements AutoCloseable {
 
     Sandbox() {
         IntStream.range(0, SHARDS).forEach(shard -> states.put(new ShardId(shard), new MemoryState()));
-        var builds = new BuildResources(tasks::add, 1, BUILD_BYTES, MemorySpillFile::new);
+        var builds = new BuildResources(tasks::add, 1, BUILD_BYTES, MemorySpillFile::new).within(MEMORY);
         engine = new Engine(NODE, Collections.nCopies(SHARDS, NODE), states, (_, _) -> {}, tasks::add, builds);
     }
 

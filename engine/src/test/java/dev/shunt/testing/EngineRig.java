@@ -17,6 +17,7 @@ import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.build.BuildResources;
 import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.engine.build.MemorySpillFile;
+import dev.shunt.engine.guard.NodeLimit;
 import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.memory.MemoryState;
@@ -53,6 +54,7 @@ public final class EngineRig implements AutoCloseable {
     private Dataflow dataflow = Dataflow.EMPTY;
     private List<RowFailure> failures = List.of();
     private long epoch;
+    private NodeLimit limit = NodeLimit.NONE;
 
     private EngineRig(int nodes, List<? extends ShardState> states, RigScheduler scheduler, long buildBytes) {
         this.nodes = nodes;
@@ -102,11 +104,19 @@ public final class EngineRig implements AutoCloseable {
                             2,
                             buildBytes,
                             MemorySpillFile::new,
+                            limit,
                             (to, message) -> scheduler.deliver(
                                     () -> started.get(to.number()).receiveBuilt(self, message)))));
         }
         states = opened;
         engines = started;
+    }
+
+    /** Starts again on the same states, which must not be in the middle of anything. */
+    public EngineRig within(NodeLimit other) {
+        limit = other;
+        start(states);
+        return this;
     }
 
     /** {@code slots} holds a value for each of the table's slots. */

@@ -43,4 +43,12 @@ public record Dataflow(List<Store> stores) {
     private static List<Accumulator> accumulatorsOf(Store store) {
         return store instanceof Store.Groups groups ? groups.accumulators() : List.of();
     }
+
+    /** How many of its stores start as copies of others. */
+    public long forks() {
+        return stores.stream()
+                .filter(store -> store instanceof Store.Derived derived
+                        && derived.forkOf().isPresent())
+                .count();
+    }
 }

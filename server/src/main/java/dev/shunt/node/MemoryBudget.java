@@ -43,6 +43,11 @@ record MemoryBudget(long heapBytes) {
         return heapBytes / 8;
     }
 
+    /** For the long values, and the rows of rankings and windows, that an epoch holds. */
+    long epochBytes() {
+        return heapBytes / 3;
+    }
+
     long logBytes() {
         return heapBytes / 16;
     }

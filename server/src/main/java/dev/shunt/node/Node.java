@@ -5,6 +5,8 @@ import dev.shunt.console.Console;
 import dev.shunt.coordinator.CoordinatorService;
 import dev.shunt.engine.build.BuildResources;
 import dev.shunt.engine.build.DiskSpillFile;
+import dev.shunt.engine.guard.NodeLimit;
+import dev.shunt.engine.guard.ThreadMeter;
 import dev.shunt.gateway.Gateway;
 import dev.shunt.health.Canaries;
 import dev.shunt.health.LocalHardware;
@@ -87,10 +89,11 @@ public final class Node {
         ExecutorService compute = Executors.newFixedThreadPool(cores, Urgency.BULK.daemons("shard-"));
 
         var builds = new BuildResources(
-                Executors.newFixedThreadPool(cores, Urgency.BACKGROUND.daemons("build-")),
-                cores,
-                memory.buildBytes(),
-                () -> new DiskSpillFile(folder.path()));
+                        Executors.newFixedThreadPool(cores, Urgency.BACKGROUND.daemons("build-")),
+                        cores,
+                        memory.buildBytes(),
+                        () -> new DiskSpillFile(folder.path()))
+                .within(NodeLimit.of(memory.epochBytes(), ThreadMeter.ofThisProcess()));
         var transport = new NettyTransport(
                 settings.self(),
                 settings.peers(),

@@ -36,7 +36,7 @@ record ClosureCompiler(boolean lenient, SharedCalls shared) {
 
     private Evaluator compile(Call call) {
         if (lenient && call.function() == Function.FAILURE_OF) {
-            return STRICT.compile(call);
+            return LastResult.of(call, STRICT.compile(call));
         }
         FunctionDescriptor descriptor = call.function().descriptor();
         Optional<FusedCall> fused = FusedCall.of(call);

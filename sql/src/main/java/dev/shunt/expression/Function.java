@@ -280,7 +280,7 @@ public enum Function {
     /** An element of an array or a record, by its number. */
     ELEMENT(unnamed()
             .takes("T[], bigint -> T")
-            .by(o -> o.binary(ArrayValue::get))
+            .by(LastResult::element)
             .givesNulls()
             .neverFails()),
     SLICE(unnamed()

@@ -1,6 +1,7 @@
 package dev.shunt.expression;
 
 import dev.shunt.expression.Expression.Call;
+import dev.shunt.value.LongValues;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -20,6 +21,7 @@ import java.util.function.Supplier;
 public final class SharedCalls {
     private static final Object NULL = new Object();
     private static final int LAST_COLUMN_BIT = 62;
+    private static final int MOST_BYTES_TO_KEEP = 2 << 10;
 
     private final Map<Call, Shared> shared = new HashMap<>();
     private final Map<Call, Long> masks = new IdentityHashMap<>();
@@ -86,7 +88,7 @@ public final class SharedCalls {
         if (row == null) {
             return null;
         }
-        var wide = new Object[columns + shared.size() + 1];
+        var wide = new Object[columns + shared.size() + 2];
         System.arraycopy(row, 0, wide, 0, Math.min(row.length, columns));
         return wide;
     }
@@ -98,6 +100,11 @@ public final class SharedCalls {
             wide[wide.length - 1] = new Update(before, changedColumns);
         }
         return wide;
+    }
+
+    /** Whether a widened row, which may be null, has a value that is too long to keep for the rows of a whole batch. */
+    public static boolean hasLongValue(Object[] wide) {
+        return wide != null && wide[wide.length - 2] != null;
     }
 
     Evaluator share(Call call, Supplier<Evaluator> compile) {
@@ -133,6 +140,9 @@ public final class SharedCalls {
                     ? evaluate(update.before)
                     : Evaluator.valueOf(call, row);
             row[slot] = value == null ? NULL : value;
+            if (LongValues.bytesOf(value) > MOST_BYTES_TO_KEEP) {
+                row[row.length - 2] = value;
+            }
             return value;
         }
     }

@@ -3,9 +3,9 @@ package dev.shunt.value;
 import java.util.function.Supplier;
 
 /**
- * Lets scans and functions count memory against the query that they work for, and stop when it is cancelled. A thread
- * works for a query only inside {@link #call}. Elsewhere, as when views are kept fresh, all of this does nothing, so a
- * view's rows never depend on what a node has free.
+ * Lets scans and functions count memory against whatever they work for, and stop when that is cancelled or passes its
+ * limit. Outside {@link #call} all of this does nothing. Work that is stopped gives no result at all, so a view's rows
+ * never depend on what a node has free.
  */
 public final class Supervision {
     /** Smaller values are not worth counting. */
@@ -35,6 +35,11 @@ public final class Supervision {
         void reserve(long bytes);
 
         void release();
+
+        /** Counts a result that outlives its row. */
+        default void hold(long bytes) {
+            reserve(bytes);
+        }
     }
 
     /** Not a {@link SqlException}, as the shards evaluate leniently, and would turn that into NULL. */
@@ -87,6 +92,13 @@ public final class Supervision {
     public static void reserveText(long characters) {
         if (characters >= LARGE_CHARACTERS) {
             reserve(BYTES_PER_CHARACTER * characters);
+        }
+    }
+
+    /** Counts a result that is kept beside those of other rows, as in a batch or a window. */
+    public static void hold(long bytes) {
+        if (bytes > 0 && CURRENT.isBound()) {
+            CURRENT.get().hold(bytes);
         }
     }
 

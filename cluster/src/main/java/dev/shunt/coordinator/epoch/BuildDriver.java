@@ -83,6 +83,10 @@ final class BuildDriver {
                             .mapToLong(report -> report.outcome().rowsApplied())
                             .max()
                             .orElse(0));
+            pace.changed(reports.stream()
+                    .mapToLong(report -> report.outcome().rowsChanged())
+                    .max()
+                    .orElse(0));
         }
     }
 

@@ -162,6 +162,13 @@ final class BuildPace {
         }
     }
 
+    /** That epoch changed so many rows on the busiest node. The next piece stays well within the epoch's limit. */
+    void changed(long rows) {
+        if (lastPieceWasFull) {
+            mostNextRows = Math.min(mostNextRows, lastRows * limits.fanOutEntries() / 2 / Math.max(1, rows));
+        }
+    }
+
     /** The writes have had their turn. */
     void wrote(Duration took, Duration now) {
         writeEpoch = (writeEpoch + seconds(took)) / 2;

@@ -26,6 +26,7 @@ import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.EpochReport;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -156,7 +157,9 @@ final class EpochDriver {
 
     private Optional<BuildOrder> nextPiece() {
         return wantsToFill() && builds.stream().anyMatch(MigrationBuild::hasWorkLeft)
-                ? fills.orElseThrow().nextEpoch(waiting())
+                ? fills.orElseThrow()
+                        .nextEpoch(waiting())
+                        .map(order -> order.ofAtMost(failures.pieces().mostRows()))
                 : Optional.empty();
     }
 
@@ -177,7 +180,8 @@ final class EpochDriver {
             writesTakenAt = term.loop().now();
             workOfUpTo(caughtUp ? pace.epochRows() : term.limits().epochRows()).ifPresent(work -> {
                 enter(work);
-                run(work, wantsToFill() ? fills.orElseThrow().besideWrites() : BuildOrder.NONE, false);
+                boolean withPiece = wantsToFill() && failures.pieces().allowsBesideWrites();
+                run(work, withPiece ? fills.orElseThrow().besideWrites() : BuildOrder.NONE, false);
             });
         }
     }
@@ -199,6 +203,7 @@ final class EpochDriver {
     private boolean wantsToFill() {
         return !builds.stream().allMatch(MigrationBuild::isFilled)
                 && caughtUp
+                && failures.pieces().allowsPieces()
                 && checkpoints.pressure() < PRESSURE_THAT_STOPS_FILLS;
     }
 
@@ -207,7 +212,7 @@ final class EpochDriver {
         fills.ifPresent(driver -> driver.epochStarted(piece));
         Duration startedAt = term.loop().now();
         epoch = epoch.next();
-        failures.epochStarted(point, work.writes().end());
+        failures.epochStarted(point, work.writes(), piece.changeRows());
         loadFeed.taken(work.writes());
         Optional<Dataflow> dataflow = unsent;
         unsent = Optional.empty();
@@ -238,7 +243,12 @@ final class EpochDriver {
                                 input.writes().get(node),
                                 work.writes().endsTransaction(),
                                 piece,
-                                WorkLimit.of(work.writes().rows(), term.limits().fanOutEntries())),
+                                WorkLimit.of(
+                                        work.writes().rows(),
+                                        piece.changeRows()
+                                                * Collections.frequency(
+                                                        workers.generation().leaders(), node),
+                                        term.limits().fanOutEntries())),
                         done));
     }
 

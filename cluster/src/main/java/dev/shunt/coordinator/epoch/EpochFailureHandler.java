@@ -10,6 +10,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
+import dev.shunt.ledger.Stretch;
 import dev.shunt.ledger.Verdict;
 import dev.shunt.log.ReplicatedLog;
 import dev.shunt.loop.Futures;
@@ -34,9 +35,10 @@ import org.slf4j.event.Level;
 
 /**
  * Sees to it that an epoch which failed is not simply run again, to fail in the same way. It tries in turn: shorter
- * epochs, rolling back the migration whose stores are to blame, and setting the live ones aside.
+ * epochs or smaller pieces, building in bulk what was to be patched, rolling back the migration whose stores are to blame,
+ * and setting the live ones aside.
  *
- * <p>A node that dies or hangs in an epoch blames no store. So if no epoch can finish while a migration waits, the
+ * <p>A node that dies in an epoch blames no store. So if no epoch can finish while a migration waits, the
  * stores that only its views need are set aside too, and dropping or redefining a view always works.
  */
 final class EpochFailureHandler {
@@ -61,7 +63,8 @@ final class EpochFailureHandler {
 
     private static final int GENERATIONS_OF_AN_UNSEEN_STALL = 15;
 
-    private record Epoch(CommitPoint from, CommitPoint to, Duration startedAt) {
+    /** {@code pieceRows} is how many rows each shard could apply for migrations. A slice has part of a transaction that is too large for one epoch. */
+    private record Epoch(CommitPoint from, CommitPoint to, long rowsWritten, long pieceRows, boolean isSlice) {
         long transactions() {
             return to.position() - from.position();
         }
@@ -70,7 +73,9 @@ final class EpochFailureHandler {
     private record Split(CommitPoint until, long transactionsEach) {}
 
     private final LeaderTerm term;
+    private final PieceLimit pieces = new PieceLimit();
     private Optional<Epoch> running = Optional.empty();
+    private boolean withinTransaction;
     private Split split = new Split(CommitPoint.START, 1);
     private Optional<String> unexplainedError = Optional.empty();
 
@@ -86,8 +91,14 @@ final class EpochFailureHandler {
         this.term = term;
     }
 
-    void epochStarted(CommitPoint from, CommitPoint to) {
-        running = Optional.of(new Epoch(from, to, term.loop().now()));
+    PieceLimit pieces() {
+        return pieces;
+    }
+
+    void epochStarted(CommitPoint from, Stretch writes, long pieceRows) {
+        running = Optional.of(new Epoch(
+                from, writes.end(), writes.rows(), pieceRows, withinTransaction || !writes.endsTransaction()));
+        withinTransaction = !writes.endsTransaction();
     }
 
     void epochEnded() {
@@ -115,27 +126,113 @@ final class EpochFailureHandler {
         Optional<EpochFailure> failure = workers.epochFailure();
         Optional<Epoch> last = running;
         running = Optional.empty();
+        withinTransaction = false;
         lackedNodes = workers.lackedNodes();
         failedEpochs = last.isEmpty() || lackedNodes || generationsSincePublication() == 0 ? 0 : failedEpochs + 1;
-        if (failure.isEmpty() || last.isEmpty() || (failure.get().error().isEmpty() && split(last.get()))) {
+        if (failure.isEmpty() || last.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        List<StoreId> stores = failure.get().stores();
-        Optional<String> error = failure.get().error();
-        String reason = error.map(text -> "of an internal error: " + text)
-                .orElseGet(() -> "a write just before commit point %d changes too many of its rows at once"
-                        .formatted(last.get().to.position()));
-        if (stores.isEmpty()) {
+        if (failure.get().isOverrun()) {
+            failedEpochs = 0;
+            return overran(failure.get(), last.get());
+        }
+        String reason = "of an internal error: " + failure.get().error().orElseThrow();
+        if (failure.get().stores().isEmpty()) {
             LOG.error("no epoch can finish, because {}", reason);
-            unexplainedError = error;
+            unexplainedError = failure.get().error();
             return rollBack(term.state().journal().inTransition(), _ -> "an epoch failed because " + reason);
         }
-        return blame(stores, error.isPresent() ? SetAside.Cause.INTERNAL_ERROR : SetAside.Cause.HEAVY_WRITE, reason);
+        return blame(failure.get().stores(), SetAside.Cause.INTERNAL_ERROR, reason);
+    }
+
+    private CompletableFuture<?> overran(EpochFailure failure, Epoch epoch) {
+        List<StoreId> stores = failure.stores();
+        List<StoreId> built = stores.stream().filter(this::isBuilt).toList();
+        if (!built.isEmpty() && (epoch.pieceRows > 0 || epoch.rowsWritten == 0)) {
+            return migrationOverran(built, failure.whyIndivisible(), epoch);
+        }
+        if (epoch.rowsWritten > 0 && failure.whyIndivisible().isEmpty() && split(epoch)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        String reason =
+                "a write just before commit point %d changes too many of its rows at once, or takes too long or too much memory"
+                        .formatted(epoch.to.position());
+        return blame(stores, SetAside.Cause.HEAVY_WRITE, reason);
+    }
+
+    /** If writes beside the piece were the cause, their replay shows it, as that has no piece. */
+    private CompletableFuture<?> migrationOverran(List<StoreId> stores, Optional<String> whyIndivisible, Epoch epoch) {
+        List<RunningMigration> migrations = buildingOn(stores);
+        List<Long> ids =
+                migrations.stream().map(current -> current.migration().id()).toList();
+        boolean patches = !migrations.isEmpty() && migrations.stream().allMatch(EpochFailureHandler::canGoOnInBulk);
+        boolean triedSmaller = epoch.pieceRows <= 1 || (patches && ids.stream().allMatch(pieces::hasOverrun));
+        boolean mayBeTheWrites = epoch.rowsWritten > 0 && epoch.pieceRows > 0;
+        if (whyIndivisible.isEmpty() && (mayBeTheWrites || !triedSmaller)) {
+            pieces.shrink(ids, epoch.pieceRows);
+            LOG.warn(
+                    "a piece of the migrations {} passed the limit of an epoch; the next have at most {} rows",
+                    ids,
+                    pieces.mostRows());
+            return CompletableFuture.completedFuture(null);
+        }
+        String reason = whyIndivisible.orElse(
+                "one row changes too many of its rows at once, or takes too long or too much memory");
+        if (patches) {
+            migrations.forEach(current ->
+                    pieces.awaitPlan(current.migration().id(), couldNotBuild(stores, current.plan(), reason)));
+            return CompletableFuture.completedFuture(null);
+        }
+        List<StoreId> failed = awaitingRebuild(migrations, stores);
+        CompletableFuture<?> rolledBack = blame(stores, SetAside.Cause.TOO_LARGE, reason);
+        return failed.isEmpty()
+                ? rolledBack
+                : rolledBack.thenComposeAsync(
+                        _ -> setAside(failed, SetAside.Cause.TOO_LARGE, "it cannot be built again: " + reason),
+                        term.loop());
+    }
+
+    private static boolean canGoOnInBulk(RunningMigration current) {
+        return current.canBeReplanned() && current.plan().transition().forks() > 0;
+    }
+
+    /** The stores that are set aside, and that these were to replace. Their views must not go on saying that they catch up. */
+    private List<StoreId> awaitingRebuild(List<RunningMigration> migrations, List<StoreId> replacements) {
+        List<String> views = migrations.stream()
+                .filter(current -> current.migration().edits().isEmpty())
+                .flatMap(current -> viewsOf(replacements, current.plan()).stream())
+                .toList();
+        return term.ledger().setAside().all().stream()
+                .filter(SetAside::isCatchingUp)
+                .filter(group -> !Collections.disjoint(
+                        views,
+                        Downstream.views(
+                                group.stores(), term.state().journal().live().catalog())))
+                .flatMap(group -> group.stores().stream())
+                .toList();
+    }
+
+    private boolean isBuilt(StoreId store) {
+        Journal journal = term.state().journal();
+        return !Objects.equals(
+                journal.live().dataflow().storesById().get(store),
+                journal.dataflow().storesById().get(store));
+    }
+
+    private static List<String> viewsOf(List<StoreId> stores, Plan plan) {
+        return Downstream.views(
+                Downstream.of(stores, List.of(plan.transition(), plan.next().dataflow())),
+                plan.next().catalog());
+    }
+
+    private static String couldNotBuild(List<StoreId> stores, Plan plan, String reason) {
+        return "%s could not be built, because %s".formatted(String.join(", ", viewsOf(stores, plan)), reason);
     }
 
     /** Call it with every review. */
     void watchForStall() {
         Journal journal = term.state().journal();
+        pieces.forget(migration -> journal.running(migration).isEmpty());
         Optional<RunningMigration> waiting = journal.running().stream()
                 .filter(current -> !stalled.contains(current.migration().id()) && current.phase() != Phase.HELD)
                 .filter(this::isStalled)
@@ -167,11 +264,9 @@ final class EpochFailureHandler {
         long millis = term.loop().wallMillis()
                 - Math.max(waiting.migration().startedAtMillis(), term.ledger().publishedAtMillis());
         long generations = generationsSincePublication();
-        boolean hangs = running.filter(
-                        epoch -> term.loop().since(epoch.startedAt).compareTo(STALL) > 0)
-                .isPresent();
+
         boolean keepsFailing = generations > 0 && failedEpochs >= FAILED_EPOCHS_OF_A_STALL;
-        return (millis > STALL.toMillis() && (hangs || keepsFailing))
+        return (millis > STALL.toMillis() && keepsFailing)
                 || (millis > UNSEEN_STALL.toMillis() && generations >= GENERATIONS_OF_AN_UNSEEN_STALL && !lackedNodes);
     }
 
@@ -185,7 +280,7 @@ final class EpochFailureHandler {
     private boolean split(Epoch failed) {
         boolean wasPart = !failed.from.covers(split.until);
         boolean replayed = !failed.from.covers(term.ledger().latest().point());
-        if (failed.transactions() <= (wasPart && !replayed ? FEW_TRANSACTIONS : 1)) {
+        if (failed.transactions() <= ((wasPart || failed.isSlice) && !replayed ? FEW_TRANSACTIONS : 1)) {
             return false;
         }
         split = new Split(Collections.max(List.of(split.until, failed.to)), Math.max(1, failed.transactions() / PARTS));
@@ -201,12 +296,7 @@ final class EpochFailureHandler {
         if (migrations.isEmpty()) {
             return setAside(stores, cause, reason);
         }
-        CompletableFuture<?> rolledBack = rollBack(migrations, plan -> {
-            List<String> views = Downstream.views(
-                    Downstream.of(stores, List.of(plan.transition(), plan.next().dataflow())),
-                    plan.next().catalog());
-            return "%s could not be built, because %s".formatted(String.join(", ", views), reason);
-        });
+        CompletableFuture<?> rolledBack = rollBack(migrations, plan -> couldNotBuild(stores, plan, reason));
         // What a migration has added to a live store may be all that is wrong with it.
         Map<StoreId, Store> planned = journal.dataflow().storesById();
         List<StoreId> untouched = stores.stream()

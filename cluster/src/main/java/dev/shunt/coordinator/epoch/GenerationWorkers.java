@@ -46,7 +46,7 @@ final class GenerationWorkers {
     /** Why the generation cannot go on, if it cannot. */
     Optional<String> trouble() {
         if (term.state().generation().number() > generation.number()) {
-            fail("stores were set aside");
+            fail("stores were set aside, or a migration has another plan");
         }
         SortedSet<NodeId> usable = roster.usable();
         fences.forEach((node, fence) -> {

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -78,6 +79,16 @@ public final class Generations {
     /** Present while an internal error keeps every epoch from finishing. */
     public Optional<String> internalError() {
         return failures.unexplainedError();
+    }
+
+    /** The migrations whose patches are too much for an epoch, each with the reason to give if it has to be rolled back. */
+    public SortedMap<Long, String> awaitingPlan() {
+        return failures.pieces().awaitingPlan();
+    }
+
+    /** It has another plan, or has been rolled back. */
+    public void stopAwaitingPlan(long migration) {
+        failures.pieces().forget(other -> other == migration);
     }
 
     public void review(boolean urgent) {

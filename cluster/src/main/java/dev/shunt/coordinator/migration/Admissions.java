@@ -19,8 +19,10 @@ import dev.shunt.estimate.Remedies;
 import dev.shunt.estimate.Scope;
 import dev.shunt.estimate.Speed;
 import dev.shunt.estimate.sample.Depth;
+import dev.shunt.estimate.sample.SampleLimit;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
+import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.SetAsides;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
@@ -267,6 +269,37 @@ public final class Admissions {
                         .map(copy -> new Admission.Admitted(planned.carriedOutBy(plan, journal.live()), copy)));
     }
 
+    /** The same migration without patches, unless that gains nothing or would fill a disk. */
+    CompletableFuture<Optional<Migration>> inBulk(Journal journal, RunningMigration running) {
+        Migration old = running.migration();
+        var options = new PlanOptions(
+                false, false, true, Optional.empty(), old.plan().next().retainMillis(), old.hold());
+        Planner unpatched = planner.taking(Precautions.avoiding(Shortcut.values()));
+        return CompletableFuture.supplyAsync(
+                        () -> term.ledger()
+                                .setAside()
+                                .plan(
+                                        unpatched,
+                                        journal,
+                                        journal.versionAfter(running).sources(),
+                                        options)
+                                .withObstacle(Set.of(ChangeClass.GREEN), "its patch was too much for an epoch"),
+                        background)
+                .thenCompose(plan ->
+                        plan.transition().forks() >= old.plan().transition().forks()
+                                        || saferThan(plan, journal, new PlanRequest(List.of(), options))
+                                                .isPresent()
+                                ? CompletableFuture.completedFuture(Optional.<Migration>empty())
+                                : rule(candidate(journal, plan, Budget.UNLIMITED), Look.GLANCE, Duration.ZERO)
+                                        .thenApply(ruling -> Optional.of(ruling.forecast)
+                                                .filter(_ -> ruling.objections.isEmpty())
+                                                .map(forecast -> old.carriedOutBy(
+                                                        plan,
+                                                        PlannedChange.claimOf(plan, journal.live(), old.edits())
+                                                                .footprint(),
+                                                        forecast))));
+    }
+
     private Plan plan(Journal journal, List<SourceFile> sources, PlanOptions options) {
         return term.ledger().setAside().plan(planner, journal, sources, options);
     }
@@ -344,14 +377,7 @@ public final class Admissions {
 
     private static Ruling rule(Candidate candidate, Observations observed) {
         try {
-            var model = new CostModel(candidate.plan, candidate.scope, observed, candidate.speed, candidate.budget);
-            Forecast forecast = model.forecast();
-            List<Judge.Objection> objections = Judge.objections(forecast, candidate.budget, observed.freeDiskBytes());
-            return new Ruling(
-                    forecast,
-                    objections,
-                    objections.isEmpty() ? List.of() : Remedies.of(model, candidate.budget),
-                    model.patchesMostRows());
+            return SampleLimit.call(() -> forecast(candidate, observed));
         } catch (RuntimeException failure) {
             // Expressions are run on made-up rows here. If that fails, it must not bar a change that has no budget.
             if (!candidate.budget.isUnlimited()) {
@@ -360,6 +386,17 @@ public final class Admissions {
             LOG.warn("could not estimate a migration", failure);
             return new Ruling(Forecast.blind(candidate.speed), List.of(), List.of(), false);
         }
+    }
+
+    private static Ruling forecast(Candidate candidate, Observations observed) {
+        var model = new CostModel(candidate.plan, candidate.scope, observed, candidate.speed, candidate.budget);
+        Forecast forecast = model.forecast();
+        List<Judge.Objection> objections = Judge.objections(forecast, candidate.budget, observed.freeDiskBytes());
+        return new Ruling(
+                forecast,
+                objections,
+                objections.isEmpty() ? List.of() : Remedies.of(model, candidate.budget),
+                model.patchesMostRows());
     }
 
     static Budget budgetOf(PlanRequest request) {

@@ -17,6 +17,10 @@ public record BuildOrder(BuildStatus agreed, ScanGrant scans, long changeRows, M
         this(agreed, ScanGrant.of(scanRows), changeRows, surcharges);
     }
 
+    public BuildOrder ofAtMost(long rows) {
+        return new BuildOrder(agreed, scans, Math.min(rows, changeRows), surcharges);
+    }
+
     public boolean advances() {
         return changeRows > 0;
     }

@@ -1,5 +1,6 @@
 package dev.shunt.engine.build;
 
+import dev.shunt.engine.guard.NodeLimit;
 import dev.shunt.topology.NodeId;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -9,6 +10,7 @@ import java.util.function.Supplier;
  * What a node lends to its backfills.
  *
  * @param threads how many tasks the executor runs at once
+ * @param limit which holds for its epochs too
  * @param outbox carries messages to another node's {@link BulkBuilder#receive}, apart from those that epochs wait for
  */
 public record BuildResources(
@@ -16,6 +18,7 @@ public record BuildResources(
         int threads,
         long heapBytes,
         Supplier<SpillFile> spillFiles,
+        NodeLimit limit,
         BiConsumer<NodeId, byte[]> outbox) {
     /** Larger sorts only miss the processor's cache more. */
     private static final long MOST_TASK_BYTES = 96 << 20;
@@ -24,11 +27,15 @@ public record BuildResources(
 
     /** For a node whose generation, which knows how to send, has yet to start. */
     public BuildResources(Executor executor, int threads, long heapBytes, Supplier<SpillFile> spillFiles) {
-        this(executor, threads, heapBytes, spillFiles, null);
+        this(executor, threads, heapBytes, spillFiles, NodeLimit.NONE, null);
+    }
+
+    public BuildResources within(NodeLimit other) {
+        return new BuildResources(executor, threads, heapBytes, spillFiles, other, outbox);
     }
 
     public BuildResources sendingBy(BiConsumer<NodeId, byte[]> sender) {
-        return new BuildResources(executor, threads, heapBytes, spillFiles, sender);
+        return new BuildResources(executor, threads, heapBytes, spillFiles, limit, sender);
     }
 
     /** For the packed rows that wait to be sorted or stored. */

@@ -21,7 +21,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
@@ -30,9 +29,22 @@ final class ScanPlan {
     /** Where one input's rows go: into one segment of one backfill. */
     record Target(RunningBackfill backfill, int segment) {}
 
-    private record Output(Target target, BiFunction<Batch, long[], WeightedRows> conversion) {}
+    record Output(Target target, BiFunction<Batch, long[], WeightedRows> conversion) {}
 
-    private record CompiledFlow(BatchFilter filter, VectorEvaluator copies, List<Output> outputs) {}
+    /** What one input makes of the source's rows. */
+    record CompiledFlow(RunningBackfill owner, BatchFilter filter, VectorEvaluator copies, List<Output> outputs) {
+        /** One for each output, or none if no row passes. */
+        List<WeightedRows> evaluate(Batch rows) {
+            Batch passed = filter.apply(rows);
+            if (passed.size() == 0) {
+                return List.of();
+            }
+            long[] weights = weights(passed, copies);
+            return outputs.stream()
+                    .map(output -> output.conversion.apply(passed, weights))
+                    .toList();
+        }
+    }
 
     final SourceReader reader;
     final List<RunningBackfill> backfills;
@@ -42,7 +54,7 @@ final class ScanPlan {
     /** What each row that is read counts for in the allowance. */
     final long price;
 
-    private final List<CompiledFlow> flows = new ArrayList<>();
+    final List<CompiledFlow> flows = new ArrayList<>();
 
     /** One for each source that the backfills read. */
     static List<ScanPlan> of(List<RunningBackfill> backfills, Function<StoreId, Store> stores) {
@@ -87,17 +99,7 @@ final class ScanPlan {
                 .toList();
         Flow flow = input.flow();
         VectorEvaluator copies = flow.copies().equals(Expression.ONE) ? null : compiler.compile(flow.copies());
-        return new CompiledFlow(BatchFilter.of(flow.filter(), compiler), copies, outputs);
-    }
-
-    void evaluate(Batch rows, BiConsumer<Target, WeightedRows> sink) {
-        for (CompiledFlow flow : flows) {
-            Batch passed = flow.filter.apply(rows);
-            if (passed.size() > 0) {
-                long[] weights = weights(passed, flow.copies);
-                flow.outputs.forEach(output -> sink.accept(output.target, output.conversion.apply(passed, weights)));
-            }
-        }
+        return new CompiledFlow(running, BatchFilter.of(flow.filter(), compiler), copies, outputs);
     }
 
     private static long[] weights(Batch rows, VectorEvaluator copies) {

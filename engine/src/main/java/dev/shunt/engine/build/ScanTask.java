@@ -1,20 +1,35 @@
 package dev.shunt.engine.build;
 
+import dev.shunt.engine.guard.BackgroundGuard;
+import dev.shunt.engine.guard.StoreFailure;
 import dev.shunt.engine.scan.SourceScan;
+import dev.shunt.engine.segment.WeightedRows;
+import dev.shunt.value.Supervision;
 import dev.shunt.value.vector.Batch;
+import dev.shunt.value.vector.Vector;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 
 /** Scans one source on one shard, and sends what its inputs make of the rows to the shards that will hold it. */
 final class ScanTask implements BuildTask {
     private static final int PIECES_IN_A_STEP = 24;
 
+    private static final long MOST_BYTES_OF_A_PART = 4 << 20;
+
     private final BulkBuilder builder;
     private final ScanPlan plan;
     private final ShardSnapshot snapshot;
     private final Map<ScanPlan.Target, ShuffleWriter> writers = new LinkedHashMap<>();
+    private final BackgroundGuard guard;
     private SourceScan scan;
+    private int rowsAtOnce = Vector.MOST_ROWS;
+
+    /** The backfill whose expressions are running, unless they are those of the source. */
+    private RunningBackfill evaluating;
+
     private long rowsGiven;
     private long rowsCharged;
     private long rowsReported;
@@ -23,6 +38,8 @@ final class ScanTask implements BuildTask {
         this.builder = builder;
         this.plan = plan;
         this.snapshot = snapshot;
+        guard = new BackgroundGuard(
+                builder.resources.limit(), () -> plan.backfills.stream().allMatch(RunningBackfill::hasEnded));
         long bufferBytes = builder.resources.taskBytes() / plan.targets.size();
         plan.targets.forEach(
                 target -> writers.put(target, new ShuffleWriter(target, builder.shardCount(), bufferBytes)));
@@ -40,10 +57,24 @@ final class ScanTask implements BuildTask {
 
     @Override
     public boolean step() {
+        try {
+            return guard.call(this::advance);
+        } catch (BackgroundGuard.Overrun overrun) {
+            List<RunningBackfill> blamed = evaluating == null ? plan.backfills : List.of(evaluating);
+            throw StoreFailure.indivisible(
+                    blamed.stream()
+                            .map(each -> each.backfill.target().store().id())
+                            .toList(),
+                    overrun.getMessage());
+        }
+    }
+
+    private boolean advance() {
         if (scan == null) {
             scan = plan.reader.open(snapshot.state(), snapshot.shard(), snapshot.overflowSpaces());
         }
         for (int piece = 0; piece < PIECES_IN_A_STEP && isReady(); piece++) {
+            guard.releaseResults();
             boolean more = scan.advance(this::take);
             charge();
             if (!more) {
@@ -57,7 +88,40 @@ final class ScanTask implements BuildTask {
 
     private void take(Batch rows) {
         rowsGiven += rows.size();
-        plan.evaluate(rows, (target, made) -> writers.get(target).add(made));
+        take(rows, plan.flows);
+    }
+
+    /** In parts, if the values that are made of the rows are long. A part lets go of its values before the next. */
+    private void take(Batch rows, List<ScanPlan.CompiledFlow> flows) {
+        for (int from = 0; from < rows.size(); ) {
+            int[] wanted = IntStream.range(from, Math.min(rows.size(), from + rowsAtOnce))
+                    .toArray();
+            from += wanted.length;
+            int served = serve(rows.apart(wanted), flows);
+            if (served < flows.size()) {
+                rowsAtOnce = Math.ceilDiv(wanted.length, 4);
+                take(rows.apart(wanted), flows.subList(served, flows.size()));
+            } else if (rowsAtOnce < Vector.MOST_ROWS) {
+                rowsAtOnce++;
+            }
+        }
+    }
+
+    /** Returns how many of the flows got the rows before their values took too much room. */
+    private int serve(Batch rows, List<ScanPlan.CompiledFlow> flows) {
+        var served = new AtomicInteger();
+        Runnable all = () -> flows.forEach(flow -> {
+            evaluating = flow.owner();
+            List<WeightedRows> made = flow.evaluate(rows);
+            Supervision.nextRow();
+            for (int output = 0; output < made.size(); output++) {
+                writers.get(flow.outputs().get(output).target()).add(made.get(output));
+            }
+            served.incrementAndGet();
+        });
+        guard.within(rows.size() == 1 ? Long.MAX_VALUE : MOST_BYTES_OF_A_PART, all);
+        evaluating = null;
+        return served.get();
     }
 
     /** A join that multiplies rows is charged for what it gives, as that is then most of the work. */

@@ -1,8 +1,7 @@
 package dev.shunt.engine.guard;
 
 /**
- * How much an epoch may do on one node beyond what its writes explain. Work is counted in steps and not in time, so
- * that a slow or paused node never looks like a heavy write. Looking at a row is one step.
+ * How much an epoch may do on one node beyond what its writes explain. Steps are the same on every node, however slow it is. Looking at a row is one step.
  *
  * @param ordinarySteps what each part of the dataflow may take for nothing
  * @param excessSteps what all parts together may take beyond that
@@ -16,8 +15,12 @@ public record WorkLimit(long ordinarySteps, long excessSteps) {
     /** A write may retract one entry and insert another, each of a few hundred bytes. */
     private static final int STEPS_PER_WRITE = 4 * STEPS_PER_ENTRY;
 
-    /** An epoch without writes has only a migration's work, which has a budget of its own. */
-    public static WorkLimit of(long rowsWritten, long excessEntries) {
-        return rowsWritten == 0 ? NONE : new WorkLimit(rowsWritten * STEPS_PER_WRITE, excessEntries * STEPS_PER_ENTRY);
+    /** A migration's piece is sized by the time that it takes, so this is only for rows that fan out unforeseen. */
+    private static final int STEPS_PER_APPLIED_ROW = 2 * STEPS_PER_ENTRY;
+
+    /** {@code rowsApplied} is how many a node may apply for migrations. */
+    public static WorkLimit of(long rowsWritten, long rowsApplied, long excessEntries) {
+        return new WorkLimit(
+                rowsWritten * STEPS_PER_WRITE + rowsApplied * STEPS_PER_APPLIED_ROW, excessEntries * STEPS_PER_ENTRY);
     }
 }

@@ -1,9 +1,12 @@
 package dev.shunt.engine.join;
 
+import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.KeyMap;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.storage.StateReader;
+import dev.shunt.value.LongValues;
+import dev.shunt.value.Supervision;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,6 +18,7 @@ final class JoinDelta {
 
     private final Consumer<Change> output;
     private final KeyMap<Touched> touched;
+    private long held;
 
     JoinDelta(Join join, StateReader state, Consumer<Change> output, int changes) {
         this.touched = new KeyMap<>(changes);
@@ -42,19 +46,32 @@ final class JoinDelta {
             key.left.untouched = null;
             key.right.untouched = null;
         }
+        EpochGuard.giveBack(held);
     }
 
     private void collect(Side side, List<Change> changes) {
         for (Change stored : changes) {
+            Supervision.nextRow();
             Change change = side.change(stored);
             if (change == null) {
                 continue;
+            }
+            if (change != stored) {
+                held += hold(change.before(), stored.before()) + hold(change.after(), stored.after());
             }
             byte[] position = change.position();
             int length = side.unique ? position.length : Keys.lengthOf(position, join.keyWidth);
             inputOf(touched.computeIfAbsent(position, 0, length, Touched::new), side)
                     .add(change);
         }
+    }
+
+    /** Counts the long values that a side has computed, beyond those of the stored row. */
+    private static long hold(Object[] computed, Object[] stored) {
+        long bytes = LongValues.bytesIn(computed);
+        bytes = bytes == 0 ? 0 : Math.max(0, bytes - LongValues.bytesIn(stored));
+        EpochGuard.hold(bytes);
+        return bytes;
     }
 
     /**

@@ -3,6 +3,7 @@ package dev.shunt.engine.join;
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.engine.row.Change;
+import dev.shunt.value.Supervision;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -179,6 +180,7 @@ final class KeyDelta {
 
     /** Only keys with many pairs are counted, and only those can hold up an epoch. */
     private void countPair() {
+        Supervision.nextRow();
         if (++pairsUncounted == EpochGuard.ROWS_BETWEEN_COUNTS) {
             EpochGuard.countRows(pairsUncounted);
             pairsUncounted = 0;

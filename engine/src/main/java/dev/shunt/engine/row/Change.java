@@ -51,6 +51,18 @@ public final class Change {
         return widened;
     }
 
+    public void forgetSharedValues() {
+        widenedFor = null;
+        widened = null;
+    }
+
+    /** The next input computes them again, which is better than to hold them for a whole batch. */
+    public void forgetLongSharedValues() {
+        if (widened != null && (SharedCalls.hasLongValue(widened.before) || SharedCalls.hasLongValue(widened.after))) {
+            forgetSharedValues();
+        }
+    }
+
     private static long difference(Object[] before, Object[] after) {
         if (before == null || after == null) {
             return before == null && after == null ? ColumnMask.NONE : ColumnMask.ALL;

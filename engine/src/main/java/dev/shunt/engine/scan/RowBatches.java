@@ -2,6 +2,7 @@ package dev.shunt.engine.scan;
 
 import dev.shunt.engine.row.RowScan;
 import dev.shunt.value.LongForm;
+import dev.shunt.value.LongValues;
 import dev.shunt.value.vector.Batch;
 import dev.shunt.value.vector.Vector;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -10,6 +11,8 @@ import java.util.Arrays;
 
 /** Gathers rows that are read one by one. */
 final class RowBatches extends StoreScan {
+    private static final long MOST_LONG_BYTES = 4 << 20;
+
     private final RowScan rows;
     private boolean hasRow;
 
@@ -33,10 +36,19 @@ final class RowBatches extends StoreScan {
         byte[] first = position();
         var gathered = new ArrayList<Object[]>();
         var weights = new LongArrayList();
+        long bytes = 0;
         while (hasRow
                 && gathered.size() < Vector.MOST_ROWS
+                && bytes < MOST_LONG_BYTES
                 && (last == null || Arrays.compareUnsigned(rows.position(), last) <= 0)) {
-            gathered.add(rows.row());
+            Object[] row = rows.row();
+            Object[] previous = gathered.isEmpty() ? null : gathered.getLast();
+            for (int column = 0; column < row.length; column++) {
+                // The copies of a row share its values.
+                boolean shared = previous != null && column < previous.length && previous[column] == row[column];
+                bytes += shared ? 0 : LongValues.bytesOf(row[column]);
+            }
+            gathered.add(row);
             weights.add(rows.count());
             hasRow = rows.next();
         }

@@ -21,6 +21,9 @@ import java.util.stream.Collectors;
 
 /** Remembers the first row of each check, so that an epoch reads only the checks that it wrote. */
 final class Checks {
+    /** Every failure goes into the log with each epoch that is published. */
+    private static final int MOST_CHARACTERS = 400;
+
     private final StateReader state;
     private Map<StoreId, Optional<RowFailure>> firstRows = Map.of();
 
@@ -60,8 +63,17 @@ final class Checks {
     private static RowFailure describe(StoreId check, Object[] row) {
         String[] stateAndMessage = ((String) row[0]).split(":", 2);
         String values = Arrays.stream(row, 1, row.length)
-                .map(value -> value == null ? "null" : ValueText.format(value))
+                .map(value -> value == null ? "null" : brief(ValueText.format(value)))
                 .collect(Collectors.joining(", ", "(", ")"));
-        return new RowFailure(check, SqlState.valueOf(stateAndMessage[0]), stateAndMessage[1].strip(), values);
+        return new RowFailure(
+                check, SqlState.valueOf(stateAndMessage[0]), brief(stateAndMessage[1].strip()), brief(values));
+    }
+
+    private static String brief(String text) {
+        if (text.length() <= MOST_CHARACTERS) {
+            return text;
+        }
+        int end = Character.isLowSurrogate(text.charAt(MOST_CHARACTERS)) ? MOST_CHARACTERS - 1 : MOST_CHARACTERS;
+        return text.substring(0, end) + "...";
     }
 }

@@ -13,6 +13,8 @@ import dev.shunt.engine.store.CompiledInput;
 import dev.shunt.engine.store.PartialAggregate;
 import dev.shunt.topology.ShardId;
 import dev.shunt.value.ByteWriter;
+import dev.shunt.value.LongValues;
+import dev.shunt.value.Supervision;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -56,13 +58,6 @@ final class Outgoing {
     }
 
     void add(InputNode input, List<Change> changes) {
-        for (int start = 0; start < changes.size(); start += EpochGuard.ROWS_BETWEEN_COUNTS) {
-            addCounting(
-                    input, changes.subList(start, Math.min(changes.size(), start + EpochGuard.ROWS_BETWEEN_COUNTS)));
-        }
-    }
-
-    private void addCounting(InputNode input, List<Change> changes) {
         int fed = 0;
         int made = 0;
         long keyBytes = 0;
@@ -73,10 +68,14 @@ final class Outgoing {
                 partials = partials == null ? partialsOf(input) : partials;
                 List<PartialAggregate> values = partials.values();
                 int known = values.size();
+                Supervision.nextRow();
                 compiledInput.add(change.widened(input.shared()), partials, scratch);
+                change.forgetLongSharedValues();
                 fed++;
                 for (; known < values.size(); known++, made++) {
                     keyBytes += values.get(known).key().length;
+                    // Once more for the parcel that it will be packed into.
+                    EpochGuard.keep(LongValues.beyondOrdinary(values.get(known).key().length));
                 }
                 if (keyBytes > MOST_UNCOUNTED_BYTES) {
                     EpochGuard.countEntries(0, keyBytes);

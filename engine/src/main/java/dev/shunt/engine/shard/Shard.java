@@ -5,6 +5,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.build.BuiltSegment;
 import dev.shunt.engine.build.ShardSnapshot;
 import dev.shunt.engine.guard.EpochGuard;
+import dev.shunt.engine.guard.ShardGuard;
 import dev.shunt.engine.program.Backfill;
 import dev.shunt.engine.program.BackfillId;
 import dev.shunt.engine.program.Program;
@@ -104,7 +105,7 @@ public final class Shard {
     public ShardEpoch begin(BuildStep step, EpochGuard guard) {
         Map<Integer, Long> writtenBefore = migrationWrites();
         for (ShardBackfill own : backfills.values()) {
-            guard.run(List.of(own.backfill().target().store().id()), () -> takeBuilt(own, step));
+            ShardGuard.runUntimed(List.of(own.backfill().target().store().id()), () -> takeBuilt(own, step));
         }
         if (!step.starting().isEmpty()) {
             step.starting()
@@ -112,7 +113,7 @@ public final class Shard {
                             backfill -> backfills.get(backfill.target().index()).start());
             step.scans().accept(new ShardSnapshot(id, state.seal(), spaces.overflowsNow()));
         }
-        return new ShardEpoch(this, program, step.order(), guard, writtenBefore);
+        return new ShardEpoch(this, program, step.order(), guard.forShard(id), writtenBefore);
     }
 
     private void takeBuilt(ShardBackfill own, BuildStep step) {

@@ -10,6 +10,7 @@ import dev.shunt.engine.exchange.Section;
 import dev.shunt.engine.exchange.Shipment;
 import dev.shunt.engine.exchange.Sums;
 import dev.shunt.engine.guard.EpochGuard;
+import dev.shunt.engine.guard.ShardGuard;
 import dev.shunt.engine.program.Program;
 import dev.shunt.engine.program.SourceNode;
 import dev.shunt.engine.program.SourceNode.Input;
@@ -32,7 +33,7 @@ public final class ShardEpoch {
     private final Program program;
     private final Outgoing outgoing;
     private final BuildOrder order;
-    private final EpochGuard guard;
+    private final ShardGuard guard;
     private final Map<Integer, Long> writtenBefore;
 
     /** Each store's changes, by its index, from when it is applied until its last reader has run. */
@@ -56,7 +57,7 @@ public final class ShardEpoch {
     /** The same, by the migrations that have changes to apply. */
     private final Map<Integer, Long> rowsAppliedByMigration = new HashMap<>();
 
-    ShardEpoch(Shard shard, Program program, BuildOrder order, EpochGuard guard, Map<Integer, Long> writtenBefore) {
+    ShardEpoch(Shard shard, Program program, BuildOrder order, ShardGuard guard, Map<Integer, Long> writtenBefore) {
         this.guard = guard;
         this.shard = shard;
         this.program = program;
@@ -112,6 +113,7 @@ public final class ShardEpoch {
         if (direct.isEmpty() && own == null) {
             return kept;
         }
+        guard.expectRows(direct.stream().mapToLong(Section::partials).sum());
         Sums sums = new Sums(
                 store.operator(),
                 kept.size() + direct.stream().mapToInt(Section::partials).sum());
@@ -143,6 +145,7 @@ public final class ShardEpoch {
             return;
         }
         rowsChanged += partials.size();
+        guard.expectEntries(partials.size());
         if (program.levels().get(node.level()).readsValuesOf(node)) {
             applied.put(node.index(), partials);
         }
@@ -163,6 +166,8 @@ public final class ShardEpoch {
         if (!made.isEmpty() && !store.readerLevels().isEmpty()) {
             changes.put(store.index(), made);
             levelsWithChanges.or(store.readerLevels());
+        } else {
+            guard.changesPassedOn(store.store().id());
         }
     }
 
@@ -184,17 +189,17 @@ public final class ShardEpoch {
             }
         }
         applied.clear();
-        changes.keySet()
-                .removeIf(store -> program.stores().get(store).readerLevels().length() <= level + 1);
+        for (int store : changes.keySet().toIntArray()) {
+            StoreNode node = program.stores().get(store);
+            if (node.readerLevels().length() <= level + 1) {
+                changes.remove(store);
+                guard.changesPassedOn(node.store().id());
+            }
+        }
     }
 
     private void passOn(Input source, List<SourceNode.InputNode> inputs) {
-        Consumer<List<Change>> give = batch -> {
-            for (int index = 0; index < inputs.size() && !batch.isEmpty(); index++) {
-                SourceNode.InputNode input = inputs.get(index);
-                guard.run(List.of(input.target().store().id()), () -> outgoing.add(input, batch));
-            }
-        };
+        Consumer<List<Change>> give = all -> give(inputs, all);
         switch (source) {
             case Input.Unit _ -> {}
             case Input.Stored stored -> give.accept(changesOf(stored.store()));
@@ -203,11 +208,26 @@ public final class ShardEpoch {
                 List<Change> left = changesOf(joined.left());
                 List<Change> right = changesOf(joined.right());
                 if (!(left.isEmpty() && right.isEmpty())) {
+                    guard.expectEntries(left.size() + right.size());
                     Batcher batcher = new Batcher(give.andThen(batch -> rowsChanged += batch.size()));
                     joined.join().derive(shard.state, left, right, batcher);
                     batcher.flush();
                 }
             }
+        }
+    }
+
+    /** A batch at a time, as the values that the inputs share are kept until the last has had its turn. */
+    private void give(List<SourceNode.InputNode> inputs, List<Change> all) {
+        for (int start = 0; start < all.size(); start += EpochGuard.ROWS_BETWEEN_COUNTS) {
+            List<Change> batch = all.subList(start, Math.min(all.size(), start + EpochGuard.ROWS_BETWEEN_COUNTS));
+            for (SourceNode.InputNode input : inputs) {
+                guard.run(List.of(input.target().store().id()), () -> {
+                    guard.expectRows(batch.size());
+                    outgoing.add(input, batch);
+                });
+            }
+            batch.forEach(Change::forgetSharedValues);
         }
     }
 

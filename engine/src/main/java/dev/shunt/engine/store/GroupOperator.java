@@ -3,6 +3,7 @@ package dev.shunt.engine.store;
 import dev.shunt.dataflow.Accumulator.Kind;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreInput;
+import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.KeyMap;
 import dev.shunt.engine.row.Projection;
@@ -20,6 +21,8 @@ import java.util.function.IntUnaryOperator;
 
 /** Maintains groups. A record lasts while any accumulator holds something, even if the group has no row. */
 final class GroupOperator implements Operator {
+    private static final int MOST_BYTES_OF_AN_ORDINARY_RECORD = 4 << 10;
+
     private final Store.Groups groups;
     private final GroupLayout layout;
     private final int keyWidth;
@@ -72,10 +75,14 @@ final class GroupOperator implements Operator {
 
     @Override
     public List<Change> apply(ShardState state, List<PartialAggregate> partials, IntUnaryOperator overflowSpaces) {
-        byte[][] stored = state.getAll(layout.space(), PartialAggregate.keys(partials));
         Batch batch = new Batch(state, overflowSpaces);
-        for (int index = 0; index < stored.length; index++) {
-            batch.apply((GroupPartial) partials.get(index), stored[index]);
+        for (int start = 0; start < partials.size(); start += EpochGuard.ROWS_BETWEEN_COUNTS) {
+            List<PartialAggregate> some =
+                    partials.subList(start, Math.min(partials.size(), start + EpochGuard.ROWS_BETWEEN_COUNTS));
+            byte[][] stored = state.getAll(layout.space(), PartialAggregate.keys(some));
+            for (int index = 0; index < stored.length; index++) {
+                batch.apply((GroupPartial) some.get(index), stored[index]);
+            }
         }
         return batch.changes;
     }
@@ -120,6 +127,7 @@ final class GroupOperator implements Operator {
             if (writer.size() == markBytes && !segments.has(partial.key())) {
                 state.delete(layout.space(), partial.key());
             } else {
+                EpochGuard.keep(writer.size() - MOST_BYTES_OF_AN_ORDINARY_RECORD);
                 state.put(layout.space(), partial.key(), writer.toByteArray());
             }
             boolean hasRow = partial.touches(0) ? !updated[0].equals(0L) : record.hasRow();

@@ -1,9 +1,11 @@
 package dev.shunt.engine.store;
 
 import dev.shunt.dataflow.Accumulator.Kind;
+import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.LongForm;
+import dev.shunt.value.LongValues;
 import dev.shunt.value.Numerics;
 import dev.shunt.value.RowCodec;
 import java.math.BigDecimal;
@@ -119,6 +121,9 @@ final class GroupPartial extends PartialAggregate {
 
     private void addNumeric(int accumulator, BigDecimal value, long copies) {
         BigDecimal total = numeric(accumulator);
+        if (total == null) {
+            EpochGuard.keep(2 * LongValues.bytesOf(value));
+        }
         if (copies == -1) {
             total = total == null ? value.negate() : total.subtract(value);
         } else {

@@ -1,7 +1,9 @@
 package dev.shunt.engine.store;
 
+import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
+import dev.shunt.value.LongValues;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -14,6 +16,7 @@ public abstract sealed class PartialAggregate permits RowPartial, GroupPartial {
     private final byte[] key;
 
     PartialAggregate(byte[] key) {
+        EpochGuard.keep(LongValues.beyondOrdinary(key.length));
         this.key = key;
     }
 

@@ -2,6 +2,7 @@ package dev.shunt.engine.store;
 
 import dev.shunt.algebra.SortKey;
 import dev.shunt.dataflow.Store;
+import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.RowScan;
 import dev.shunt.engine.segment.RowOrder;
@@ -10,6 +11,7 @@ import dev.shunt.storage.StateReader;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
+import dev.shunt.value.LongValues;
 import dev.shunt.value.RowCodec;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -57,11 +59,26 @@ final class RankingLayout implements StoreReader {
         return Keys.lengthOf(entryKey, ranking.keyWidth() + order.length);
     }
 
-    Object[] row(byte[] entryKey, long rank) {
-        Object[] fed = RowCodec.readRow(new ByteReader(entryKey, rowStart(entryKey)));
-        Object[] row = Arrays.copyOf(fed, fed.length + 1);
-        row[fed.length] = rank;
-        return row;
+    /** The row as it was fed. */
+    private Object[] decode(byte[] entryKey) {
+        return RowCodec.readRow(new ByteReader(entryKey, rowStart(entryKey)));
+    }
+
+    /** Decodes an entry once for all its copies, which come one after another. For one thread. */
+    final class Rows {
+        private byte[] entryKey;
+        private Object[] fed;
+
+        Object[] of(byte[] key, long rank) {
+            if (key != entryKey) {
+                EpochGuard.hold(2 * LongValues.beyondOrdinary(key.length));
+                entryKey = key;
+                fed = decode(key);
+            }
+            Object[] row = Arrays.copyOf(fed, fed.length + 1);
+            row[fed.length] = rank;
+            return row;
+        }
     }
 
     @Override

@@ -1,6 +1,5 @@
 package dev.shunt.engine.store;
 
-import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.SortKey;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreInput;
@@ -8,18 +7,16 @@ import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.row.Projection;
-import dev.shunt.engine.row.RowScan;
 import dev.shunt.storage.ShardState;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 
-/** Maintains a ranking by listing the shown rows of each touched partition before and after, and comparing. */
+/** Maintains a ranking, by a {@link RankingDifference} for each touched partition. */
 final class RankingOperator implements Operator {
-    /** A listed row is held in memory twice, and may become a change. */
-    private static final int STEPS_PER_LISTED_ROW = 4;
+    /** So few changes in one partition cost much the same whether they come together or one by one. */
+    private static final int FEW_CHANGES = 64;
 
     private final Store.Ranking ranking;
     private final RankingLayout layout;
@@ -52,81 +49,41 @@ final class RankingOperator implements Operator {
 
     @Override
     public List<Change> apply(ShardState state, List<PartialAggregate> partials, IntUnaryOperator overflowSpaces) {
-        int space = ranking.id().number();
         partials.sort(PartialAggregate.KEY_ORDER);
-        if (window.isPresent()) {
-            return window.get().apply(state, partials);
-        }
-        byte[][] stored = state.getAll(space, PartialAggregate.keys(partials));
         List<Change> changes = new ArrayList<>();
-        int index = 0;
-        while (index < stored.length) {
-            byte[] partition = Keys.leading(partials.get(index).key(), ranking.keyWidth());
-            List<Ranked> before = shown(state, partition);
-            boolean hidden = liesBeyond(before, partials.get(index).key());
-            while (index < stored.length && Keys.startsWith(partials.get(index).key(), partition)) {
-                RowPartial partial = (RowPartial) partials.get(index);
-                Counts.store(state, space, partial.key(), Math.addExact(Counts.of(stored[index]), partial.count()));
-                index++;
-            }
-            if (!hidden) {
-                compare(partition, before, shown(state, partition), changes);
-            }
+        Runnable work = window.isPresent()
+                ? () -> window.get().apply(state, partials, changes)
+                : () -> rank(state, partials, changes);
+        if (!partials.isEmpty()
+                && partials.size() <= FEW_CHANGES
+                && Keys.startsWith(partials.getLast().key(), partitionOf(partials.getFirst()))) {
+            EpochGuard.indivisibly("a change to one of its partitions", work);
+        } else {
+            work.run();
         }
         return changes;
     }
 
-    /** Whether a partition shows all the rows that it may, and this entry and all after it come too late to be among them. */
-    private boolean liesBeyond(List<Ranked> shown, byte[] entryKey) {
-        return ranking.kind() == RankKind.ROW_NUMBER
-                && !shown.isEmpty()
-                && shown.size() == ranking.limit().orElse(-1)
-                && Arrays.compareUnsigned(shown.getLast().entryKey, entryKey) < 0;
-    }
-
-    private List<Ranked> shown(ShardState state, byte[] partition) {
-        List<Ranked> rows = new ArrayList<>();
-        try (RankingScan scan = layout.scan(state, RowScan.Range.within(partition))) {
-            while (scan.next()) {
-                rows.add(new Ranked(scan.entryKey(), scan.rank(), scan.count()));
-                if (rows.size() % EpochGuard.ROWS_BETWEEN_COUNTS == 0) {
-                    EpochGuard.countRows(STEPS_PER_LISTED_ROW * EpochGuard.ROWS_BETWEEN_COUNTS);
-                }
+    private void rank(ShardState state, List<PartialAggregate> partials, List<Change> changes) {
+        int space = ranking.id().number();
+        byte[][] stored = state.getAll(space, PartialAggregate.keys(partials));
+        for (int first = 0, end = 0; first < stored.length; first = end) {
+            byte[] partition = partitionOf(partials.get(first));
+            while (end < stored.length && Keys.startsWith(partials.get(end).key(), partition)) {
+                end++;
             }
-        }
-        return rows;
-    }
-
-    /** A row that only moves gives one change, which a reader that ignores the rank then skips. */
-    private void compare(byte[] partition, List<Ranked> before, List<Ranked> after, List<Change> changes) {
-        int beforeIndex = 0;
-        int afterIndex = 0;
-        while (beforeIndex < before.size() || afterIndex < after.size()) {
-            Ranked old = beforeIndex < before.size() ? before.get(beforeIndex) : null;
-            Ranked now = afterIndex < after.size() ? after.get(afterIndex) : null;
-            int order = old == null ? 1 : now == null ? -1 : Arrays.compareUnsigned(old.entryKey, now.entryKey);
-            long kept = order == 0 ? Math.min(old.count, now.count) : 0;
-            if (order == 0 && old.rank != now.rank) {
-                changes.add(new Change(partition, row(old), row(now), kept));
+            var difference = new RankingDifference(ranking, layout, state, partition, changes);
+            difference.listBefore(
+                    partials.get(first).key(), partials.get(end - 1).key());
+            for (int index = first; index < end; index++) {
+                RowPartial partial = (RowPartial) partials.get(index);
+                Counts.store(state, space, partial.key(), Math.addExact(Counts.of(stored[index]), partial.count()));
             }
-            if (order <= 0) {
-                beforeIndex++;
-                if (old.count > kept) {
-                    changes.add(new Change(partition, row(old), null, old.count - kept));
-                }
-            }
-            if (order >= 0) {
-                afterIndex++;
-                if (now.count > kept) {
-                    changes.add(new Change(partition, null, row(now), now.count - kept));
-                }
-            }
+            difference.compare();
         }
     }
 
-    private Object[] row(Ranked ranked) {
-        return layout.row(ranked.entryKey, ranked.rank);
+    private byte[] partitionOf(PartialAggregate partial) {
+        return Keys.leading(partial.key(), ranking.keyWidth());
     }
-
-    private record Ranked(byte[] entryKey, long rank, long count) {}
 }

@@ -14,6 +14,7 @@ final class RankingScan implements RowScan {
 
     private final Store.Ranking ranking;
     private final RankingLayout layout;
+    private final RankingLayout.Rows rows;
     private final StateReader state;
     private final Range range;
     private final long lastRank;
@@ -35,6 +36,7 @@ final class RankingScan implements RowScan {
     RankingScan(Store.Ranking ranking, RankingLayout layout, StateReader state, Range range) {
 
         this.layout = layout;
+        this.rows = layout.new Rows();
         this.ranking = ranking;
         this.state = state;
         this.range = range;
@@ -122,7 +124,7 @@ final class RankingScan implements RowScan {
 
     @Override
     public Object[] row() {
-        return layout.row(entryKey, rank);
+        return rows.of(entryKey, rank);
     }
 
     @Override

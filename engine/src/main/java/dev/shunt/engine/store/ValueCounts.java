@@ -1,8 +1,10 @@
 package dev.shunt.engine.store;
 
+import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.LongForm;
+import dev.shunt.value.LongValues;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.Values;
 import java.util.Arrays;
@@ -18,6 +20,9 @@ final class ValueCounts {
     private static final int FEWEST_MERGED = 256;
 
     private static final int FEWEST_PRESORTED = 2 * Extremes.INLINE_VALUES;
+
+    /** As an object, and packed or stored. */
+    private static final int COPIES_OF_A_VALUE = 2;
 
     private final boolean greatestFirst;
 
@@ -94,6 +99,10 @@ final class ValueCounts {
             }
             objects = boxed;
             form = null;
+        }
+        // An update that meets many rows of one group gives it the same two values in turn.
+        if ((size < 1 || objects[size - 1] != value) && (size < 2 || objects[size - 2] != value)) {
+            EpochGuard.keep(COPIES_OF_A_VALUE * LongValues.bytesOf(value));
         }
         makeRoom();
         objects[size] = value;

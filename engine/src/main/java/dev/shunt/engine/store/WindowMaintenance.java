@@ -11,6 +11,8 @@ import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.store.WindowPage.Row;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.storage.ShardState;
+import dev.shunt.value.LongValues;
+import dev.shunt.value.Supervision;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +20,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Applies changes to a ranking that has a window. Each call's results are revised around each changed page, within a run of
@@ -25,16 +28,25 @@ import java.util.Set;
  * change, and not the size of the partition.
  */
 final class WindowMaintenance {
+    private static final int BYTES_PER_ARGUMENT = 32;
+
+    /** Each may unpack a page of its own. */
+    private static final int ROWS_ADDED_AT_ONCE = 128;
+
     private final Store.Ranking store;
     private final List<WindowCall> calls;
     private final List<SortKey> peerOrder;
     private final List<Evaluator> peerKeys;
     private final List<Evaluator> arguments;
 
+    /** Then no row's result depends on the rows around it, and pages can be written before any result is known. */
+    private final boolean onlyForFirstRow;
+
     WindowMaintenance(Store.Ranking store) {
         WindowCalls window = store.window().orElseThrow();
         this.store = store;
         this.calls = window.calls();
+        this.onlyForFirstRow = calls.stream().allMatch(call -> call.kind().isForFirstRow());
         this.peerOrder = store.order().subList(0, window.peerKeys());
         this.peerKeys =
                 SortKey.values(peerOrder).stream().map(Evaluator::lenient).toList();
@@ -42,8 +54,8 @@ final class WindowMaintenance {
                 WindowCall.arguments(calls).stream().map(Evaluator::lenient).toList();
     }
 
-    /** The partials are in the order of their keys. */
-    List<Change> apply(ShardState state, List<PartialAggregate> partials) {
+    /** The partials are in the order of their keys. How the rows change is added to {@code changes}. */
+    void apply(ShardState state, List<PartialAggregate> partials, List<Change> changes) {
         var partitions = new ArrayList<byte[]>();
         for (PartialAggregate partial : partials) {
             if (partitions.isEmpty() || !Keys.startsWith(partial.key(), partitions.getLast())) {
@@ -53,20 +65,59 @@ final class WindowMaintenance {
         byte[][] lastPages = state.getAll(
                 store.id().number(),
                 partitions.stream().map(WindowPartition::keyOfLastPage).toList());
-        var changes = new ArrayList<Change>();
+
         int next = 0;
         for (int index = 0; index < lastPages.length; index++) {
             var partition = new WindowPartition(store, state, partitions.get(index), lastPages[index], changes);
-            for (; next < partials.size() && Keys.startsWith(partials.get(next).key(), partitions.get(index)); next++) {
+            for (int added = 1;
+                    next < partials.size() && Keys.startsWith(partials.get(next).key(), partitions.get(index));
+                    next++, added++) {
+                if (onlyForFirstRow && added % ROWS_ADDED_AT_ONCE == 0) {
+                    partition = partition.finishAndReopen();
+                }
                 partition.add(partials.get(next).key(), ((RowPartial) partials.get(next)).count());
             }
             List<WindowPage> changed = partition.changedPages();
             for (int call = 0; call < calls.size(); call++) {
-                revise(partition, call, changed);
+                if (calls.get(call).kind().isForFirstRow()) {
+                    reviseFirstRow(partition, call);
+                } else {
+                    revise(partition, call, changed);
+                }
             }
             partition.finish();
         }
-        return changes;
+    }
+
+    /** These need the whole partition, but only its arguments. So its pages are let go as they are read. */
+    private void reviseFirstRow(WindowPartition partition, int call) {
+        var present = new ArrayList<Object>();
+        var firstRow = new ArrayList<Row>(1);
+        var heldBytes = new AtomicLong();
+        partition.sweep(page -> {
+            boolean changes = false;
+            long bytes = 0;
+            for (Row row : page.rows) {
+                Supervision.nextRow();
+                Object argument =
+                        arguments.get(call).evaluate(row.decode(store.order().size()));
+                if (argument != null) {
+                    present.add(argument);
+                    bytes += BYTES_PER_ARGUMENT + LongValues.bytesOf(argument);
+                }
+                changes |= firstRow.isEmpty() || row.results[call] != null;
+                row.results[call] = null;
+                if (firstRow.isEmpty()) {
+                    firstRow.add(row);
+                }
+            }
+            heldBytes.addAndGet(bytes);
+            EpochGuard.hold(bytes);
+            EpochGuard.countRows(page.rows.size());
+            return changes;
+        });
+        firstRow.forEach(row -> row.results[call] = WindowSlice.resultOfAll(calls.get(call), present));
+        EpochGuard.giveBack(heldBytes.get());
     }
 
     private void revise(WindowPartition partition, int call, List<WindowPage> changed) {
@@ -106,13 +157,18 @@ final class WindowMaintenance {
         var keys = new ArrayList<Object[]>(rows.size());
         var values = new ArrayList<>(rows.size());
         var results = new Object[rows.size()];
+        long heldBytes = 0;
         for (Row row : rows) {
+            Supervision.nextRow();
             Object[] fed = row.values(store.order().size());
             var key = new Object[peerKeys.size()];
             Arrays.setAll(key, index -> peerKeys.get(index).evaluate(fed));
             results[keys.size()] = row.results[call];
             keys.add(key);
             values.add(arguments.get(call).evaluate(fed));
+            long bytes = LongValues.bytesOf(values.getLast()) + LongValues.bytesIn(key);
+            heldBytes += bytes;
+            EpochGuard.hold(bytes);
         }
         WindowSlice.Need need = new WindowSlice(calls.get(call), peerOrder, keys, values)
                 .revise(
@@ -124,6 +180,7 @@ final class WindowMaintenance {
         for (int row = 0; need.isMet() && row < results.length; row++) {
             rows.get(row).results[call] = results[row];
         }
+        EpochGuard.giveBack(heldBytes);
         return need;
     }
 }

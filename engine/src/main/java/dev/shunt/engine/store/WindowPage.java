@@ -42,13 +42,18 @@ final class WindowPage {
         /** The row as it was fed. */
         Object[] values(int orderKeys) {
             if (values == null) {
-                var in = new ByteReader(slot, 1);
-                for (int key = 0; key < orderKeys; key++) {
-                    KeyCodec.skip(in);
-                }
-                values = RowCodec.readRow(in);
+                values = decode(orderKeys);
             }
             return values;
+        }
+
+        /** The same, without keeping it. */
+        Object[] decode(int orderKeys) {
+            var in = new ByteReader(slot, 1);
+            for (int key = 0; key < orderKeys; key++) {
+                KeyCodec.skip(in);
+            }
+            return RowCodec.readRow(in);
         }
 
         /** The row as it is read: as it was fed, and then a record of these results. */

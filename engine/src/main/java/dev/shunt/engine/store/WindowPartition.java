@@ -1,6 +1,7 @@
 package dev.shunt.engine.store;
 
 import dev.shunt.dataflow.Store;
+import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.engine.row.Change;
 import dev.shunt.engine.row.Keys;
 import dev.shunt.engine.store.WindowPage.Row;
@@ -8,16 +9,24 @@ import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StateReader;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.KeyCodec;
+import dev.shunt.value.LongValues;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** The {@linkplain WindowPage pages} of one partition that an epoch has needed. Nothing is written before {@link #finish}. */
 final class WindowPartition {
     private static final int ROWS_PER_PAGE = 16;
+
+    /** Unpacked, with its share of the lists in which it is revised. Its slot comes on top, packed and unpacked. */
+    private static final int BYTES_PER_ROW = 300;
+
+    private static final int BYTES_PER_CHANGE = 200;
     private static final byte[] LAST_BOUND = {WindowPage.LAST};
 
+    private final Store.Ranking store;
     private final ShardState state;
     private final int space;
     private final byte[] partition;
@@ -26,15 +35,17 @@ final class WindowPartition {
     private final NavigableMap<byte[], WindowPage> pages = new TreeMap<>(Arrays::compareUnsigned);
     private final WindowPage last;
     private final List<Change> changes;
+    private long heldBytes;
 
     /** {@code lastPage} is what is stored under {@link #keyOfLastPage}. How the rows change is added to {@code changes}. */
     WindowPartition(Store.Ranking store, ShardState state, byte[] partition, byte[] lastPage, List<Change> changes) {
+        this.store = store;
         this.state = state;
         this.space = store.id().number();
         this.partition = partition;
         this.orderKeys = store.order().size();
         this.calls = store.window().orElseThrow().calls().size();
-        this.last = new WindowPage(LAST_BOUND, lastPage);
+        this.last = held(new WindowPage(LAST_BOUND, lastPage));
         this.changes = changes;
         pages.put(last.bound, last);
     }
@@ -52,6 +63,7 @@ final class WindowPartition {
         long debt = last.debts == 0 ? 0 : Counts.of(state.get(space, debtKey));
         long held = debt < 0 ? 0 : copiesOf(stem);
         long wanted = held + debt + copies;
+        hold(Math.clamp(wanted - held, 0, Integer.MAX_VALUE) * bytesOfRow(stem));
         for (long copy = held; copy < wanted; copy++) {
             insert(slot(stem, copy));
         }
@@ -72,11 +84,28 @@ final class WindowPartition {
 
     WindowPage before(WindowPage page) {
         return pages.computeIfAbsent(
-                page.lower, bound -> new WindowPage(bound, state.get(space, WindowPage.key(partition, bound))));
+                page.lower, bound -> held(new WindowPage(bound, state.get(space, WindowPage.key(partition, bound)))));
     }
 
     WindowPage after(WindowPage page) {
         return pageOf(Arrays.copyOf(page.bound, page.bound.length + 1));
+    }
+
+    /** Shows every page, in order. One that was not needed before is kept only if the visitor says that it changed it. */
+    void sweep(Predicate<WindowPage> visitor) {
+        if (!last.isFirst()) {
+            try (StateReader.Entries entries = state.scan(space, partition, partition)) {
+                while (entries.next() && entries.key()[partition.length] == WindowPage.ROW) {
+                    byte[] bound = Arrays.copyOfRange(entries.key(), partition.length, entries.key().length);
+                    WindowPage known = pages.get(bound);
+                    WindowPage page = known == null ? new WindowPage(bound, entries.value()) : known;
+                    if (visitor.test(page) && known == null) {
+                        pages.put(bound, held(page));
+                    }
+                }
+            }
+        }
+        var _ = visitor.test(last);
     }
 
     /** Reports the rows that are new or have other results, and writes their pages. */
@@ -101,6 +130,31 @@ final class WindowPartition {
                 write(page);
             }
         }
+        EpochGuard.giveBack(heldBytes);
+    }
+
+    /** Lets go of the pages so far. */
+    WindowPartition finishAndReopen() {
+        finish();
+        return new WindowPartition(store, state, partition, state.get(space, keyOfLastPage(partition)), changes);
+    }
+
+    private WindowPage held(WindowPage page) {
+        long bytes = 0;
+        for (Row row : page.rows) {
+            bytes += bytesOfRow(row.slot) + LongValues.bytesIn(row.results);
+        }
+        hold(bytes);
+        return page;
+    }
+
+    private static long bytesOfRow(byte[] slot) {
+        return BYTES_PER_ROW + 2L * slot.length;
+    }
+
+    private void hold(long bytes) {
+        heldBytes += bytes;
+        EpochGuard.hold(bytes);
     }
 
     private static byte[] slot(byte[] stem, long copy) {
@@ -144,13 +198,14 @@ final class WindowPartition {
             }
             var page = new WindowPage(
                     Arrays.copyOfRange(entries.key(), partition.length, entries.key().length), entries.value());
-            pages.put(page.bound, page);
+            pages.put(page.bound, held(page));
             return page;
         }
     }
 
     /** {@code results} is null for a row that is gone. */
     private void report(Row row, Object[] results) {
+        EpochGuard.hold(BYTES_PER_CHANGE + 2L * row.slot.length + LongValues.bytesIn(row.storedResults));
         changes.add(new Change(
                 WindowPage.key(partition, row.slot),
                 row.storedResults == null ? null : row.with(row.storedResults, orderKeys),
@@ -164,14 +219,19 @@ final class WindowPartition {
         int start = 0;
         for (; page.rows.size() - start >= 2 * ROWS_PER_PAGE; start += ROWS_PER_PAGE) {
             List<Row> rows = page.rows.subList(start, start + ROWS_PER_PAGE);
-            state.put(space, WindowPage.key(partition, rows.getLast().slot), WindowPage.encode(lower, 0, rows));
+            put(WindowPage.key(partition, rows.getLast().slot), WindowPage.encode(lower, 0, rows));
             lower = rows.getLast().slot;
         }
         byte[] key = WindowPage.key(partition, page.bound);
         if (page.rows.isEmpty() && (!page.isLast() || (page.isFirst() && page.debts == 0))) {
             state.delete(space, key);
         } else {
-            state.put(space, key, WindowPage.encode(lower, page.debts, page.rows.subList(start, page.rows.size())));
+            put(key, WindowPage.encode(lower, page.debts, page.rows.subList(start, page.rows.size())));
         }
+    }
+
+    private void put(byte[] key, byte[] page) {
+        EpochGuard.keep(page.length - ROWS_PER_PAGE * LongValues.ORDINARY_BYTES);
+        state.put(space, key, page);
     }
 }

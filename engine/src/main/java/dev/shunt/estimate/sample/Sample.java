@@ -8,8 +8,11 @@ import dev.shunt.engine.store.StoreReader;
 import dev.shunt.engine.store.TableLayout;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
+import dev.shunt.value.LongValues;
 import dev.shunt.value.RowCodec;
+import dev.shunt.value.Supervision;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -109,7 +112,12 @@ public record Sample(List<Row> rows) {
             return this;
         }
         Evaluator test = Evaluator.lenient(filter);
-        List<Row> passed = rows.stream().filter(row -> test.test(row.values)).toList();
+        List<Row> passed = rows.stream()
+                .filter(row -> {
+                    Supervision.nextRow();
+                    return test.test(row.values);
+                })
+                .toList();
         return passed.isEmpty() && !isWhole()
                 ? new Sample(List.of(new Row(rows.getFirst().values, size() / rows.size() / 2, 0)))
                 : new Sample(passed);
@@ -118,8 +126,21 @@ public record Sample(List<Row> rows) {
     public Sample select(List<Expression> columns) {
         var projection = new Projection(Expression.TRUE, columns, Expression.ONE);
         return new Sample(rows.stream()
-                .map(row -> new Row(projection.project(row.values), row.weight, row.run))
+                .map(row -> new Row(project(projection, row.values), row.weight, row.run))
                 .toList());
+    }
+
+    /** Counts the long values that are computed, and not those that are only passed on. */
+    private static Object[] project(Projection projection, Object[] values) {
+        Supervision.nextRow();
+        Object[] projected = projection.project(values);
+        for (Object value : projected) {
+            long bytes = LongValues.bytesOf(value);
+            if (bytes > 0 && Arrays.stream(values).noneMatch(given -> given == value)) {
+                Supervision.hold(bytes);
+            }
+        }
+        return projected;
     }
 
     /** The same rows, standing for so many in all. */

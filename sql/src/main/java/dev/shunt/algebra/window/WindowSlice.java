@@ -3,6 +3,9 @@ package dev.shunt.algebra.window;
 import dev.shunt.algebra.Frame;
 import dev.shunt.algebra.SortKey;
 import dev.shunt.algebra.WindowCall;
+import dev.shunt.value.ArrayValue;
+import dev.shunt.value.LongValues;
+import dev.shunt.value.Supervision;
 import java.util.List;
 import java.util.Objects;
 
@@ -42,6 +45,11 @@ public final class WindowSlice {
     /** Whether results depend on all later rows, so that changes are best revised from the last to the first. */
     public static boolean runsBackward(WindowCall call) {
         return call.frame().start().isBounded() && !call.frame().end().isBounded();
+    }
+
+    /** For a call that is for the first row, given those of a whole partition's arguments that are not NULL. */
+    public static Object resultOfAll(WindowCall call, List<Object> present) {
+        return present.isEmpty() ? null : Folds.ofAll(call, present);
     }
 
     /** The results, if the rows are a whole partition. */
@@ -123,7 +131,7 @@ public final class WindowSlice {
             if (row >= untouched && Objects.equals(result, results[row])) {
                 return true;
             }
-            results[row] = result;
+            results[row] = held(result, row == 0 ? null : results[row - 1]);
         }
         return false;
     }
@@ -136,14 +144,25 @@ public final class WindowSlice {
             if (row <= untouched && Objects.equals(result, results[row])) {
                 return true;
             }
-            results[row] = result;
+            results[row] = held(result, isLast ? null : results[row + 1]);
         }
         return false;
+    }
+
+    /** Counts a result unless the row beside it has the same. An array's elements are shared with the rows they came from. */
+    private static Object held(Object result, Object beside) {
+        Supervision.check();
+        if (result != beside) {
+            Supervision.hold(
+                    result instanceof ArrayValue array ? (long) Long.BYTES * array.size() : LongValues.bytesOf(result));
+        }
+        return result;
     }
 
     private Object fold(int from, int until) {
         Object result = null;
         for (int row = from; row < until; row++) {
+            Supervision.check();
             result = Folds.combine(call, result, Folds.ofOne(call, arguments.get(row)));
         }
         return result;
@@ -168,13 +187,13 @@ public final class WindowSlice {
                 reached = pivot;
                 fromPivot = null;
                 for (int earlier = pivot - 1; earlier >= starts[row]; earlier--) {
-                    upToPivot[earlier] = Folds.combine(
-                            call, fold(earlier, earlier + 1), earlier + 1 == pivot ? null : upToPivot[earlier + 1]);
+                    Object later = earlier + 1 == pivot ? null : upToPivot[earlier + 1];
+                    upToPivot[earlier] = held(Folds.combine(call, fold(earlier, earlier + 1), later), later);
                 }
             }
             fromPivot = Folds.combine(call, fromPivot, fold(reached, ends[row]));
             reached = ends[row];
-            results[row] = Folds.combine(call, upToPivot[starts[row]], fromPivot);
+            results[row] = held(Folds.combine(call, upToPivot[starts[row]], fromPivot), upToPivot[starts[row]]);
         }
     }
 }

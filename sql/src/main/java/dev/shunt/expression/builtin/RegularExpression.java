@@ -217,6 +217,8 @@ public final class RegularExpression {
         }
 
         boolean find() {
+            // Each search may read the whole text.
+            Supervision.check();
             if (next > text.length() || !matcher.find(next)) {
                 return false;
             }

@@ -5,6 +5,8 @@ import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Call;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
+import dev.shunt.value.LongValues;
+import dev.shunt.value.Supervision;
 import dev.shunt.value.vector.Batch;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.Vectors;
@@ -25,10 +27,11 @@ final class RowByRow implements VectorEvaluator {
 
     /**
      * FAILURE_OF must see its argument fail, which a lenient input would hide. And for a function of one text column, the
-     * column's dictionary saves more than any kernel could.
+     * column's dictionary saves more than any kernel could. An ELEMENT's array is computed once for all its rows.
      */
     static boolean mustTakeWhole(Call call) {
         return call.function() == Function.FAILURE_OF
+                || call.function() == Function.ELEMENT
                 || (Expressions.columns(call).cardinality() == 1 && readsText(call));
     }
 
@@ -82,7 +85,7 @@ final class RowByRow implements VectorEvaluator {
             var results = new Object[dictionary.length];
             for (int code = 0; code < results.length; code++) {
                 row[0] = dictionary[code];
-                results[code] = evaluator.evaluate(row);
+                results[code] = resultFor(row);
             }
             return Vectors.of(results, results.length).select(codes, batch.size());
         }
@@ -91,8 +94,15 @@ final class RowByRow implements VectorEvaluator {
             for (int input = 0; input < row.length; input++) {
                 row[input] = columns[input].get(index);
             }
-            results[index] = evaluator.evaluate(row);
+            results[index] = resultFor(row);
         }
         return Vectors.of(results, results.length);
+    }
+
+    private Object resultFor(Object[] row) {
+        Supervision.nextRow();
+        Object result = evaluator.evaluate(row);
+        Supervision.hold(LongValues.bytesOf(result));
+        return result;
     }
 }

@@ -94,6 +94,13 @@ public final class Batch {
         return new Batch(source, selected, count, this, wanted);
     }
 
+    /** Like {@link #select}, but what is computed for the result goes with it, even if it has all the rows. */
+    public Batch apart(int[] wanted) {
+        return wanted.length == size
+                ? new Batch(source, rows, size, parent, rowsOfParent)
+                : select(wanted, wanted.length);
+    }
+
     /** The rows for which a condition is TRUE. */
     public Batch where(Vector condition) {
         var wanted = new int[size];

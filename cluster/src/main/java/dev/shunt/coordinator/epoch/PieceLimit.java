@@ -1,0 +1,63 @@
+package dev.shunt.coordinator.epoch;
+
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+
+/**
+ * What epochs that passed their limit have shown of the running migrations' pieces. Each overrun costs a generation, so the
+ * pieces shrink quickly, do not grow again, and no longer go beside writes, which would otherwise get the blame.
+ */
+final class PieceLimit {
+    private static final int PARTS = 8;
+
+    private long mostRows = Long.MAX_VALUE;
+
+    /** The migrations whose pieces have passed the limit. */
+    private final Set<Long> overran = new HashSet<>();
+
+    /** Those that wait for another plan, each with the reason to give if there is none. */
+    private final SortedMap<Long, String> awaitingPlan = new TreeMap<>();
+
+    long mostRows() {
+        return mostRows;
+    }
+
+    boolean allowsBesideWrites() {
+        return overran.isEmpty();
+    }
+
+    /** All migrations have their pieces together, so none has any while one waits for a plan. */
+    boolean allowsPieces() {
+        return awaitingPlan.isEmpty();
+    }
+
+    boolean hasOverrun(long migration) {
+        return overran.contains(migration);
+    }
+
+    void shrink(Collection<Long> migrations, long failedRows) {
+        overran.addAll(migrations);
+        mostRows = Math.min(mostRows, Math.max(1, failedRows / PARTS));
+    }
+
+    void awaitPlan(long migration, String reason) {
+        awaitingPlan.put(migration, reason);
+    }
+
+    SortedMap<Long, String> awaitingPlan() {
+        return new TreeMap<>(awaitingPlan);
+    }
+
+    /** Once it has ended, or has another plan. */
+    void forget(LongPredicate migration) {
+        overran.removeIf(migration::test);
+        awaitingPlan.keySet().removeIf(migration::test);
+        if (overran.isEmpty()) {
+            mostRows = Long.MAX_VALUE;
+        }
+    }
+}

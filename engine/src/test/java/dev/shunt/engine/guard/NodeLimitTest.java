@@ -1,0 +1,276 @@
+package dev.shunt.engine.guard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.dataflow.RowFailure;
+import dev.shunt.engine.row.Change;
+import dev.shunt.estimate.sample.Sample;
+import dev.shunt.estimate.sample.SampleLimit;
+import dev.shunt.expression.Calls;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Function;
+import dev.shunt.expression.SharedCalls;
+import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.Plan;
+import dev.shunt.planner.Planner;
+import dev.shunt.rehearsal.RehearsalOutcome;
+import dev.shunt.rehearsal.Rehearser;
+import dev.shunt.testing.EngineRig;
+import dev.shunt.value.Type;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.assertj.core.api.AbstractThrowableAssert;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Work that would take a node's heap, or hours, either needs no more than its result does, or is stopped with its store named. */
+@Timeout(120)
+class NodeLimitTest {
+    private static final ThreadMeter METER = ThreadMeter.ofThisProcess();
+    private static final NodeLimit SMALL = new NodeLimit(2 << 20, Duration.ofHours(1), Duration.ofHours(1), METER);
+    private static final NodeLimit BRIEF = new NodeLimit(1 << 30, Duration.ofMillis(50), Duration.ofMillis(50), METER);
+    private static final String TABLES = """
+        CREATE TABLE t (id INT PRIMARY KEY, n INT, body TEXT);
+        CREATE TABLE notes (id INT PRIMARY KEY, note TEXT);
+        """;
+    private static final String QUADRATIC_PATTERN = "SELECT sum(regexp_count(body, '<.*>|<')) FROM t";
+
+    private final EngineRig engine = EngineRig.inMemory(1, 2, 1);
+    private GraphVersion live = GraphVersion.EMPTY;
+    private int freeNumber = 1;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "string_to_table(body, ' ')",
+                "regexp_split_to_table(body, ' ')",
+                "unnest(string_to_array(body, ' '))",
+                "jsonb_array_elements_text(('[' || replace(body, ' ', ',') || ']')::JSONB)"
+            })
+    void theElementsOfOneValueCostAsMuchEachHoweverManyThereAre(String function) {
+        String words = IntStream.range(0, 4_000).mapToObj(n -> "" + n % 7).collect(Collectors.joining(" "));
+        String counted = "SELECT count(*) FROM (SELECT w, count(*) FROM t, %s w GROUP BY w) c".formatted(function);
+        apply(counted);
+
+        assertThat(allocatedBy(() -> write(1, _ -> row(1, 0, words))))
+                .as("in an epoch")
+                .isLessThan(40 << 20);
+        assertThat(read()).containsExactly("[7]");
+        assertThat(allocatedBy(() -> apply("SELECT max(w) FROM t, %s w".formatted(function))))
+                .as("in a backfill")
+                .isLessThan(80 << 20);
+        assertThat(read()).containsExactly("[6]");
+    }
+
+    @Test
+    void aRunningConcatenationIsStopped() {
+        engine.within(SMALL);
+        apply("SELECT id, string_agg(body, '>') OVER (ORDER BY id) FROM t");
+
+        assertStopped(() -> write(1_500, id -> row(id, 0, "hub")));
+    }
+
+    @Test
+    void theCopiesOfARowAreCountedBeforeAWindowMakesThem() {
+        engine.within(SMALL);
+        apply("SELECT id, count(*) OVER (ORDER BY id) FROM (SELECT id FROM t, generate_series(1, n)) units");
+
+        assertThat(allocatedBy(() -> assertStopped(() -> write(1, _ -> row(1, 200_000, "")))))
+                .isLessThan(10 << 20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT t.id / 2, max(note) FROM t JOIN notes ON notes.id = n GROUP BY 1",
+                "SELECT t.id, note, count(*) OVER (PARTITION BY t.id / 9 ORDER BY t.id) FROM t JOIN notes ON notes.id = n"
+            })
+    void aLongValueWithManyPartnersIsStopped(String view) {
+        engine.within(SMALL);
+        apply(view);
+        write(500, id -> row(id, 1, ""));
+
+        assertStopped(() ->
+                write(1, _ -> EngineRig.upsert(live.catalog().tables().get("notes"), 1L, "x".repeat(20_000))));
+    }
+
+    @Test
+    void aValueIsCountedBeforeItIsMade() {
+        engine.within(SMALL);
+        apply("SELECT sum(length(repeat(body, n))) FROM t");
+
+        assertStopped(() -> write(1, _ -> row(1, 9_000_000, "x")));
+    }
+
+    @Test
+    void longValuesThatAreOnlyPassedThroughNeedRoomForOneRow() {
+        engine.within(SMALL);
+        apply(
+                "SELECT sum(length(long)), sum(octet_length(long)) AS bytes FROM (SELECT rpad(body, n + id, 'ab') AS long FROM t) padded");
+        write(600, id -> row(id, 30_000, "x"));
+        assertThat(read()).containsExactly("[18179700, 18179700]");
+
+        engine.within(new NodeLimit(8 << 20, SMALL.epochTime(), SMALL.rowTime(), METER));
+        apply("SELECT max(length(lpad(body, n + id, '0'))) FROM t");
+        assertThat(read()).containsExactly("[30599]");
+    }
+
+    @Test
+    void sharedValuesAreNotKeptForLaterInputsIfTheyAreLong() {
+        Expression twice = Calls.of(Function.UPPER, new Expression.Column(0, Type.TEXT));
+        var shared = new SharedCalls(List.of(twice, twice));
+        var change = new Change(null, null, new Object[] {"x".repeat(100_000)}, 1);
+        shared.lenient(twice).evaluate(change.widened(shared).after());
+
+        change.forgetLongSharedValues();
+
+        assertThat(change.widened(shared).after())
+                .filteredOn(String.class::isInstance)
+                .hasSize(1);
+    }
+
+    @Test
+    void aMedianHoldsOnlyTheValuesOfItsGroup() {
+        engine.within(SMALL);
+        apply("SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY n) FROM t");
+        for (int first = 0; first < 20_000; first += 1_000) {
+            int from = first;
+            write(1_000, id -> row(from + id, (from + id) * 7919 % 20_000, ""));
+        }
+
+        assertThat(read()).containsExactly("[9999.5]");
+    }
+
+    @Test
+    void aRankingHoldsOnlyTheRowsThatMove() {
+        engine.within(SMALL);
+        apply("SELECT sum(place) FROM (SELECT rank() OVER (ORDER BY n) AS place FROM t) ranked");
+        for (int first = 0; first < 40_000; first += 4_000) {
+            int from = first;
+            write(4_000, id -> row(from + id, 2 * (from + id), ""));
+        }
+        write(1, _ -> row(0, 7, ""));
+        assertThat(read()).containsExactly("[800020000]");
+
+        assertStopped(() -> write(1, _ -> row(-1, -1, ""))).hasMessageContaining("one of its partitions");
+    }
+
+    @Test
+    void anEpochIsStoppedInsideAFunction() {
+        engine.within(BRIEF);
+        apply(QUADRATIC_PATTERN);
+
+        assertStopped(() -> write(1, _ -> row(1, 0, "<".repeat(50_000))));
+    }
+
+    @Test
+    void aBackfillIsStoppedInsideAFunction() {
+        engine.within(BRIEF);
+        apply("SELECT 1");
+        write(1, _ -> row(1, 0, "<".repeat(50_000)));
+
+        assertStopped(() -> apply(QUADRATIC_PATTERN)).hasMessageContaining("one row takes over");
+    }
+
+    @Test
+    void aBackfillIsStoppedBeforeItMakesAValueThatIsTooLong() {
+        engine.within(SMALL);
+        apply("SELECT 1");
+        write(3, id -> row(id, 9_000_000, "x"));
+
+        assertStopped(() -> apply("SELECT sum(length(repeat(body, n))) FROM t")).hasMessageContaining("2 MB");
+    }
+
+    @Test
+    void aFailureShowsOnlyTheStartOfALongValue() {
+        apply("SELECT sum(body::NUMERIC) FROM t");
+
+        List<RowFailure> failures = engine.write(live.dataflow(), List.of(row(1, 0, "😀".repeat(50_000))))
+                .failures();
+
+        assertThat(failures)
+                .singleElement()
+                .satisfies(failure -> assertThat(List.of(failure.message(), failure.row()))
+                        .allSatisfy(
+                                text -> assertThat(text).hasSizeLessThan(500).endsWith("😀...")));
+    }
+
+    @Test
+    void aRehearsalEndsByItselfLongBeforeItHasTakenTheHeap() {
+        apply("SELECT 1");
+        var sources = sources(
+                "SELECT id, count(*) OVER (ORDER BY id) FROM (SELECT id FROM t, generate_series(1, 9000000)) units");
+        Plan plan = plan(sources);
+
+        assertThat(new Rehearser(live, plan, new Planner().read(sources)).rehearse(Duration.ofHours(1)))
+                .isInstanceOf(RehearsalOutcome.Passed.class);
+    }
+
+    @Test
+    void anEstimateIsStoppedBeforeItsSampleTakesTheHeap() {
+        var sample = new Sample(IntStream.range(0, 100_000)
+                .mapToObj(n -> new Sample.Row(new Object[] {4_000_000L}, 1, n))
+                .toList());
+        Expression bar =
+                Calls.of(Function.REPEAT, new Expression.Constant("*", Type.TEXT), new Expression.Column(0, Type.INT));
+
+        assertThatThrownBy(() -> SampleLimit.call(() -> sample.select(List.of(bar))))
+                .hasMessageContaining("cannot be estimated");
+    }
+
+    private AbstractThrowableAssert<?, ?> assertStopped(Runnable work) {
+        return assertThatThrownBy(work::run)
+                .rootCause()
+                .isInstanceOfSatisfying(
+                        StoreFailure.class,
+                        failure -> assertThat(failure.stores()).isNotEmpty());
+    }
+
+    private static long allocatedBy(Runnable work) {
+        long before = METER.allocatedBytes();
+        work.run();
+        return METER.allocatedBytes() - before;
+    }
+
+    private static List<SourceFile> sources(String view) {
+        return List.of(new SourceFile("v.sql", TABLES + "CREATE MATERIALIZED VIEW v AS " + view));
+    }
+
+    private Plan plan(List<SourceFile> sources) {
+        return new Planner().plan(live, sources, new PlanOptions(false, false, true, Optional.empty()), freeNumber);
+    }
+
+    private void apply(String view) {
+        Plan plan = plan(sources(view));
+        freeNumber = plan.nextFreeNumber();
+        engine.fill(plan.transition(), 10_000);
+        live = plan.next();
+        engine.write(live.dataflow(), List.of());
+    }
+
+    private RowChange row(long id, long n, String body) {
+        return EngineRig.upsert(live.catalog().tables().get("t"), id, n, body);
+    }
+
+    private void write(int rows, IntFunction<RowChange> row) {
+        engine.write(live.dataflow(), IntStream.range(0, rows).mapToObj(row).toList());
+    }
+
+    private List<String> read() {
+        return live.catalog().relations().get("v").flows().stream()
+                .flatMap(flow -> engine.read(flow).stream())
+                .map(Arrays::toString)
+                .toList();
+    }
+}

@@ -1,0 +1,21 @@
+# A patch that is too much for an epoch (M1, V3, V15)
+
+## How it showed
+A patch of one row met 2.5M partners, or moved three million ranks, and killed nodes each time that it resumed. Beside an unrelated write, such a
+patch was rolled back and the write was blamed.
+
+## The cause
+An epoch without writes had no limit, and one with writes charged them for the migration's piece.
+
+## The fix
+Every epoch has the limit. When a migration's stores pass it, `PieceLimit` cuts its pieces to an eighth and keeps them apart from the writes. If a
+patch passes it again, `BulkFallback` plans the same change without shortcuts, and `Step.Replan` puts that plan in the place of the old one. The
+migration keeps its number. The step ends the generation, so no checkpoint of the old plan's work can count for the new.
+`BuildPace` also keeps a piece from growing into the limit.
+
+## Tests
+`OverrunTest`: `aPatchThatIsTooMuch...` and `aPieceIsNotCharged...`.
+
+## Cost
+Each overrun costs a generation, and a new plan starts from nothing. The journal has only a migration's window and share, so the new plan is
+not judged against its budget again. `Replan` needs feature level 2; before that such a migration is rolled back, and told to use `--full-refresh`.

@@ -1,0 +1,60 @@
+package dev.shunt.value;
+
+import java.math.BigDecimal;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+
+/** Weighs the values that are too long to be limited by counting their rows. */
+public final class LongValues {
+    /** So many bytes come with any row or entry. */
+    public static final int ORDINARY_BYTES = 256;
+
+    private static final int OBJECT_BYTES = 32;
+
+    private LongValues() {}
+
+    /** About how much of the heap the value takes beyond the ordinary. It is 0 for nearly all. */
+    public static long bytesOf(Object value) {
+        return value == null || value instanceof Long ? 0 : beyondOrdinary(heapBytes(value));
+    }
+
+    /** The same for all of a row's values. The row may be null. */
+    public static long bytesIn(Object[] row) {
+        long bytes = 0;
+        for (int column = 0; row != null && column < row.length; column++) {
+            bytes += bytesOf(row[column]);
+        }
+        return bytes;
+    }
+
+    public static long beyondOrdinary(long bytes) {
+        return Math.max(0, bytes - ORDINARY_BYTES);
+    }
+
+    private static long heapBytes(Object value) {
+        if (value instanceof String text) {
+            return OBJECT_BYTES + text.length();
+        }
+        if (value instanceof BigDecimal number) {
+            return OBJECT_BYTES + number.precision() / 2;
+        }
+        return switch (value) {
+            case null -> 0;
+            case PaddedText text -> heapBytes(text.padded());
+            case ArrayValue array -> heapBytesOfAll(array.elements());
+            case Jsonb json -> heapBytes(json.node());
+            case List<?> nodes -> heapBytesOfAll(nodes);
+            case Map<?, ?> members -> heapBytesOfAll(members.keySet()) + heapBytesOfAll(members.values());
+            default -> OBJECT_BYTES;
+        };
+    }
+
+    private static long heapBytesOfAll(Collection<?> values) {
+        long bytes = OBJECT_BYTES;
+        for (Object value : values) {
+            bytes += Integer.BYTES + heapBytes(value);
+        }
+        return bytes;
+    }
+}
