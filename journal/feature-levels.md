@@ -31,6 +31,6 @@ level, add a component to every log entry, and mark `sqrt` as new. It moves a no
 reader and a held migration under way. With `-Dupgrade.from` the same steps start from a kept release. A backup made by `165e749` is kept
 and restored.
 
-**Not covered.** Hand-written layouts, messages and clients' writes are not walked; whoever changes them must ask for the level. A message
+**Not covered.** Hand-written layouts, such as the rows in a write, and messages are not walked; whoever changes them must ask for the level. A message
 that breaks the rule fails at its receiver and is never misread, but a write that does so would stop an old voter. Nothing notices a
 function whose *results* change between releases. Levels are never retired.

@@ -4,6 +4,7 @@ import dev.shunt.admin.Backup;
 import dev.shunt.admin.InspectionApi;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.RecoveryApi;
+import dev.shunt.admin.Requests;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
 import dev.shunt.database.Database.Outcome;
@@ -28,6 +29,8 @@ import dev.shunt.security.UserSource;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Transport;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import dev.shunt.worker.Worker;
 import java.time.Duration;
 import java.util.List;
@@ -40,6 +43,8 @@ public final class Gateway implements Database, Worker.Readers {
 
     /** The command line has other nodes to try, and should hear why this one cannot help. */
     private static final Duration COMMAND_PATIENCE = Duration.ofSeconds(1);
+
+    private static final int MOST_FRONTIERS = 5;
 
     private final Transport transport;
     private final CoordinatorLink coordinator;
@@ -134,8 +139,8 @@ public final class Gateway implements Database, Worker.Readers {
     @Override
     public Snapshot backupPart(String handle) {
         var part = BackupPoints.Part.of(handle);
-        LayoutCache.Version version =
-                layouts.get(ToCoordinator.FetchLayout.of(part.frontier().publication()));
+        LayoutCache.Version version = layouts.get(
+                new ToCoordinator.FetchLayout(part.frontier().publication().version(), List.of()));
         return new ClusterSnapshot(transport, part.frontier(), version.tablesOnly(), pins, part.shards()::contains);
     }
 
@@ -172,13 +177,13 @@ public final class Gateway implements Database, Worker.Readers {
     @Override
     public String administer(String command, String request) {
         if (command.equals(Backup.BEGIN_BACKUP.name())) {
-            return Json.write(backups.begin(Json.read(request, Backup.Begin.class)));
+            return Json.write(backups.begin(Requests.read(request, Backup.Begin.class)));
         }
         if (command.equals(RecoveryApi.DIAGNOSE.name())) {
             return Json.write(outages.diagnose());
         }
         if (command.equals(RecoveryApi.VOUCH.name())) {
-            return Json.write(outages.vouch(Json.read(request, RecoveryApi.Vouch.class)));
+            return Json.write(outages.vouch(Requests.read(request, RecoveryApi.Vouch.class)));
         }
         if (InspectionApi.NAMES.contains(command)) {
             return inspector.run(command, request);
@@ -191,9 +196,18 @@ public final class Gateway implements Database, Worker.Readers {
     private ClusterSnapshot pin(FindFrontier request) {
         Pins.Asking asking = pins.beginAsking();
         try {
-            Frontier frontier = coordinator.ask(ToCoordinator.FRONTIER, request);
-            LayoutCache.Version version = layouts.get(ToCoordinator.FetchLayout.of(frontier.publication()));
-            return new ClusterSnapshot(transport, frontier, version, pins, _ -> true);
+            for (int tries = 1; ; tries++) {
+                Frontier frontier = coordinator.ask(ToCoordinator.FRONTIER, request);
+                try {
+                    LayoutCache.Version version = layouts.get(ToCoordinator.FetchLayout.of(frontier.publication()));
+                    return new ClusterSnapshot(transport, frontier, version, pins, _ -> true);
+                } catch (SqlException failure) {
+                    // A hold has ended between the two questions, and the next frontier will not name it.
+                    if (failure.state() != SqlState.SERIALIZATION_FAILURE || tries == MOST_FRONTIERS) {
+                        throw failure;
+                    }
+                }
+            }
         } finally {
             pins.endAsking(asking);
         }

@@ -2,6 +2,7 @@ package dev.shunt.gateway;
 
 import dev.shunt.admin.InspectionApi;
 import dev.shunt.admin.Json;
+import dev.shunt.admin.Requests;
 import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.ViewDefinition;
@@ -44,7 +45,7 @@ final class Inspector {
         if (command.equals(InspectionApi.SUBJECTS.name())) {
             return Json.write(subjects());
         }
-        Request request = Json.read(json, Request.class);
+        Request request = Requests.read(json, Request.class);
         if (request.name() == null
                 || !(request.share() > 0 && request.share() <= 1)
                 || request.examples() > MAX_EXAMPLES) {

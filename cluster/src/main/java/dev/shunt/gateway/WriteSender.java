@@ -5,6 +5,7 @@ import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
+import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.LoadManifest;
@@ -176,7 +177,12 @@ final class WriteSender {
                             .attempt(ToCoordinator.WRITE, part)
                             .map(CompletableFuture::join)
                             .orElse(unreached);
-                } catch (CompletionException _) {
+                } catch (CompletionException failure) {
+                    if (!mayHaveCommitted
+                            && Futures.cause(failure) instanceof SqlException refusal
+                            && refusal.state() == SqlState.FEATURE_NOT_SUPPORTED) {
+                        throw refusal;
+                    }
                     mayHaveCommitted |= last;
                     result = unreached;
                 }

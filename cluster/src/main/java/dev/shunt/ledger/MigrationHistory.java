@@ -6,6 +6,7 @@ import dev.shunt.merge.PastMigration;
 import dev.shunt.sql.text.DefinitionEdit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /** The last migrations, in the order in which they ended. For those that went live, that is the order of the versions. */
@@ -16,7 +17,12 @@ public record MigrationHistory(List<Ended> entries) {
     private static final long MOST_CHARACTERS_OF_EDITS = 8 << 20;
 
     /** {@code edits} is empty unless it went live, and again once later ones have taken up the room. */
-    public record Ended(String token, MigrationReport report, List<DefinitionEdit> edits, long atMillis) {}
+    public record Ended(String token, MigrationReport report, List<DefinitionEdit> edits, long atMillis) {
+        /** As in {@link Submission}. */
+        public Ended {
+            token = Objects.requireNonNullElse(token, "");
+        }
+    }
 
     public List<MigrationReport> reports() {
         return entries.stream().map(Ended::report).toList();

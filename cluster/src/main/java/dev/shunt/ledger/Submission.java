@@ -1,5 +1,6 @@
 package dev.shunt.ledger;
 
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -18,4 +19,10 @@ public record Submission(
         Optional<String> commit,
         boolean revert,
         boolean hold,
-        long atMillis) {}
+        long atMillis) {
+    /** Earlier releases logged requests that lacked these, and such a log must still start. */
+    public Submission {
+        token = Objects.requireNonNullElse(token, "");
+        author = Objects.requireNonNullElse(author, "");
+    }
+}

@@ -69,7 +69,7 @@ public interface ToCoordinator {
         }
     }
 
-    /** With {@code held}, the layout also has that migration's new version, unless it is held no more. */
+    /** With {@code held}, the layout also has those migrations' new versions. It is refused if one of them has ended. */
     record FetchLayout(long version, List<Long> held) {
         public static FetchLayout of(Publication publication) {
             return new FetchLayout(publication.version(), publication.held());

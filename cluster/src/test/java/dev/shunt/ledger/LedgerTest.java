@@ -60,6 +60,18 @@ class LedgerTest {
     }
 
     @Test
+    void aMigrationThatWasLoggedWithoutATokenOrAnAuthorCanBeApplied() throws IOException {
+        Step.BeginMigration step =
+                plan(ORDERS, new Submission(null, "", null, Optional.empty(), Optional.empty(), false, false, 0));
+        assertThat(apply(TERM, step).applied()).isTrue();
+        restart();
+
+        Submission logged =
+                ledger.state().journal().running().getFirst().migration().submission();
+        assertThat(List.of(logged.token(), logged.author())).containsOnly("");
+    }
+
+    @Test
     void aTransactionSentTwiceAppliesOnceAlsoAfterASnapshot() throws IOException {
         WriteResult first = write(part(1, 0, "a", Optional.of(BLIND)));
         restart();
@@ -346,6 +358,10 @@ class LedgerTest {
     }
 
     private Step.BeginMigration plan(String sql) {
+        return plan(sql, new Submission("token", sql, "ann", Optional.empty(), Optional.empty(), false, false, 0));
+    }
+
+    private Step.BeginMigration plan(String sql, Submission submission) {
         Journal journal = ledger.state().journal();
         var options = new PlanOptions(false, true, false, Optional.empty(), 1);
         Plan plan = new Planner()
@@ -355,7 +371,7 @@ class LedgerTest {
         return new Step.BeginMigration(
                 new Migration(
                         journal.lastMigration() + 1,
-                        new Submission("token", sql, "ann", Optional.empty(), Optional.empty(), false, false, 0),
+                        submission,
                         plan,
                         PlanFootprint.of(
                                 journal.live(),

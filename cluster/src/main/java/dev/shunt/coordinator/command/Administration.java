@@ -6,13 +6,16 @@ import dev.shunt.admin.MembershipApi;
 import dev.shunt.admin.MigrationApi;
 import dev.shunt.admin.Milestone;
 import dev.shunt.admin.Procedure;
+import dev.shunt.admin.Requests;
 import dev.shunt.admin.SourceApi;
 import dev.shunt.admin.StatusApi;
 import dev.shunt.admin.UserApi;
+import dev.shunt.change.Budget;
 import dev.shunt.coordinator.migration.Explanations;
 import dev.shunt.coordinator.migration.MigrationIntake;
 import dev.shunt.coordinator.migration.Migrations;
 import dev.shunt.coordinator.migration.Reversals;
+import dev.shunt.coordinator.migration.SetAsideRebuilds;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ToCoordinator;
@@ -23,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Answers the command line. Each command but {@code vitals} first has the log confirm this coordinator, so no answer is stale. */
 public final class Administration {
@@ -63,7 +67,7 @@ public final class Administration {
                         failure -> CompletableFuture.failedFuture(explain(command, Futures.cause(failure))));
     }
 
-    /** A request with a part missing fails wherever that is first used. A gateway would take that for our loss, and ask again. */
+    /** A request whose parts do not go together fails where they are used. A gateway would take that for our loss, and ask again. */
     private static Throwable explain(ToCoordinator.Command command, Throwable failure) {
         return failure instanceof NullPointerException || failure instanceof IllegalArgumentException
                 ? new SqlException(
@@ -83,9 +87,9 @@ public final class Administration {
     }
 
     private void serveMigrations(MigrationIntake intake, Migrations migrations, Explanations explanations) {
-        serve(MigrationApi.PLAN, explanations::plan);
-        serve(MigrationApi.EXPLAIN, explanations::explain);
-        serve(MigrationApi.APPLY, intake::apply);
+        serve(MigrationApi.PLAN, request -> explanations.plan(checked(request)));
+        serve(MigrationApi.EXPLAIN, request -> explanations.explain(checked(request)));
+        serve(MigrationApi.APPLY, request -> intake.apply(checked(request)));
         serve(MigrationApi.WATCH, request -> migrations.watch(request.migration()));
         serve(MigrationApi.CANCEL, migrations::cancel);
         serve(MigrationApi.PROMOTE, request -> migrations.promote(request.migration()));
@@ -115,6 +119,28 @@ public final class Administration {
                 _ -> new MigrationApi.Sources(term.state().journal().revertSources()));
     }
 
+    private static MigrationApi.ApplyRequest checked(MigrationApi.ApplyRequest request) {
+        Requests.require(!request.token().isEmpty(), "the token is empty");
+        Requests.require(
+                !request.token().startsWith(SetAsideRebuilds.TOKEN_PREFIX),
+                "tokens that start with " + SetAsideRebuilds.TOKEN_PREFIX + " are the cluster's own");
+        var _ = checked(request.plan());
+        return request;
+    }
+
+    private static MigrationApi.PlanRequest checked(MigrationApi.PlanRequest request) {
+        Budget budget = request.options().budget().orElse(Budget.UNLIMITED);
+        Requests.require(
+                budget.cpuShare().map(share -> share > 0 && share <= 1).orElse(true),
+                "cpu_share must be above 0 and at most 1");
+        Requests.require(
+                request.options().retainMillis() >= 0
+                        && Stream.of(budget.windowMillis(), budget.diskBytes(), budget.memoryBytes())
+                                .allMatch(limit -> limit.orElse(0L) >= 0),
+                "a duration or a size is negative");
+        return request;
+    }
+
     private void serveSources() {
         serveInBackground(
                 SourceApi.PLAN_SOURCES,
@@ -126,7 +152,7 @@ public final class Administration {
     }
 
     private <Q, R> void serve(Procedure<Q, R> procedure, Function<Q, CompletableFuture<R>> handler) {
-        handlers.put(procedure.name(), json -> handler.apply(Json.read(json, procedure.request())));
+        handlers.put(procedure.name(), json -> handler.apply(Requests.read(json, procedure.request())));
     }
 
     private <Q, R> void serveAtOnce(Procedure<Q, R> procedure, Function<Q, R> handler) {

@@ -33,8 +33,10 @@ import org.slf4j.LoggerFactory;
  * A person's edit that overlaps such a rebuild goes first: the rebuild is rolled back, and starts again afterwards.
  */
 public final class SetAsideRebuilds {
+    /** Tells these rebuilds from people's migrations, so no client may use it. */
+    public static final String TOKEN_PREFIX = "set-aside-";
+
     private static final Logger LOG = LoggerFactory.getLogger(SetAsideRebuilds.class);
-    private static final String TOKEN_PREFIX = "set-aside-";
     private static final String AUTHOR = "the cluster";
     private static final PlanOptions OPTIONS = new PlanOptions(false, false, false, Optional.empty());
     private static final Duration FIRST_PAUSE = Duration.ofMillis(500);

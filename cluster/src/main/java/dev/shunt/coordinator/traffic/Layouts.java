@@ -72,9 +72,13 @@ public final class Layouts {
 
     private Issued find(FetchLayout request) {
         Journal journal = term.state().journal();
-        List<RunningMigration> held = journal.held().stream()
+        List<RunningMigration> held = journal.running().stream()
                 .filter(running -> request.held().contains(running.migration().id()))
                 .toList();
+        if (held.size() < request.held().size()) {
+            // Without it, its views would be read in the schema held as they were before it.
+            throw new SqlException(SqlState.SERIALIZATION_FAILURE, "a version that was held is no longer");
+        }
         var name = new FetchLayout(
                 request.version(),
                 held.stream().map(running -> running.migration().id()).toList());

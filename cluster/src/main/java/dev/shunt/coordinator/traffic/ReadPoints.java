@@ -88,8 +88,9 @@ public final class ReadPoints {
         // before.
         Optional<Interim> interim = term.ledger().interim();
         ClusterState state = term.state();
-        Optional<Frontier> whole = Optional.of(
-                        new Frontier(state.published(), state.generation().leaders()))
+        Optional<Frontier> whole = Optional.of(new Frontier(
+                        withoutEndedHolds(state.published(), state),
+                        state.generation().leaders()))
                 .filter(_ -> isOfThisGeneration(state.published(), state));
         Optional<Interim> beyond = interim.filter(
                 epoch -> !state.published().point().covers(epoch.publication().point()));
@@ -103,14 +104,22 @@ public final class ReadPoints {
 
     /** Empty if reads have turned to a later version since; the next epoch will be of that. */
     private static Optional<Frontier> frontierAt(Interim interim, ClusterState state) {
-        Publication now = interim.publication();
-        Optional<Publication> before = Optional.of(state.published())
+        Publication now = withoutEndedHolds(interim.publication(), state);
+        Optional<Publication> before = Optional.of(withoutEndedHolds(state.published(), state))
                 .filter(earlier -> isOfThisGeneration(earlier, state)
                         && earlier.point().equals(interim.from())
                         && FetchLayout.of(earlier).equals(FetchLayout.of(now)));
         return Optional.of(new Frontier(now, state.generation().leaders(), Optional.of(interim), before))
                 .filter(_ -> isOfThisGeneration(now, state)
                         && now.version() >= state.published().version());
+    }
+
+    /** Nobody could get the layout of a hold that has ended, and reads must not have to wait for the next epoch. */
+    private static Publication withoutEndedHolds(Publication publication, ClusterState state) {
+        return publication.readAs(
+                publication.version(),
+                migration -> state.journal().running(migration).isPresent(),
+                _ -> true);
     }
 
     private static boolean isOfThisGeneration(Publication publication, ClusterState state) {

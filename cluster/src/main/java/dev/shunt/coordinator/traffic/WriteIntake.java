@@ -6,6 +6,7 @@ import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Step;
 import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.ToCoordinator;
@@ -56,6 +57,7 @@ public final class WriteIntake {
     private final Deque<Waiting> queue = new ArrayDeque<>();
     private final Map<WritePart.Id, Duration> lastPieceAt = new HashMap<>();
     private Optional<Pause> pause = Optional.empty();
+    private Duration reviewedAt = Duration.ZERO;
     private int entriesInFlight;
     private long bytesInFlight;
     private long filedRowsInFlight;
@@ -68,6 +70,11 @@ public final class WriteIntake {
     }
 
     public CompletableFuture<WriteResult> submit(WritePart part) {
+        // Each is checked alone, or it would take its whole batch with it.
+        Optional<String> tooNew = term.tooNew(part);
+        if (tooNew.isPresent()) {
+            return CompletableFuture.failedFuture(new SqlException(SqlState.FEATURE_NOT_SUPPORTED, tooNew.get()));
+        }
         // After a failover a gateway starts again from the first piece, and its room is still reserved.
         boolean admitted = part.index() > 0
                 || (part.commitIf().isEmpty()
@@ -211,7 +218,7 @@ public final class WriteIntake {
             filedRowsInFlight -= filedRows;
         };
         term.await(
-                term.append(new Step.AcceptWrites(parts, largeRows())),
+                term.append(new Entry(term.number(), new Step.AcceptWrites(parts, largeRows())).encode()),
                 verdict -> {
                     landed.run();
                     for (int i = 0; i < batch.size(); i++) {
@@ -232,8 +239,13 @@ public final class WriteIntake {
 
     private void abandonStalled() {
         List<WritePart.Id> unfinished = term.ledger().unfinishedWrites();
-        // Pieces are held back behind a load, and that time does not count against them.
-        lastPieceAt.keySet().retainAll(isLoading(0) || term.ledger().hasLargeLoad() ? List.of() : unfinished);
+        lastPieceAt.keySet().retainAll(unfinished);
+        Duration now = term.loop().now();
+        if (isLoading(0) || term.ledger().hasLargeLoad()) {
+            // Pieces are held back behind a load, and that time does not count against them.
+            lastPieceAt.replaceAll((_, at) -> at.compareTo(reviewedAt) > 0 ? now : at.plus(now.minus(reviewedAt)));
+        }
+        reviewedAt = now;
         for (WritePart.Id transaction : unfinished) {
             if (term.loop()
                             .since(lastPieceAt.computeIfAbsent(

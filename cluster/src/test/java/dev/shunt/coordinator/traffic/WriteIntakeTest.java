@@ -1,0 +1,39 @@
+package dev.shunt.coordinator.traffic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.coordinator.CoordinatorService;
+import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.coordinator.term.Surroundings;
+import dev.shunt.database.SourceOffset;
+import dev.shunt.ledger.Ledger;
+import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.KeysRead;
+import dev.shunt.protocol.WritePart;
+import dev.shunt.topology.ClusterShape;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.Peer;
+import dev.shunt.value.Since;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class WriteIntakeTest {
+    @Since(2)
+    private record Novelty() {}
+
+    @Test
+    @SuppressWarnings("unchecked") // No part of a write is that new yet, so one stands in for its source offset.
+    void aWriteThatIsTooNewForTheClusterIsRefusedBeforeItJoinsABatch() {
+        var atFirstLevel = new ClusterShape(List.of(new Peer(new NodeId(0), "host", "founder", 1)), 1);
+        Ledger ledger = new CoordinatorService(null).ledger();
+        var term = new LeaderTerm(
+                1, new Surroundings(null, null, null, ledger, atFirstLevel, null, null, null, null), () -> {});
+        var novel = (Optional<SourceOffset>) (Optional<?>) Optional.of(new Novelty());
+        var conditions = new WritePart.Conditions(new long[0], KeysRead.NONE, novel, Optional.empty());
+        var part = new WritePart(new WritePart.Id(1, 1), 1, 0, 0, ChangeBlock.EMPTY, Optional.of(conditions));
+
+        assertThat(new WriteIntake(term, null, null, null).submit(part).exceptionNow())
+                .hasMessageContaining("Novelty needs feature level 2");
+    }
+}
