@@ -3,9 +3,13 @@ package dev.shunt.dbt;
 import dev.shunt.algebra.SourceFile;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Turns compiled models into views, whatever their materialization. */
 final class Models {
@@ -36,17 +40,28 @@ final class Models {
                     model.label()
                             + " reads itself, as an incremental run does. Run dbt compile --full-refresh: Shunt keeps every view up to date by itself.");
         }
-        String query = PIECE.matcher(code).replaceAll(piece -> Matcher.quoteReplacement(shorten(piece.group())));
+        Set<String> words = PIECE.matcher(code)
+                .results()
+                .map(MatchResult::group)
+                .map(piece -> piece.startsWith("\"") ? piece : ManifestNode.quoted(piece.toLowerCase(Locale.ROOT)))
+                .collect(Collectors.toSet());
+        String query = PIECE.matcher(code).replaceAll(piece -> Matcher.quoteReplacement(shorten(piece.group(), words)));
         return new SourceFile(
                 model.path(), "CREATE MATERIALIZED VIEW " + model.sqlName() + " AS " + query.stripTrailing() + "\n;\n");
     }
 
     /** A relation's name may have a column after it. */
-    private String shorten(String piece) {
+    private String shorten(String piece, Set<String> words) {
         int dot = piece.lastIndexOf('.');
         if (!shortNames.containsKey(piece) && dot > 0 && shortNames.containsKey(piece.substring(0, dot))) {
-            return shortNames.get(piece.substring(0, dot)) + piece.substring(dot);
+            return nameOf(piece.substring(0, dot), words) + piece.substring(dot);
         }
-        return shortNames.getOrDefault(piece, piece);
+        return shortNames.containsKey(piece) ? nameOf(piece, words) : piece;
+    }
+
+    /** If the model has the bare name too, that may be a CTE or an alias, which hides all but a qualified name. */
+    private String nameOf(String relation, Set<String> words) {
+        String name = shortNames.get(relation);
+        return words.contains(name) ? "public." + name : name;
     }
 }

@@ -91,6 +91,17 @@ class DbtProjectTest {
     }
 
     @Test
+    void aCteDoesNotHideTheRelationWhoseNameItHas() throws IOException {
+        String orders = source("orders").get("relation_name").asText();
+        model("customers").put("compiled_code", "with Raw_Orders as (select 1 as one) select * from " + orders);
+
+        assertThat(view("customers").fields())
+                .extracting(Field::name)
+                .contains("status")
+                .doesNotContain("one");
+    }
+
+    @Test
     void aSeedsTypesAreGuessedUnlessGiven() throws IOException {
         Files.writeString(project.resolve("seeds/countries.csv"), """
                 code,country,small,large,rate,flag,day,zip
