@@ -7,6 +7,7 @@ import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.ChangeClass;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.change.TableChange;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.PlannerRig.Write;
 import dev.shunt.testing.Postgres;
 import dev.shunt.value.SqlException;
@@ -169,6 +170,31 @@ class BaseTablesTest {
         assertThatThrownBy(() -> planner.plan(first.next(), graph("CREATE TABLE t (" + after + ")"), CAREFUL, 9))
                 .isInstanceOf(Refusal.class)
                 .hasMessageContaining(message);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            CREATE TABLE a (id INT PRIMARY KEY); | CREATE TABLE t /* renamed from a */ (id INT PRIMARY KEY); | CREATE TABLE t /* renamed from a */ (id INT PRIMARY KEY); CREATE TABLE a (day DATE PRIMARY KEY);
+            CREATE TABLE t (id INT PRIMARY KEY, x INT); | CREATE TABLE t (id INT PRIMARY KEY, y /* renamed from x */ INT); | CREATE TABLE t (id INT PRIMARY KEY, y /* renamed from x */ INT, x TEXT);
+            """)
+    void aCommentThatIsLiveDoesNotBlockPlansOnceTheOldNameIsUsedAgain(String first, String renamed, String reused) {
+        String view = "CREATE MATERIALIZED VIEW v AS SELECT id % 2 AS k, count(*) AS n FROM t GROUP BY 1;";
+        var planner = new Planner();
+        GraphVersion live = GraphVersion.EMPTY;
+        int free = 1;
+        for (String sql : List.of(first, renamed, reused, reused + view)) {
+            Plan plan = planner.plan(live, graph(sql), CAREFUL, free);
+            live = plan.next();
+            free = plan.nextFreeNumber();
+        }
+
+        String other = reused.replace("x TEXT", "x TEXT, z INT");
+        assertThat(planner.plan(live, graph(other), CAREFUL, free).next().views())
+                .isEmpty();
+        List<StoreId> setAside = live.catalog().relations().get("v").stores().toList();
+        Plan rebuild =
+                new SetAsidePlanning(planner, live, List.of(setAside)).plan(live.sources(), CAREFUL, free, setAside);
+        assertThat(rebuild.next().catalog().tables()).isEqualTo(live.catalog().tables());
     }
 
     @Test

@@ -13,6 +13,8 @@ import dev.shunt.impact.Outline.Entry;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.explain.Classifier;
+import dev.shunt.sql.syntax.Definition;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,7 +52,8 @@ public final class GraphComparison {
 
     /** What the plan does not list, the planner has proved to be as it was. */
     private Impact impact(Map<String, TableChange> listed) {
-        Stream.concat(after.names().stream(), before.names().stream())
+        Stream.of(after.names(), before.names(), List.of(Definition.TimeZone.NAME))
+                .flatMap(Collection::stream)
                 .distinct()
                 .filter(listed::containsKey)
                 .forEach(name -> effects.put(name, effectOn(listed.get(name))));
@@ -79,7 +82,7 @@ public final class GraphComparison {
         Optional<Entry> now = after.entry(name);
         List<String> diff = diff(old, now);
         if (old.isEmpty() || now.isEmpty() || Classifier.provedTheSame(line)) {
-            return new Effect(name, diff, old.isEmpty() || now.isEmpty(), Columns.SAME, List.of(), List.of());
+            return new Effect(name, diff, old.isEmpty() != now.isEmpty(), Columns.SAME, List.of(), List.of());
         }
         return compare(old.get(), now.get(), diff);
     }

@@ -3,16 +3,21 @@ package dev.shunt.planner;
 import dev.shunt.algebra.Graph;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.ViewDefinition;
+import dev.shunt.change.ChangeClass;
 import dev.shunt.change.PlanOptions;
+import dev.shunt.change.TableChange;
 import dev.shunt.planner.clock.ClockedGraph;
 import dev.shunt.planner.normalize.GraphNormalizer;
 import dev.shunt.planner.normalize.NormalView;
 import dev.shunt.planner.normalize.SharedGroups;
 import dev.shunt.sql.GraphReader;
+import dev.shunt.sql.syntax.Definition;
+import dev.shunt.sql.text.GraphText;
 import dev.shunt.value.SqlException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.function.Function;
@@ -50,12 +55,23 @@ public final class Planner {
      * @throws Refusal if the change would lose data or cannot be made safely
      */
     public Plan plan(GraphVersion live, List<SourceFile> desired, PlanOptions options, int firstFreeNumber) {
+        return plan(live, live.sources(), desired, options, firstFreeNumber);
+    }
+
+    /** For a version that is only a part of what {@code written} defines, and so has no sources of its own. */
+    Plan plan(
+            GraphVersion live,
+            List<SourceFile> written,
+            List<SourceFile> desired,
+            PlanOptions options,
+            int firstFreeNumber) {
         if (!desired.equals(live.sources())) {
             var graph = new ClockedGraph(reader.read(desired), live.catalog(), Instant.now());
             Function<Set<String>, Plan> planning = stopping -> withoutStoredClock(
                     graph,
                     planned -> new Planning(
                                     live,
+                                    written,
                                     planned,
                                     normalizer,
                                     sharing -> formsOf(live, sharing),
@@ -72,8 +88,27 @@ public final class Planner {
                                 .orElse(plan),
                         firstFreeNumber);
             }
+            if (!zoneIn(written).equals(zoneIn(desired))) {
+                return PlanValidator.validated(live, ofZoneAlone(plan), firstFreeNumber);
+            }
         }
         return new Plan(List.of(), live.dataflow(), live, firstFreeNumber, Map.of());
+    }
+
+    private static Optional<String> zoneIn(List<SourceFile> sources) {
+        return new GraphText(sources).sqlOf(Definition.TimeZone.NAME);
+    }
+
+    /** Views that are added later go by the zone, so it needs a version of its own if nothing else changes. */
+    private static Plan ofZoneAlone(Plan plan) {
+        var change = new TableChange(
+                Definition.TimeZone.NAME,
+                TableChange.Action.ALTER,
+                ChangeClass.METADATA,
+                "no table or view depends on it yet",
+                "",
+                List.of());
+        return new Plan(List.of(change), plan.transition(), plan.next(), plan.nextFreeNumber(), plan.work());
     }
 
     /** Seldom needed, and so not remembered. */

@@ -55,6 +55,7 @@ final class Planning {
     /** The {@code stopping} views are to be frozen, so their old state is neither patched nor retained. */
     Planning(
             GraphVersion live,
+            List<SourceFile> liveSources,
             Graph graph,
             GraphNormalizer normalizer,
             Function<SharedGroups, List<NormalView>> liveForms,
@@ -66,7 +67,8 @@ final class Planning {
         this.precautions = precautions;
         this.live = live;
         this.nextNumber = firstFreeNumber;
-        this.base = new BaseTables(live.catalog().tables(), graph, options.allowDataLoss(), this::takeNumber);
+        this.base =
+                new BaseTables(live.catalog().tables(), liveSources, graph, options.allowDataLoss(), this::takeNumber);
         this.views = normalize(graph, normalizer);
         this.refreshed = withDescendants(
                 view -> precautions.rebuilt().contains(view.name()) || (options.fullRefresh() && isEdited(view)));

@@ -76,7 +76,7 @@ public final class SetAsidePlanning {
     private Plan planWithout(
             Set<StoreId> discarded, List<SourceFile> desired, PlanOptions options, int firstFreeNumber) {
         List<String> lost = Downstream.views(discarded, live.catalog());
-        Plan plan = planner.plan(without(discarded, lost), desired, options, firstFreeNumber);
+        Plan plan = planner.plan(without(discarded, lost), live.sources(), desired, options, firstFreeNumber);
         // Every transition has all the live stores: the old views are read from them until the swap.
         var transition = new ArrayList<>(plan.transition().stores());
         live.dataflow().stores().stream()

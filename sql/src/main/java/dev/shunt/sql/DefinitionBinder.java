@@ -1,6 +1,5 @@
 package dev.shunt.sql;
 
-import dev.shunt.algebra.Renaming;
 import dev.shunt.algebra.Schema;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
@@ -27,7 +26,6 @@ import dev.shunt.value.Zone;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 
 /** Binds one CREATE TABLE or CREATE MATERIALIZED VIEW. */
 final class DefinitionBinder {
@@ -66,18 +64,6 @@ final class DefinitionBinder {
         }
         return new TableDefinition(
                 table.name().text(), List.copyOf(columns), key.isEmpty() ? List.of(columns.size() - 1) : key);
-    }
-
-    static List<Renaming> renamings(Definition.Table table) {
-        String name = table.name().text();
-        var renamings = new ArrayList<Renaming>();
-        table.formerName().ifPresent(former -> renamings.add(new Renaming(name, Optional.empty(), former)));
-        for (Definition.Column column : table.columns()) {
-            column.formerName()
-                    .ifPresent(former -> renamings.add(
-                            new Renaming(name, Optional.of(column.name().text()), former)));
-        }
-        return renamings;
     }
 
     private static List<Integer> primaryKey(Definition.Table table) {

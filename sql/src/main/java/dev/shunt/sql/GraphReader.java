@@ -11,6 +11,7 @@ import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.expression.Expression;
 import dev.shunt.sql.bind.FunctionNames;
 import dev.shunt.sql.parse.DefinitionParser;
+import dev.shunt.sql.parse.RenamingComments;
 import dev.shunt.sql.syntax.Definition;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.value.SqlState;
@@ -52,7 +53,7 @@ public final class GraphReader {
                             .ifPresent(bound -> {
                                 tables.add(bound);
                                 schema.add(bound);
-                                renamings.addAll(DefinitionBinder.renamings(table));
+                                renamings.addAll(RenamingComments.of(table));
                             });
                 case Definition.View view -> {
                     ViewContext context = schema.contextOf(view, zone);

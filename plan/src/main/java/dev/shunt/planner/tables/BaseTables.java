@@ -2,6 +2,8 @@ package dev.shunt.planner.tables;
 
 import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.Graph;
+import dev.shunt.algebra.Renaming;
+import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
 import dev.shunt.change.ChangeClass;
@@ -12,22 +14,32 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
 import dev.shunt.planner.Refusal;
+import dev.shunt.sql.parse.RenamingComments;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
 /** Changes base tables without touching a row. What would need the rows tested or rewritten is refused. */
 public final class BaseTables {
     private final boolean allowDataLoss;
+    private final List<SourceFile> liveSources;
+    private Optional<List<Renaming>> liveRenamings = Optional.empty();
     private final Map<String, Writable> tables = new LinkedHashMap<>();
     private final List<TableChange> changes = new ArrayList<>();
 
-    public BaseTables(Map<String, Writable> live, Graph desired, boolean allowDataLoss, IntSupplier numbers) {
+    public BaseTables(
+            Map<String, Writable> live,
+            List<SourceFile> liveSources,
+            Graph desired,
+            boolean allowDataLoss,
+            IntSupplier numbers) {
         this.allowDataLoss = allowDataLoss;
-        var names = FormerNames.ofTables(desired, live.keySet());
+        this.liveSources = liveSources;
+        var names = FormerNames.ofTables(desired, live.keySet(), this::isLive);
         for (TableDefinition table : desired.tables()) {
             Writable before = live.get(names.liveName(table.name()));
             tables.put(
@@ -71,7 +83,11 @@ public final class BaseTables {
     }
 
     private Writable alter(Writable before, TableDefinition table, Graph desired) {
-        var names = FormerNames.ofColumns(desired, table, names(before.definition()));
+        var names = FormerNames.ofColumns(
+                desired,
+                table,
+                names(before.definition()),
+                renaming -> isLive(new Renaming(before.definition().name(), renaming.column(), renaming.formerName())));
         if (before.definition().equals(table)) {
             return before;
         }
@@ -104,6 +120,12 @@ public final class BaseTables {
                         : "its stored rows stay as they are, and are converted to the wider type on read");
         note(table.name(), Action.ALTER, String.join("; ", reasons));
         return after;
+    }
+
+    /** Few plans ask, so the live text is parsed only then. */
+    private boolean isLive(Renaming renaming) {
+        liveRenamings = liveRenamings.or(() -> Optional.of(RenamingComments.in(liveSources)));
+        return liveRenamings.orElseThrow().contains(renaming);
     }
 
     private void permitLoss(String what, FormerNames names) {

@@ -5,13 +5,37 @@ import dev.shunt.algebra.SourceFile;
 import dev.shunt.sql.scan.TokenScanner;
 import dev.shunt.sql.syntax.Definition;
 import dev.shunt.sql.syntax.Name;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
+import java.util.stream.Stream;
 
 /** Writes "renamed from" comments into a graph's files. */
 public final class RenamingComments {
     private RenamingComments() {}
+
+    /** The files must parse, but need not make a valid graph. */
+    public static List<Renaming> in(List<SourceFile> files) {
+        return files.stream()
+                .flatMap(file -> DefinitionParser.parse(file.text()).stream())
+                .flatMap(definition ->
+                        definition instanceof Definition.Table table ? of(table).stream() : Stream.empty())
+                .toList();
+    }
+
+    public static List<Renaming> of(Definition.Table table) {
+        String name = table.name().text();
+        var renamings = new ArrayList<Renaming>();
+        table.formerName().ifPresent(former -> renamings.add(new Renaming(name, Optional.empty(), former)));
+        for (Definition.Column column : table.columns()) {
+            column.formerName()
+                    .ifPresent(former -> renamings.add(
+                            new Renaming(name, Optional.of(column.name().text()), former)));
+        }
+        return renamings;
+    }
 
     /** They take the place of all such comments that the files have, which speak of an earlier change. */
     public static List<SourceFile> write(List<SourceFile> files, List<Renaming> renamings) {
