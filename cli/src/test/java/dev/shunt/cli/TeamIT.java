@@ -169,7 +169,7 @@ class TeamIT {
                 .containsExactly(Phase.HELD, Phase.QUEUED));
         cluster.signal("KILL", 0);
         cluster.up();
-        assertThat(cluster.shunt("promote").exit()).isZero();
+        assertThat(cluster.shunt("promote", held).exit()).isZero();
 
         assertThat(queued.join().out())
                 .containsSubsequence("It waits for migration " + held + " by ann", "was live in");
@@ -217,17 +217,18 @@ class TeamIT {
         assertThat(admin.status().migrations())
                 .extracting(MigrationReport::phase)
                 .containsExactly(Phase.FILLING);
-        cluster.shunt("cancel");
+        cluster.shunt(
+                "cancel", String.valueOf(admin.status().migrations().getFirst().id()));
         assertThat(slow.join().exit()).isEqualTo(Exit.ROLLED_BACK);
     }
 
     @Test
     void aQueuedEditThatConflictsWhenItsTurnComesIsRefused() throws IOException {
-        ann.edit("n > 1", "n > 2").applies("--hold");
+        String held = ann.edit("n > 1", "n > 2").applies("--hold");
         CompletableFuture<Result> queued = CompletableFuture.supplyAsync(bob.edit("n > 1", "n > 3")::apply);
         eventually(() -> assertThat(admin.status().migrations()).hasSize(2));
         assertThat(cluster.shunt("cancel").err()).contains("Say which");
-        cluster.shunt("promote");
+        cluster.shunt("promote", held);
 
         assertThat(queued.join().exit()).isEqualTo(Exit.REFUSED);
         assertThat(queued.join().out()).contains("was refused after", "by ann");

@@ -157,7 +157,7 @@ class ConsoleIT {
             browser.play("team", String.valueOf(held), String.valueOf(held + 1));
         } finally {
             cluster.shunt("cancel", String.valueOf(held + 1));
-            cluster.shunt("cancel");
+            cluster.shunt("cancel", String.valueOf(held));
             cluster.apply(FIRST);
         }
         assertThat(waiting.join().exit()).isEqualTo(4);

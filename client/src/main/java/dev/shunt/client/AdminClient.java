@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TimeZone;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
@@ -51,6 +52,9 @@ public final class AdminClient implements AutoCloseable {
     private static final Duration PAUSE_BETWEEN_ROUNDS = Duration.ofMillis(250);
 
     private static final int ROUNDS_WORTH_A_WORD = 8;
+
+    private static final Set<Procedure<?, ?>> ACTS_ON_A_MIGRATION =
+            Set.of(MigrationApi.APPLY, MigrationApi.PROMOTE, MigrationApi.CANCEL);
 
     private final ClusterUrl url;
     private final Consumer<String> delays;
@@ -143,10 +147,17 @@ public final class AdminClient implements AutoCloseable {
 
     /** Waits until the migration is held, and returns once it has ended or with the reason why it cannot go live. */
     public ApplyReply promote(long migration) {
-        ApplyReply reply;
-        do {
-            reply = call(MigrationApi.PROMOTE, new MigrationApi.Watch(migration), QUICK);
-        } while (reply.migration().filter(report -> !report.phase().hasEnded()).isPresent());
+        var request = new MigrationApi.Watch(migration);
+        ApplyReply reply = call(MigrationApi.PROMOTE, request, QUICK);
+        try {
+            while (reply.migration()
+                    .filter(report -> !report.phase().hasEnded())
+                    .isPresent()) {
+                reply = call(MigrationApi.PROMOTE, request, QUICK);
+            }
+        } catch (IllegalStateException failure) {
+            throw new Unreachable("It may have been swapped in, and then: " + failure.getMessage());
+        }
         return reply;
     }
 
@@ -289,13 +300,17 @@ public final class AdminClient implements AutoCloseable {
         String json = Json.write(request);
         long deadline = System.nanoTime() + patience.toNanos();
         String trouble = "";
+        boolean mayHaveActed = false;
         for (int tries = 1; ; tries++) {
             try {
                 return Json.read(query(procedure.name(), json, timeout), procedure.reply());
             } catch (SQLException failure) {
                 if (!isPassing(failure)) {
-                    throw new IllegalStateException(failure.getMessage(), failure);
+                    throw mayHaveActed
+                            ? new Unreachable("An earlier try may have taken effect, and then: " + failure.getMessage())
+                            : new IllegalStateException(failure.getMessage(), failure);
                 }
+                mayHaveActed |= connection != null && ACTS_ON_A_MIGRATION.contains(procedure);
                 // A node that answered knows more than a connection that failed.
                 if (trouble.isEmpty() || SqlState.CLUSTER_UNAVAILABLE.code().equals(failure.getSQLState())) {
                     trouble = failure.getCause() instanceof ConnectException

@@ -3,14 +3,21 @@ package dev.shunt.ledger;
 import dev.shunt.admin.Backup;
 import dev.shunt.change.Budget;
 import dev.shunt.change.Estimate;
+import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.Forecast;
 import dev.shunt.estimate.Pacing;
+import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.PlanFootprint;
 import dev.shunt.sql.text.DefinitionEdit;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -78,14 +85,44 @@ public record Migration(
         return plan.work().values().stream().anyMatch(work -> !work.checks().isEmpty());
     }
 
+    /**
+     * For each view, the checks that it gains and that were there already, as in retained state. No backfill has judged
+     * those. A new name may be a failing view's that is only renamed, so it gains only what no live view has.
+     */
+    public Map<String, List<StoreId>> retakenChecks(GraphVersion live) {
+        var built = new HashSet<StoreId>();
+        plan.work().values().forEach(work -> built.addAll(work.checks()));
+        var inUse = new HashSet<StoreId>();
+        live.catalog().relations().values().forEach(relation -> inUse.addAll(relation.checks()));
+        var retaken = new LinkedHashMap<String, List<StoreId>>();
+        plan.next().catalog().relations().forEach((view, relation) -> {
+            Catalog.Readable before = live.catalog().relations().get(view);
+            Collection<StoreId> had = before == null ? inUse : before.checks();
+            List<StoreId> gained = relation.checks().stream()
+                    .filter(check -> !built.contains(check) && !had.contains(check))
+                    .toList();
+            if (footprint.changed().contains(view) && !gained.isEmpty()) {
+                retaken.put(view, gained);
+            }
+        });
+        return retaken;
+    }
+
     /** Why the new version must not go live: a row that fails one of the checks that it adds. */
     public Optional<String> obstacle(List<RowFailure> failures) {
+        var added = new LinkedHashMap<String, List<StoreId>>();
+        plan.work().forEach((view, work) -> added.put(view, work.checks()));
+        return obstacle(added, failures);
+    }
+
+    /** The same, for some views' checks. */
+    public Optional<String> obstacle(Map<String, List<StoreId>> checks, List<RowFailure> failures) {
         if (submission.token().startsWith(Backup.RESTORE_TOKEN_PREFIX)) {
             return Optional.empty();
         }
-        return plan.work().entrySet().stream()
+        return checks.entrySet().stream()
                 .flatMap(view -> failures.stream()
-                        .filter(failure -> view.getValue().checks().contains(failure.check()))
+                        .filter(failure -> view.getValue().contains(failure.check()))
                         .map(failure -> "%s fails on the row %s: %s"
                                 .formatted(view.getKey(), failure.row(), failure.message())))
                 .findFirst();

@@ -16,8 +16,10 @@ import dev.shunt.cli.track.BaseFile;
 import dev.shunt.cli.track.GitCommit;
 import dev.shunt.cli.track.Tracker;
 import dev.shunt.client.AdminClient;
+import dev.shunt.client.Unreachable;
 import dev.shunt.sql.text.GraphText;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +71,9 @@ final class Applier {
             throw new IllegalArgumentException(
                     "--track makes the whole folder its base, so the first time it cannot go with --select or --base.");
         }
+        if (track || scope.tracker().isPresent()) {
+            BaseFile.checkWritableIn(input.folder());
+        }
         var change = new PreparedChange(
                 input,
                 flags.request(input.sources(), scope.edits(), settings.budget()),
@@ -90,6 +95,7 @@ final class Applier {
                 .map(path -> new BaseFile(Path.of(path)))
                 .filter(file -> file.exists() && saved.request().edits().isPresent())
                 .map(file -> new Tracker(file, client));
+        tracker.ifPresent(base -> base.file().checkWritable());
         return run(
                 withoutFolder(saved.request(), false, Optional.empty(), tracker),
                 Optional.of(saved.plan().expectation().orElseThrow()),
@@ -151,26 +157,41 @@ final class Applier {
             if (reply.problem().isPresent()) {
                 return cluster.fail(reply.problem().get(), change.input());
             }
-            Optional<Tracker> tracker = change.tracker().get();
-            if (reply.migration().isEmpty()) {
-                tracker.ifPresent(base -> base.foundLive(change.ownEdits().get()));
-                List<String> declared = change.settings().declareSources(client);
-                noteSources(change, tracker);
-                cluster.result(
-                        Map.of("tables", List.of()),
-                        () -> declared.isEmpty() ? "No changes." : String.join("\n", declared));
-                return Exit.DONE;
-            }
-            tracker.ifPresent(base ->
-                    base.began(reply.migration().get().id(), change.ownEdits().get()));
-            MigrationReport outcome = watching.follow(reply.migration().get(), client);
-            tracker.ifPresent(base -> base.ended(outcome));
-            if (Exit.of(outcome) == Exit.DONE) {
-                SourceFollowUp.run(outcome, change.settings(), client, cluster);
-                noteSources(change, tracker);
-            }
-            return Exit.of(outcome);
+            return reply.migration()
+                    .map(begun -> Aftermath.of(begun.id(), () -> finish(change, begun, watching, client, cluster)))
+                    .orElseGet(() -> finishWithoutMigration(change, client, cluster));
         }
+    }
+
+    private static int finish(
+            PreparedChange change,
+            MigrationReport begun,
+            Watching watching,
+            AdminClient client,
+            ClusterOptions cluster) {
+        Optional<Tracker> tracker = change.tracker().get();
+        tracker.ifPresent(base -> base.began(begun.id(), change.ownEdits().get()));
+        MigrationReport outcome = watching.follow(begun, client);
+        tracker.ifPresent(base -> base.ended(outcome));
+        if (Exit.of(outcome) == Exit.DONE) {
+            SourceFollowUp.run(outcome, change.settings(), client, cluster);
+            noteSources(change, tracker);
+        }
+        return Exit.of(outcome);
+    }
+
+    private static int finishWithoutMigration(PreparedChange change, AdminClient client, ClusterOptions cluster) {
+        Optional<Tracker> tracker = change.tracker().get();
+        tracker.ifPresent(base -> base.foundLive(change.ownEdits().get()));
+        List<String> declared = change.settings().declareSources(client);
+        try {
+            noteSources(change, tracker);
+        } catch (UncheckedIOException failure) {
+            throw new Unreachable("The sources are as declared. " + failure.getMessage());
+        }
+        cluster.result(
+                Map.of("tables", List.of()), () -> declared.isEmpty() ? "No changes." : String.join("\n", declared));
+        return Exit.DONE;
     }
 
     private static void noteSources(PreparedChange change, Optional<Tracker> tracker) {

@@ -17,10 +17,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "cancel", description = "Roll back a running migration, or take one out of the queue.")
 public final class CancelCommand implements Callable<Integer> {
-    @Parameters(
-            arity = "0..1",
-            paramLabel = "MIGRATION",
-            description = "Its number. Default: the only one, or else your only one.")
+    @Parameters(arity = "0..1", paramLabel = "MIGRATION", description = "Its number. Default: your only one.")
     private Optional<Long> migration = Optional.empty();
 
     @Mixin
@@ -37,22 +34,12 @@ public final class CancelCommand implements Callable<Integer> {
                 cluster.result(Map.of(), () -> "No migration is running.");
                 return Exit.DONE;
             }
-            List<MigrationReport> meant = unfinished.size() == 1
-                    ? unfinished
-                    : unfinished.stream()
-                            .filter(report -> cluster.isMe(report.author()))
-                            .toList();
-            return meant.size() == 1
-                    ? cancel(meant.getFirst().id(), client)
-                    : cluster.fail(new Problem(
-                            Problem.Kind.REFUSED,
-                            "Nothing was changed. Say which to cancel, as in shunt cancel %d:\n%s"
-                                    .formatted(unfinished.getLast().id(), Reports.history(unfinished))));
+            return OwnMigration.among(unfinished, "cancel", cluster, id -> cancel(id, client));
         }
     }
 
     private int cancel(long id, AdminClient client) {
-        MigrationReport outcome = client.cancel(id);
+        MigrationReport outcome = OwnMigration.named("cancel", id, () -> client.cancel(id));
         if (outcome.phase() == Phase.DONE) {
             return cluster.fail(new Problem(
                     Problem.Kind.REFUSED,

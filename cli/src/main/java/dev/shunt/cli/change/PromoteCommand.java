@@ -3,7 +3,6 @@ package dev.shunt.cli.change;
 import dev.shunt.admin.MigrationApi;
 import dev.shunt.admin.Problem;
 import dev.shunt.change.MigrationReport;
-import dev.shunt.change.Phase;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.cli.common.Exit;
 import dev.shunt.cli.show.Reports;
@@ -20,8 +19,7 @@ public final class PromoteCommand implements Callable<Integer> {
     @Parameters(
             arity = "0..1",
             paramLabel = "MIGRATION",
-            description =
-                    "Its number, to be sure of promoting the one that you looked at. Default: the one that is held.")
+            description = "Its number, to be sure of promoting the one that you looked at. Default: your only hold.")
     private Optional<Long> migration = Optional.empty();
 
     @Mixin
@@ -30,37 +28,39 @@ public final class PromoteCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         try (AdminClient client = cluster.connect()) {
-            List<MigrationReport> meant = migration.isPresent() ? List.of() : holds(client);
-            if (meant.size() > 1) {
-                return cluster.fail(new Problem(
-                        Problem.Kind.REFUSED,
-                        "Nothing was changed. Say which to promote, as in shunt promote %d:\n%s"
-                                .formatted(meant.getLast().id(), Reports.history(meant))));
+            if (migration.isPresent()) {
+                return promote(migration.get(), client);
             }
-            Optional<Long> chosen =
-                    migration.or(() -> meant.stream().findFirst().map(MigrationReport::id));
-            if (chosen.isEmpty()) {
+            List<MigrationReport> holds = client.history().migrations().stream()
+                    .filter(MigrationReport::hold)
+                    .toList();
+            List<MigrationReport> unfinished =
+                    holds.stream().filter(report -> !report.phase().hasEnded()).toList();
+            if (holds.isEmpty()) {
                 return cluster.fail(
                         new Problem(Problem.Kind.REFUSED, "No version is held. Build one with shunt apply --hold."));
             }
-            MigrationApi.ApplyReply reply = client.promote(chosen.get());
-            if (reply.problem().isPresent()) {
-                return cluster.fail(reply.problem().get());
+            // If an earlier run of this command was cut short, the hold has ended, and its outcome is the answer.
+            if (unfinished.isEmpty()) {
+                return promote(
+                        holds.stream()
+                                .filter(report -> cluster.isMe(report.author()))
+                                .reduce((_, later) -> later)
+                                .orElse(holds.getLast())
+                                .id(),
+                        client);
             }
-            MigrationReport outcome = reply.migration().orElseThrow();
-            cluster.result(outcome, () -> Reports.migration(outcome));
-            return Exit.of(outcome);
+            return OwnMigration.among(unfinished, "promote", cluster, id -> promote(id, client));
         }
     }
 
-    /** If an earlier run of this command was cut short, the hold has ended, and its outcome is the answer. */
-    private static List<MigrationReport> holds(AdminClient client) {
-        List<MigrationReport> all = client.history().migrations().stream()
-                .filter(MigrationReport::hold)
-                .toList();
-        List<MigrationReport> begun = all.stream()
-                .filter(report -> !report.phase().hasEnded() && report.phase() != Phase.QUEUED)
-                .toList();
-        return begun.isEmpty() ? all.reversed().stream().limit(1).toList() : begun;
+    private int promote(long id, AdminClient client) {
+        MigrationApi.ApplyReply reply = OwnMigration.named("promote", id, () -> client.promote(id));
+        if (reply.problem().isPresent()) {
+            return cluster.fail(reply.problem().get());
+        }
+        MigrationReport outcome = reply.migration().orElseThrow();
+        cluster.result(outcome, () -> Reports.migration(outcome));
+        return Exit.of(outcome);
     }
 }

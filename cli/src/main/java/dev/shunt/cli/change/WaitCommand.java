@@ -32,7 +32,8 @@ public final class WaitCommand implements Callable<Integer> {
                 return Exit.DONE;
             }
             try (var watching = new Watching(cluster)) {
-                return Exit.of(watching.follow(migration.map(client::watch).orElseGet(migrations::getLast), client));
+                MigrationReport found = migration.map(client::watch).orElseGet(migrations::getLast);
+                return Aftermath.of(found.id(), () -> Exit.of(watching.follow(found, client)));
             }
         }
     }

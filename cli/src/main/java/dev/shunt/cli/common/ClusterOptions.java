@@ -36,7 +36,8 @@ public final class ClusterOptions {
 
     /** The history has a login's name, or on a cluster without logins, the name on this machine. */
     public boolean isMe(String author) {
-        return author.equals(resolvedUrl().user()) || author.equals(System.getProperty("user.name"));
+        return resolvedUrl().user().equals(author)
+                || System.getProperty("user.name").equals(author);
     }
 
     private ClusterUrl resolvedUrl() {

@@ -44,6 +44,22 @@ public record BaseFile(Path path) {
         return Files.isDirectory(folder.resolve(FOLDER));
     }
 
+    /** For any cluster, as one has no id before its first migration. */
+    public static void checkWritableIn(Path folder) {
+        new BaseFile(folder.resolve(FOLDER).resolve("base")).checkWritable();
+    }
+
+    /** To find out before a migration begins, while failing still changes nothing. */
+    public void checkWritable() {
+        try {
+            Path folder = Files.createDirectories(path.getParent());
+            Files.writeString(folder.resolve(".gitignore"), "*\n");
+            Files.delete(Files.createTempFile(folder, "trial", ""));
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot keep the folder's base in " + path.getParent() + ": " + e, e);
+        }
+    }
+
     public boolean exists() {
         return Files.exists(path);
     }

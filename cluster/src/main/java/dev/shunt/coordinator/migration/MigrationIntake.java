@@ -75,7 +75,7 @@ public final class MigrationIntake {
         return admissions
                 .admit(journal, id, request.plan())
                 .thenComposeAsync(
-                        admission -> switch (admission) {
+                        admission -> switch (unlessItRetracts(admission, request, journal)) {
                             case Admission.Refused(Problem problem) -> answer(ApplyReply.refused(problem));
                             case Admission.MustWait waiting -> enqueue(id, request, fingerprint, journal, waiting);
                             case Admission.Admitted(PlannedChange planned, Forecast _)
@@ -83,6 +83,15 @@ public final class MigrationIntake {
                             case Admission.Admitted admitted -> begin(id, request, fingerprint, journal, admitted);
                         },
                         term.loop());
+    }
+
+    private static Admission unlessItRetracts(Admission admission, ApplyRequest request, Journal journal) {
+        Optional<String> why = switch (admission) {
+            case Admission.Refused _ -> Optional.empty();
+            case Admission.MustWait waiting -> Retractions.refusal(request, waiting.planned(), journal);
+            case Admission.Admitted admitted -> Retractions.refusal(request, admitted.planned(), journal);
+        };
+        return why.isPresent() ? new Admission.Refused(new Problem(Problem.Kind.REFUSED, why.get())) : admission;
     }
 
     /** Definitions that have only just been swapped in cannot be read from every node yet. */
@@ -134,7 +143,7 @@ public final class MigrationIntake {
                         result -> switch (result) {
                             case Starter.Result.Applied _ -> Optional.of(ApplyReply.of(migrations.report(id)));
                             case Starter.Result.Overtaken _ -> Optional.empty();
-                            case Starter.Result.TooLarge(String why) -> Optional.of(refusal("%s", why));
+                            case Starter.Result.Unfit(String why) -> Optional.of(refusal("%s", why));
                         },
                         term.loop());
     }

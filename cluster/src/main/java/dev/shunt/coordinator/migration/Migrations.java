@@ -7,18 +7,24 @@ import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.dataflow.RowFailure;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.MigrationHistory;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
+import dev.shunt.protocol.Publication;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -34,6 +40,7 @@ public final class Migrations {
     private final List<Watcher> watchers = new ArrayList<>();
     private final MigrationLog log;
 
+    private final Map<Long, CommitPoint> judgedFrom = new HashMap<>();
     private boolean swapping;
 
     public Migrations(LeaderTerm term, Generations generations) {
@@ -72,8 +79,12 @@ public final class Migrations {
         if (held.isEmpty()) {
             return watch(migration).thenApply(ApplyReply::of);
         }
+        List<RowFailure> failures = term.state().published().failures();
         return held.get()
-                .obstacle(term.state().published().failures())
+                .obstacle(failures)
+                .or(() -> held.get()
+                        .obstacle(
+                                held.get().retakenChecks(term.state().journal().live()), failures))
                 .map(obstacle -> CompletableFuture.completedFuture(refusal(
                         "Migration %d stays held, as %s. Mend that row and promote it again, or drop it with shunt cancel.",
                         migration, obstacle)))
@@ -85,14 +96,39 @@ public final class Migrations {
     public void review() {
         Journal journal = term.state().journal();
         log.follow(journal);
-        Optional<RunningMigration> ready = journal.running().stream()
-                .filter(running -> running.readyToSwap() && !running.migration().hold())
-                .findFirst();
-        if (!swapping && journal.swapping().isEmpty() && ready.isPresent()) {
-            swapping = true;
-            term.afterwards(term.append(swap(ready.get().migration().id())), () -> swapping = false);
+        judgedFrom.keySet().removeIf(migration -> journal.running(migration).isEmpty());
+        if (!swapping && journal.swapping().isEmpty()) {
+            journal.running().stream()
+                    .filter(running ->
+                            running.readyToSwap() && !running.migration().hold())
+                    .map(running -> conclusion(running, journal))
+                    .flatMap(Optional::stream)
+                    .findFirst()
+                    .ifPresent(step -> {
+                        swapping = true;
+                        term.afterwards(term.append(step), () -> swapping = false);
+                    });
         }
         watchers.removeIf(watcher -> isDue(watcher, journal) && watcher.report.complete(report(watcher.migration)));
+    }
+
+    /** Empty while checks that it takes up again have yet to see all the rows that were written before it was ready. */
+    private Optional<Step> conclusion(RunningMigration ready, Journal journal) {
+        long id = ready.migration().id();
+        Map<String, List<StoreId>> checks =
+                ready.isUndoing() ? Map.of() : ready.migration().retakenChecks(journal.live());
+        Publication published = term.state().published();
+        if (!checks.isEmpty()
+                && !published
+                        .point()
+                        .covers(judgedFrom.computeIfAbsent(
+                                id, _ -> term.ledger().committed()))) {
+            return Optional.empty();
+        }
+        return Optional.of(ready.migration()
+                .obstacle(checks, published.failures())
+                .<Step>map(why -> new Step.RollBack(id, why, term.loop().wallMillis()))
+                .orElseGet(() -> swap(id)));
     }
 
     private boolean isDue(Watcher watcher, Journal journal) {

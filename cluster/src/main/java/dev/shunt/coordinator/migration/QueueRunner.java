@@ -65,13 +65,14 @@ public final class QueueRunner {
         return switch (admission) {
             case Admission.Refused(Problem problem) -> refusal(entry.id(), problem.message());
             case Admission.MustWait(PlannedChange planned, var _) ->
-                new Step.Enqueue(new QueuedMigration(
-                        entry.id(),
-                        entry.submission(),
-                        entry.request(),
-                        entry.expected(),
-                        planned.plan().tables(),
-                        planned.claim()));
+                refusalOfLosses(entry, planned, journal)
+                        .orElseGet(() -> new Step.Enqueue(new QueuedMigration(
+                                entry.id(),
+                                entry.submission(),
+                                entry.request(),
+                                entry.expected(),
+                                planned.plan().tables(),
+                                planned.claim())));
             case Admission.Admitted(PlannedChange planned, Forecast _)
             when planned.plan().tables().isEmpty() ->
                 new Step.Dequeue(entry.id(), Phase.DONE, "", term.loop().wallMillis());
@@ -80,6 +81,7 @@ public final class QueueRunner {
                         .flatMap(expected -> Staleness.afterWaiting(
                                 expected, admitted.planned().plan().tables()))
                         .map(why -> refusal(entry.id(), why))
+                        .or(() -> refusalOfLosses(entry, admitted.planned(), journal))
                         .orElseGet(() -> Starter.beginning(
                                 entry.id(),
                                 entry.submission(),
@@ -90,9 +92,13 @@ public final class QueueRunner {
         };
     }
 
+    private Optional<Step> refusalOfLosses(QueuedMigration entry, PlannedChange planned, Journal journal) {
+        return UnseenLosses.of(entry, journal.live(), planned.plan().next()).map(why -> refusal(entry.id(), why));
+    }
+
     private CompletableFuture<Starter.Result> record(long id, Step step) {
         return starter.record(step)
-                .thenCompose(result -> result instanceof Starter.Result.TooLarge(String why)
+                .thenCompose(result -> result instanceof Starter.Result.Unfit(String why)
                         ? starter.record(refusal(id, why))
                         : CompletableFuture.completedFuture(result));
     }

@@ -8,7 +8,11 @@ import dev.shunt.merge.PastMigration;
 import dev.shunt.sql.text.DefinitionEdit;
 import dev.shunt.sql.text.GraphText;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Finds the edits that undo a migration. They are merged like any others, which finds what later ones depend on. */
 public final class Reversals {
@@ -45,9 +49,54 @@ public final class Reversals {
             return Undo.refused("Migration %d %s. Nothing was changed."
                     .formatted(id, wentLive ? "has no definitions in the history any more" : "changed nothing"));
         }
-        return new Undo(
-                Optional.empty(),
-                Optional.of(id),
+        return unlessEditedSince(
+                journal,
+                id,
                 ended.get().edits().stream().map(DefinitionEdit::reversed).toList());
+    }
+
+    /** A merge compares only texts, and a table with the same text may be another, with somebody else's rows. */
+    private static Undo unlessEditedSince(Journal journal, long id, List<DefinitionEdit> undoing) {
+        List<Later> later = Stream.concat(
+                        journal.wentLive().stream()
+                                .dropWhile(past -> past.id() != id)
+                                .skip(1)
+                                .map(past -> new Later(past.id(), past.author(), past.edits(), true)),
+                        Unfinished.in(journal)
+                                .map(other ->
+                                        new Later(other.id(), other.submission().author(), other.edits(), false)))
+                .filter(other -> other.firstOf(undoing).isPresent())
+                .toList();
+        if (later.isEmpty()) {
+            return new Undo(Optional.empty(), Optional.of(id), undoing);
+        }
+        Later last = later.getLast();
+        // It is this very revert, run again. If that has not ended, the same edits attach to it.
+        if (later.size() == 1 && resultsOf(last.edits).equals(resultsOf(undoing))) {
+            return new Undo(Optional.empty(), Optional.of(id), last.isLive ? List.of() : undoing);
+        }
+        return Undo.refused("Cannot revert migration %d: %s %s changed in migration %d by %s. Nothing was changed."
+                .formatted(
+                        id,
+                        last.firstOf(undoing).orElseThrow(),
+                        last.isLive ? "was" : "is being",
+                        last.id,
+                        last.author));
+    }
+
+    private static Map<String, Optional<String>> resultsOf(List<DefinitionEdit> edits) {
+        return edits.stream()
+                .collect(Collectors.toMap(DefinitionEdit::name, DefinitionEdit::sqlAfter, (_, second) -> second));
+    }
+
+    private record Later(long id, String author, List<DefinitionEdit> edits, boolean isLive) {
+        /** A name that both edit. */
+        Optional<String> firstOf(List<DefinitionEdit> others) {
+            Set<String> names = resultsOf(others).keySet();
+            return edits.stream()
+                    .map(DefinitionEdit::name)
+                    .filter(names::contains)
+                    .findFirst();
+        }
     }
 }

@@ -25,7 +25,8 @@ public final class Starter {
         /** The journal is no longer the one that the step was decided on. */
         record Overtaken() implements Result {}
 
-        record TooLarge(String why) implements Result {}
+        /** The step is too large for the log, or too new for some node to read. */
+        record Unfit(String why) implements Result {}
     }
 
     private final LeaderTerm term;
@@ -47,9 +48,13 @@ public final class Starter {
 
     /** Fails if the outcome is unknown. */
     CompletableFuture<Result> record(Step step) {
+        Optional<String> tooNew = term.tooNew(step);
+        if (tooNew.isPresent()) {
+            return CompletableFuture.completedFuture(new Result.Unfit(tooNew.get()));
+        }
         byte[] entry = new Entry(term.number(), step).encode();
         if (entry.length > ReplicatedLog.MAX_ENTRY_BYTES) {
-            return CompletableFuture.completedFuture(new Result.TooLarge(String.format(
+            return CompletableFuture.completedFuture(new Result.Unfit(String.format(
                     Locale.ROOT,
                     "The plan takes %,d bytes, and the journal holds at most %,d. Nothing was changed.",
                     entry.length,

@@ -1,0 +1,286 @@
+package dev.shunt.cli;
+
+import static dev.shunt.testing.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.admin.MigrationApi.ApplyReply;
+import dev.shunt.admin.MigrationApi.ApplyRequest;
+import dev.shunt.admin.MigrationApi.PlanRequest;
+import dev.shunt.admin.MigrationApi.Undo;
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.Edits;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.cli.common.Exit;
+import dev.shunt.client.AdminClient;
+import dev.shunt.client.ClusterUrl;
+import dev.shunt.client.GraphFolder;
+import dev.shunt.sql.text.GraphText;
+import dev.shunt.testing.LocalCluster;
+import dev.shunt.testing.LocalCluster.Result;
+import dev.shunt.testing.Postgres;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Commands that wait, are taken back or are run again do only what their author has seen and meant. */
+class SecondThoughtsIT {
+    private static final String ME = System.getProperty("user.name");
+    private static final PlanOptions LOSSY = new PlanOptions(false, false, true, Optional.empty());
+    private static final PlanOptions HOLD = LOSSY.holding(true);
+    private static final String KEPT = "CREATE TABLE kept (id INT PRIMARY KEY);\n";
+
+    @TempDir
+    static Path home;
+
+    private static LocalCluster cluster;
+    private static AdminClient admin;
+
+    @BeforeAll
+    static void start() {
+        cluster = LocalCluster.start(home, 1);
+        admin = new AdminClient(ClusterUrl.parse(cluster.url()));
+    }
+
+    @AfterAll
+    static void stop() {
+        admin.close();
+        cluster.close();
+    }
+
+    @BeforeEach
+    void dropEverything() {
+        admin.status().migrations().reversed().forEach(unfinished -> admin.cancel(unfinished.id()));
+        send(request(KEPT, LOSSY), ME).migration().ifPresent(begun -> admin.follow(begun, _ -> {}));
+    }
+
+    @Test
+    void aQueuedChangeDropsNoColumnThatCameWhileItWaited() throws SQLException {
+        apply(orders(", legacy INT", 0), LOSSY);
+        long note = apply(orders(", legacy INT, note TEXT", 0), HOLD);
+        MigrationReport queued = begin(request(orders("", 0), LOSSY), "bob");
+        assertThat(queued.phase()).isEqualTo(Phase.QUEUED);
+
+        admin.promote(note);
+
+        assertThat(admin.follow(queued, _ -> {}).phase()).isEqualTo(Phase.REFUSED);
+        assertThat(query("SELECT count(note) FROM orders")).isEqualTo("0");
+    }
+
+    @Test
+    void aQueuedChangeStillDropsWhatItWasMeantTo() {
+        apply(orders(", legacy INT", 0), LOSSY);
+        long view = apply(orders(", legacy INT", 1), HOLD);
+        MigrationReport queued = begin(request(orders("", 0), LOSSY), "bob");
+        assertThat(queued.phase()).isEqualTo(Phase.QUEUED);
+
+        admin.promote(view);
+
+        assertThat(admin.follow(queued, _ -> {}).phase()).isEqualTo(Phase.DONE);
+        assertThat(live()).doesNotContain("legacy");
+    }
+
+    @Test
+    void takingBackAnEditThatIsNotLiveYetIsRefusedAndNamesIt() {
+        String good = orders(", note TEXT", 0);
+        String bad = orders("", 0);
+        apply(good, LOSSY);
+        apply(orders(", note TEXT", 1), HOLD);
+        long queued = begin(request(bad, LOSSY), "ann").id();
+        String more = good + "CREATE TABLE more (id INT PRIMARY KEY);";
+
+        for (PlanRequest second : List.of(
+                request(good, LOSSY),
+                request(more, LOSSY),
+                request(good, LOSSY).with(edits(good, good, List.of())),
+                request(more, LOSSY).with(edits(good, more, List.of(queued))),
+                request(more, LOSSY).with(edits(bad, more, List.of())))) {
+            assertThat(send(second, "ann").problem())
+                    .as("%s", second.edits())
+                    .hasValueSatisfying(
+                            problem -> assertThat(problem.message()).contains("shunt cancel " + queued, "orders"));
+        }
+        assertThat(send(request(good, LOSSY).with(edits(good, good, List.of())), "bob"))
+                .isEqualTo(ApplyReply.NOTHING_TO_DO);
+    }
+
+    @Test
+    void aBaseThatCannotBeWrittenStopsAnApplyBeforeItBegins() throws IOException {
+        apply(orders("", 0), LOSSY);
+        Path folder = cluster.graph(KEPT);
+        Files.createFile(folder.resolve(".shunt"));
+        int migrations = admin.history().migrations().size();
+
+        Result result = cluster.shunt("apply", folder.toString(), "--yes", "--track", "--allow-data-loss");
+
+        assertThat(result.exit()).isEqualTo(Exit.BAD_INPUT);
+        assertThat(admin.history().migrations()).hasSize(migrations);
+    }
+
+    @Test
+    void aFailureAfterTheMigrationHasBegunDoesNotSayThatNothingChanged() throws IOException {
+        Path folder = cluster.graph(orders("", 0));
+        // This passes the first trial, and fails only when the base is written.
+        Files.createDirectories(folder.resolve(".shunt/next"));
+
+        Result result = cluster.shunt("apply", folder.toString(), "--yes", "--track");
+
+        assertThat(result.exit()).isEqualTo(Exit.UNREACHABLE);
+        assertThat(result.err()).contains("shunt wait");
+    }
+
+    @Test
+    void aRenameIsNotRevertedOnceTheTableHasAnotherNameStill() {
+        apply("CREATE TABLE a (id INT PRIMARY KEY);", LOSSY);
+        long first = apply("CREATE TABLE b /* renamed from a */ (id INT PRIMARY KEY);", LOSSY);
+        long second = apply("CREATE TABLE c /* renamed from b */ (id INT PRIMARY KEY);", HOLD);
+        assertThat(refusalToRevert(first)).contains("b is being changed in migration " + second);
+
+        admin.promote(second);
+
+        assertThat(refusalToRevert(first)).contains("b was changed in migration " + second);
+    }
+
+    @Test
+    void aRevertDoesNotDropALaterTableWithTheSameText() {
+        long first = apply(orders("", 0), LOSSY);
+        apply(KEPT, LOSSY);
+        assertThat(admin.undo(Optional.of(first)).problem()).isEmpty();
+
+        long again = apply(orders("", 0), LOSSY);
+
+        assertThat(refusalToRevert(first)).contains("was changed in migration " + again);
+    }
+
+    @Test
+    void aRevertToRetainedStateThatFailsOnARowIsRolledBack() throws SQLException {
+        String graph = """
+                CREATE TABLE t (id INT PRIMARY KEY, k INT, a INT, b INT);
+                CREATE MATERIALIZED VIEW ratios AS SELECT k, sum(a / %s) AS ratio FROM t GROUP BY k;""";
+        var retaining = new PlanOptions(false, false, true, Optional.empty(), 600_000);
+        apply(graph.formatted("b"), LOSSY);
+        apply(graph.formatted("NULLIF(b, 0)"), retaining);
+        execute("INSERT INTO t VALUES (1, 1, 10, 2), (2, 1, 10, 0)");
+
+        MigrationReport back = admin.follow(begin(request(graph.formatted("b"), retaining), ME), _ -> {});
+
+        assertThat(back.phase()).isEqualTo(Phase.ROLLED_BACK);
+        assertThat(back.detail()).contains("ratios fails", "division by zero");
+        assertThat(query("SELECT ratio FROM ratios")).isEqualTo("5");
+        long held = apply(graph.formatted("b"), retaining.holding(true));
+        assertThat(admin.promote(held).problem()).isPresent();
+        execute("DELETE FROM t WHERE id = 2; FLUSH");
+        assertThat(admin.promote(held).problem()).isEmpty();
+    }
+
+    @Test
+    void aHealthyViewIsNotRedefinedToReadOneThatFails() throws SQLException {
+        String graph = """
+                CREATE TABLE u (id INT PRIMARY KEY, b INT);
+                CREATE MATERIALIZED VIEW shares AS SELECT id, 10 / b AS share FROM u;
+                CREATE MATERIALIZED VIEW shown AS SELECT %s;""";
+        apply(graph.formatted("id, b AS share FROM u"), LOSSY);
+        execute("INSERT INTO u VALUES (1, 0)");
+
+        MigrationReport begun = begin(request(graph.formatted("id, share FROM shares"), LOSSY), ME);
+
+        assertThat(admin.follow(begun, _ -> {}).phase()).isEqualTo(Phase.ROLLED_BACK);
+        assertThat(query("SELECT share FROM shown")).isEqualTo("0");
+    }
+
+    @Test
+    void promoteAndCancelTakeNoColleaguesMigrationWithoutItsNumber() {
+        apply(orders("", 0), LOSSY);
+        apply(orders("", 1), HOLD);
+        long bobs = begin(request(orders("", 2), HOLD), "bob").id();
+        assertThat(cluster.shunt("promote").exit()).isZero();
+        eventually(() -> assertThat(admin.watch(bobs).phase()).isEqualTo(Phase.HELD));
+
+        for (var again : List.of("promote", "cancel").stream()
+                .map(command -> CompletableFuture.supplyAsync(() -> cluster.shunt(command)))
+                .toList()) {
+            assertThat(again.join().exit()).isEqualTo(Exit.REFUSED);
+        }
+
+        assertThat(admin.watch(bobs).phase()).isEqualTo(Phase.HELD);
+    }
+
+    @Test
+    void aTimeZoneIsKeptThoughNoViewDependsOnItYet() {
+        String zoned = KEPT + "SET TIME ZONE 'Asia/Tokyo';";
+        assertThat(cluster.shunt("plan", cluster.graph(zoned).toString()).out()).contains("time zone");
+
+        apply(zoned, LOSSY);
+
+        assertThat(live()).contains("Asia/Tokyo");
+        assertThat(send(request(zoned + " -- Again.", LOSSY), ME)).isEqualTo(ApplyReply.NOTHING_TO_DO);
+    }
+
+    private static String orders(String columns, int least) {
+        return KEPT + """
+                CREATE TABLE orders (id INT PRIMARY KEY%s);
+                CREATE MATERIALIZED VIEW large AS SELECT id FROM orders WHERE id > %d;
+                """.formatted(columns, least);
+    }
+
+    private static Edits edits(String base, String folder, List<Long> pending) {
+        return new Edits(GraphText.editsBetween(files(base), files(folder)), true, false, pending);
+    }
+
+    private static List<SourceFile> files(String sql) {
+        return List.of(new SourceFile("graph.sql", sql));
+    }
+
+    private static PlanRequest request(String sql, PlanOptions options) {
+        return new PlanRequest(files(sql), options);
+    }
+
+    private static ApplyReply send(PlanRequest request, String author) {
+        return admin.apply(ApplyRequest.of(request, UUID.randomUUID().toString(), author));
+    }
+
+    private static MigrationReport begin(PlanRequest request, String author) {
+        ApplyReply reply = send(request, author);
+        return reply.migration().orElseThrow(() -> new AssertionError(reply));
+    }
+
+    /** Gives the migration's number, once it is live or held. */
+    private static long apply(String sql, PlanOptions options) {
+        MigrationReport outcome = admin.follow(begin(request(sql, options), ME), _ -> {});
+        assertThat(outcome.phase()).isEqualTo(options.hold() ? Phase.HELD : Phase.DONE);
+        return outcome.id();
+    }
+
+    private static String refusalToRevert(long migration) {
+        Undo undo = admin.undo(Optional.of(migration));
+        return undo.problem().orElseThrow(() -> new AssertionError(undo)).message();
+    }
+
+    private static String live() {
+        return GraphFolder.asOneScript(admin.liveSources());
+    }
+
+    private static void execute(String sql) throws SQLException {
+        try (Connection connection = cluster.connect(0)) {
+            Postgres.execute(connection, sql);
+        }
+    }
+
+    private static String query(String sql) throws SQLException {
+        try (Connection connection = cluster.connect(0)) {
+            return Postgres.query(connection, sql).getFirst().getFirst();
+        }
+    }
+}
