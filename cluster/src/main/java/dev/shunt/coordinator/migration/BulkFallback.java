@@ -85,7 +85,7 @@ public final class BulkFallback {
         return switch (result) {
             case Starter.Result.Applied _ -> Optional.of(true);
             case Starter.Result.Overtaken _ -> movedOn ? Optional.empty() : Optional.of(false);
-            case Starter.Result.TooLarge _ -> Optional.of(false);
+            case Starter.Result.Unfit _ -> Optional.of(false);
         };
     }
 }
