@@ -16,13 +16,14 @@ The copy locked nothing, and a snapshot sees no rows in a file that is newer tha
 - `Copier` locks all tables after it has its snapshot, and starts over unless the catalog is still as the snapshot has it. Locking
   first would deadlock, unseen by the server: making a slot waits for a transaction that waits for the lock.
 - The position lists the places that it has confirmed since its last transaction. A slot between them stops the source. One before them all has the tables copied again.
-
-**Still open.** A partition that is written and truncated in the transaction that made its file keeps that file, and nothing is sent.
+- A transaction that has made a partition's file can truncate it in place, which leaves no trace. So if it also writes there, the table is copied again.
+- A copy is committed at its own place, whatever the catalog shows after it. Otherwise frequent changes would keep every copy from landing.
 
 **Tests.** `OriginChangesTest`, `PostgresSourceTest`.
 
 **Cost.** A source that has caught up makes three queries for each table before each commit, and then rests three times as long as they
 took. One that is behind looks once for its whole backlog, and holds that in one transaction if a `TRUNCATE` lies in it. A copy keeps
-`TRUNCATE` and `ALTER TABLE` waiting on all its tables. `ALTER TYPE ... ADD VALUE` costs a copy, as the catalog does not tell whether the label was
+`TRUNCATE` and `ALTER TABLE` waiting on all its tables. To create a partition, or truncate a partitioned table, and fill it in one transaction costs a copy.
+So does `ALTER TYPE ... ADD VALUE`, as the catalog does not tell whether the label was
 renamed since. The position has two more fields, written at any feature level: it is JSON, of which an older release skips what it does not know.
 A table whose position lacks them is copied again, so each is once after the upgrade, which also mends those that these bugs left wrong.

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes at a PostgreSQL origin that its stream does not tell of. In the tables of cases, {@code /} ends a transaction. */
 @Tag("long")
@@ -72,6 +71,9 @@ class OriginChangesTest {
             NESTED    | ALTER TYPE state RENAME VALUE 'open' TO 'pending'
             COMPOSITE | ALTER TYPE pair ADD ATTRIBUTE b INT
             PARTED    | %s / INSERT INTO t VALUES (101, 1) / TRUNCATE p1
+            PARTED    | %s; INSERT INTO t VALUES (101, 1); TRUNCATE p1
+            PARTED    | BEGIN; SAVEPOINT s; %s; INSERT INTO t VALUES (101, 1); TRUNCATE p1; COMMIT
+            PARTED    | TRUNCATE t; INSERT INTO t VALUES (3, 3); TRUNCATE p0
             PARTED    | %s / INSERT INTO t VALUES (101, 1) / DROP TABLE p1
             PARTED    | %s / INSERT INTO t VALUES (101, 1) / ALTER TABLE t DETACH PARTITION p1
             PARTED    | ALTER TABLE t DETACH PARTITION p0 / DELETE FROM p0 WHERE id = 1 / ALTER TABLE t ATTACH PARTITION p0 DEFAULT
@@ -132,15 +134,13 @@ class OriginChangesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "W5: a partition that is truncated in the transaction that created and filled it keeps its rows here")
-    void aPartitionThatIsTruncatedInItsFirstTransactionIsEmpty() throws SQLException {
+    void aTableThatNeedsCopyAfterCopyStillMovesOn() throws SQLException {
         try (FollowedServer server = follow(Table.PARTED)) {
-            server.pause();
-            server.execute(NEW_PARTITION + "; INSERT INTO t VALUES (101, 1); TRUNCATE p1");
-            server.declare("t", "u");
-            server.catchUp();
-            assertThat(server.rows("t")).isEqualTo(server.query("TABLE t"));
+            eventually(() -> {
+                // It waits for a copy's lock, and so tends to come just after the copy.
+                server.execute("TRUNCATE p0; INSERT INTO t VALUES (3, 3)", "SELECT pg_sleep(0.1)");
+                assertThat(server.rows("t")).containsExactly("3 3");
+            });
         }
     }
 

@@ -131,9 +131,12 @@ final class ChangeStream {
             changes.heardOf(stream.lastHeardOf());
             return false;
         }
-        // A reading of the catalog says nothing of the transactions after its place.
+        // Neither a copy nor a reading of the catalog says anything of the transactions after its place.
         if (message.get() instanceof PgOutputMessage.Begin begin
-                && gaps.awaited().filter(lsn -> lsn <= begin.commitLsn()).isPresent()) {
+                && gaps.awaited()
+                        .or(this::heldCopy)
+                        .filter(lsn -> lsn <= begin.commitLsn())
+                        .isPresent()) {
             changes.heardOf(begin.commitLsn());
             commit(stream);
         }
@@ -145,6 +148,11 @@ final class ChangeStream {
         return true;
     }
 
+    /** The place of a copy that is yet to be committed. */
+    private Optional<Long> heldCopy() {
+        return Optional.of(changes.holdUntil()).filter(lsn -> lsn > position.lsn());
+    }
+
     private Halt commitBefore(Halt halt, SlotStream stream) throws SQLException {
         if (halt.state() == State.STOPPED && changes.mayCommit()) {
             commit(stream);
@@ -154,7 +162,10 @@ final class ChangeStream {
 
     /** Does nothing if the catalog cannot be judged yet. */
     private void commit(SlotStream stream) throws SQLException {
-        Optional<Position> next = gaps.review(position.at(changes.appliedUpTo(), changes.last()));
+        // A copy is committed at its own place, or changes that come faster than copies would keep every one from
+        // landing.
+        long lsn = heldCopy().filter(_ -> gaps.awaited().isEmpty()).orElse(changes.appliedUpTo());
+        Optional<Position> next = gaps.review(position.at(lsn, changes.last()));
         if (next.isEmpty()) {
             return;
         } else if (next.get().isBroken()) {

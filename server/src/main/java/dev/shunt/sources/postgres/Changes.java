@@ -58,6 +58,11 @@ final class Changes {
         return resume.hasPassed() && appliedUpTo >= holdUntil;
     }
 
+    /** The place of a copy that is waiting for the stream, or else 0. */
+    long holdUntil() {
+        return holdUntil;
+    }
+
     /** The last transaction before {@link #appliedUpTo}. */
     Optional<PgOutputMessage.Begin> last() {
         return last;
@@ -144,7 +149,7 @@ final class Changes {
             if (!table.hasSameKey || (partition.isPresent() && !hasKeyOf(table.target, partition.get()))) {
                 throw new CopyNeeded(table.target, "the server has named its rows by another key");
             }
-            partition.ifPresent(relation -> gaps.written(oid, relation.oid()));
+            partition.ifPresent(relation -> gaps.written(oid, relation.oid(), current.transaction()));
             try {
                 action.accept(table);
             } catch (Unreadable why) {

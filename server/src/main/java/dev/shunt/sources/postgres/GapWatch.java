@@ -21,17 +21,21 @@ import java.util.Set;
 final class GapWatch {
     private static final int TRUNCATIONS_KEPT = 16;
     private static final int MOST_READINGS = 50;
+    /** How far a subtransaction's number is taken to be from its parent's. With no bound, very old ones would seem later. */
+    private static final long SUBTRANSACTION_SPAN = 1 << 20;
     /** How many times as long as a look has taken the server is then left alone, unless a commit is due. */
     private static final int REST = 3;
 
     private record Readings(Map<Origin, Coverage.Reading> tables, long lsn) {}
 
+    private record Written(long table, long partition, long transaction) {}
+
     private final Server server;
     private final List<Origin> origins;
     /** By table, the last transactions in which the stream has truncated it. */
     private final Map<Long, Deque<Long>> truncations = new HashMap<>();
-    /** By table, the partitions that the stream has named since the last look. */
-    private final Map<Long, Set<Long>> written = new HashMap<>();
+    /** The partitions that the stream has named since the last look. */
+    private final Set<Written> written = new HashSet<>();
 
     private Optional<Readings> waiting = Optional.empty();
     private long checkedUpTo = -1;
@@ -54,8 +58,8 @@ final class GapWatch {
     }
 
     /** The partition may be gone by the next look, and then only this tells that its rows came here. */
-    void written(long table, long partition) {
-        written.computeIfAbsent(table, _ -> new HashSet<>()).add(partition);
+    void written(long table, long partition, long transaction) {
+        written.add(new Written(table, partition, transaction));
     }
 
     /** The place at which the stream must next be reviewed, if a reading waits for it. */
@@ -80,12 +84,17 @@ final class GapWatch {
             long end = server.endOfLog();
             Map<Origin, Coverage.Reading> tables = read(position);
             restsUntil = System.nanoTime() + REST * (System.nanoTime() - start);
-            if (origins.stream().noneMatch(origin -> isAheadOfStream(position, origin, tables.get(origin)))) {
-                return Optional.of(judge(position, new Readings(tables, end)));
+            // A table that stands just where it was copied is right, whatever has happened since.
+            List<Origin> moved = origins.stream()
+                    .filter(origin -> position.copyOf(origin.target()).lsn().orElseThrow() < position.lsn())
+                    .toList();
+            if (moved.stream().noneMatch(origin -> isAheadOfStream(position, origin, tables.get(origin)))) {
+                return Optional.of(judge(position, moved, new Readings(tables, end)));
             }
             waiting = Optional.of(locate(tables, position));
         }
-        return waiting.filter(readings -> readings.lsn <= position.lsn()).map(readings -> judge(position, readings));
+        return waiting.filter(readings -> readings.lsn <= position.lsn())
+                .map(readings -> judge(position, origins, readings));
     }
 
     /** A column that is noted early would be missed in the changes that came before it. */
@@ -122,19 +131,32 @@ final class GapWatch {
         return tables;
     }
 
-    private Position judge(Position position, Readings readings) {
+    private Position judge(Position position, List<Origin> judged, Readings readings) {
         Position next = position;
-        for (Origin origin : origins) {
+        for (Origin origin : judged) {
             Coverage.Reading reading = readings.tables.get(origin);
             boolean sameRows = hasSameFiles(position, origin, reading)
-                    && reading.coverage().files().keySet().containsAll(written.getOrDefault(origin.oid(), Set.of()));
+                    && written.stream()
+                            .filter(write -> write.table == origin.oid())
+                            .allMatch(write -> isKept(write, reading));
             next = next.with(
                     origin.target(), position.copyOf(origin.target()).after(reading, sameRows, origin.target()));
         }
         written.clear();
         waiting = Optional.empty();
-        checkedUpTo = readings.lsn;
+        checkedUpTo = judged.equals(origins) ? readings.lsn : checkedUpTo;
         return next;
+    }
+
+    /**
+     * False if the partition is gone, or if the transaction that wrote it may have made its file too: that one can truncate
+     * it and keep the file. Its subtransactions have later numbers, which wrap around.
+     */
+    private boolean isKept(Written write, Coverage.Reading reading) {
+        Long attached = reading.coverage().attachments().get(write.partition);
+        return attached != null
+                && !truncations.get(write.table).contains(write.transaction)
+                && Integer.toUnsignedLong((int) (attached - write.transaction)) > SUBTRANSACTION_SPAN;
     }
 
     private boolean hasSameFiles(Position position, Origin origin, Coverage.Reading reading) {
