@@ -15,7 +15,6 @@ D8: the voter that had been removed never got its vote back.
 **Fix.**
 1. Voters change one at a time, and `RaftVoter` refuses anything else. Any two majorities then meet, whatever the first entry names. `VoterKeeper`
    takes one step and chooses again: a voter that is behind goes first, and one that is well goes after its successor has come.
-   Of two voters, the one that leaves hands over the lead first.
 2. Witnesses must be a majority of the voters. Half are enough only if a trusted one knows that these voters are committed (`DecidingVoters`), and none is in
    a later term than its last entry. Failing both, every member must be heard. So two of three stays.
 3. The leader dismisses such senders. `VoterKeeper` logs why a move failed, and waits up to 8 s before it tries the same again.

@@ -5,7 +5,7 @@
 **Cause.** Five members got five voters whatever their hosts. Likewise, with `a,b,c,a`, the vote of a dead `c` went to the second node of `a`.
 
 **Fix.** Where members are on three hosts or more, no host gets a majority: not at the founding, not by a replacement, and not on the way between
-two sets of voters. `ClusterShape.voterCount` is three where five cannot be placed so. A cluster that has such voters moves them by itself.
+two sets of voters. `ClusterShape.voterCount` is three where five cannot be placed so. A cluster that has such voters moves them by itself, but never down to one.
 
 **Test.** `VoterKeeperTest`.
 

@@ -70,11 +70,8 @@ public final class VoterKeeper {
     private void move(SortedSet<NodeId> voters, SortedSet<NodeId> next) {
         LOG.info("moving the log's voters from {} to {}", voters, next);
         changingVoters = true;
-        // One of two that logged its own removal and lost the lead could neither stand, nor vote for the shorter log.
-        boolean successorMoves =
-                next.size() == 1 && !next.contains(term.transport().self());
         term.await(
-                successorMoves ? term.log().handOver(next.first()) : term.log().changeVoters(next),
+                term.log().changeVoters(next),
                 _ -> {
                     changingVoters = false;
                     failed = Set.of();
@@ -151,6 +148,10 @@ public final class VoterKeeper {
         SortedSet<NodeId> next = shape.addVoters(
                 shape.addVoters(List.of(), candidates),
                 members.stream().filter(voters::contains).toList());
+        if (next.size() < Math.min(2, members.size())) {
+            // A sole voter would acknowledge writes that only it has.
+            return voters;
+        }
         // Once a move has begun, nothing commits without a majority of the new voters.
         return 2 * next.stream().filter(usable::contains).count() > next.size() ? next : voters;
     }

@@ -27,6 +27,8 @@ class VoterKeeperTest {
             on two hosts by any node                   | abba      | 012   | 0      | 013       | 2    | ''       | 013
             on three not so that one host has most     | abca      | 012   | 0      | 013       | 2    | ''       | 012
             nor among five                             | aabbca    | 01234 | 0      | 01235     | 4    | ''       | 01234
+            never down to one for the sake of hosts    | aaabc     | 012   | 0      | 012       | 34   | ''       | 012
+            or for one that leaves                     | aaaa      | 01    | 0      | 01        | 23   | 1        | 01
             three votes if one host would have three   | aaabc     | 01234 | 0      | 01234     | ''   | ''       | 034
             unless there is none to replace it         | abcde     | 01234 | 0      | 0123      | 4    | ''       | 01234
             four members keep the leader among three   | aaaaa     | 01234 | 4      | 01234     | ''   | 0        | 124
