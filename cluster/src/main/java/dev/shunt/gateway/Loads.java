@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -104,15 +105,17 @@ final class Loads {
 
     private static <T> T await(CompletableFuture<T> future) {
         try {
-            return future.join();
-        } catch (CompletionException failure) {
+            return future.get();
+        } catch (InterruptedException _) {
+            throw CoordinatorLink.cancelled();
+        } catch (ExecutionException failure) {
             if (Futures.cause(failure) instanceof SqlException refusal) {
                 SqlState state = refusal.state();
                 throw new SqlException(
                         state == SqlState.CLUSTER_UNAVAILABLE ? SqlState.SERIALIZATION_FAILURE : state,
                         refusal.getMessage());
             }
-            throw failure;
+            throw new CompletionException(failure.getCause());
         }
     }
 

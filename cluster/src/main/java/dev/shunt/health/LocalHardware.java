@@ -11,17 +11,26 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /** This machine's processor, and the disk of one file. */
 public final class LocalHardware implements Hardware {
     /** About 9 ms. A thread that wakes gets one tick of the scheduler, 4 ms, however busy the cores are. */
     private static final int ROUNDS = 5_000_000;
 
+    /** About five seconds of canaries. */
+    private static final int FAILURES_THAT_CONDEMN = 20;
+
     private final Path file;
+    private final Consumer<IOException> onFailedDisk;
+    private final AtomicInteger failures = new AtomicInteger();
     private final Executor threads = Executors.newFixedThreadPool(2, Urgency.BULK.daemons("canary-"));
 
-    public LocalHardware(Path file) {
+    /** {@code onFailedDisk} hears when one flush after another meets an error that will not pass, as a full disk would. */
+    public LocalHardware(Path file, Consumer<IOException> onFailedDisk) {
         this.file = file;
+        this.onFailedDisk = onFailedDisk;
     }
 
     @Override
@@ -53,7 +62,13 @@ public final class LocalHardware implements Hardware {
                 channel.write(buffer);
             }
             channel.force(true);
+            failures.set(0);
         } catch (IOException e) {
+            String reason = String.valueOf(e.getMessage());
+            if ((reason.contains("Input/output error") || reason.contains("Read-only file system"))
+                    && failures.incrementAndGet() == FAILURES_THAT_CONDEMN) {
+                onFailedDisk.accept(e);
+            }
             throw new UncheckedIOException(e);
         }
     }

@@ -6,13 +6,13 @@ import dev.shunt.loop.Futures;
 import dev.shunt.protocol.LoadFile;
 import dev.shunt.protocol.ToCoordinator.FindRoutes;
 import dev.shunt.protocol.ToCoordinator.Routes;
+import dev.shunt.replica.Followers;
 import dev.shunt.topology.NodeId;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -81,17 +81,26 @@ public final class LoadUploader {
                 .thenCompose(changes -> deliver(new Delivery(file, changes), routes, again));
     }
 
+    /** A node whose disk hangs never answers. So once the copies are enough, the rest have only a short grace. */
     private CompletableFuture<LoadFile> deliverOnce(Delivery delivery, Routes routes) {
-        List<CompletableFuture<Optional<NodeId>>> stores = routes
-                .of(delivery.file().shards().getFirst())
-                .stream()
-                .map(node -> loadFiles
-                        .store(node, delivery)
-                        .handle((_, failure) -> Optional.of(node).filter(_ -> failure == null)))
+        LoadFile file = delivery.file();
+        List<NodeId> nodes = routes.of(file.shards().getFirst());
+        List<CompletableFuture<Boolean>> stores = nodes.stream()
+                .map(node -> loadFiles.store(node, delivery).handle((_, failure) -> failure == null))
                 .toList();
-        return Futures.all(stores).thenApply(holders -> {
-            LoadFile stored = delivery.file()
-                    .heldBy(holders.stream().flatMap(Optional::stream).toList());
+        Supplier<LoadFile> soFar = () -> file.heldBy(nodes.stream()
+                .filter(node -> stores.get(nodes.indexOf(node)).getNow(false))
+                .toList());
+        CompletableFuture<Void> waited = CompletableFuture.allOf(stores.toArray(CompletableFuture[]::new));
+        for (CompletableFuture<Boolean> store : stores) {
+            var _ = store.thenRun(() -> {
+                if (!waited.isDone() && soFar.get().isDurableIn(routes.shape())) {
+                    loop.schedule(Followers.GRACE, () -> waited.complete(null));
+                }
+            });
+        }
+        return waited.thenApply(_ -> {
+            LoadFile stored = soFar.get();
             if (!stored.isDurableIn(routes.shape())) {
                 throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "too few nodes could keep its rows");
             }

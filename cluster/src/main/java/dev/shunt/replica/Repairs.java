@@ -41,6 +41,7 @@ final class Repairs {
     private final Resources resources;
     private final FileServer server;
     private final Function<ShardId, Replica> replicas;
+    private final Downloader downloader;
     private volatile boolean gentle;
 
     Repairs(Transport transport, Resources resources, FileServer server, Function<ShardId, Replica> replicas) {
@@ -48,6 +49,7 @@ final class Repairs {
         this.resources = resources;
         this.server = server;
         this.replicas = replicas;
+        downloader = new Downloader(transport, () -> gentle);
         transport.serve(EXPORT, (from, request) -> resources.submit(() -> export(request)));
         transport.serve(VERIFY, (from, shard) -> replicas.apply(shard).verify());
         transport.serve(
@@ -96,7 +98,7 @@ final class Repairs {
             LOG.info("copying {} from {}", request.shard(), source);
         }
         try {
-            new Downloader(transport, () -> gentle).download(source, offered.offer(), folder);
+            downloader.download(source, offered.offer(), folder);
         } finally {
             transport.send(source, WITHDRAW, offered.offer());
         }

@@ -19,6 +19,7 @@ import dev.shunt.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +45,7 @@ final class Saves {
             CompletableFuture.delayedExecutor(Followers.GRACE.toMillis(), TimeUnit.MILLISECONDS);
 
     // A follower whose disk hangs still answers pings, so the transport alone would wait for it for ever.
-    private static final long PATIENCE_MILLIS = 10_000;
+    private static final long PATIENCE_MILLIS = 30_000;
     private static final long SLOWEST_BYTES_EACH_MILLISECOND = 2_000;
 
     private final Transport transport;
@@ -52,6 +53,7 @@ final class Saves {
     private final FileServer server;
     private final Function<ShardId, Replica> replicas;
     private final Semaphore writers;
+    private final Downloader downloader;
     private final Set<Stage> downloading = ConcurrentHashMap.newKeySet();
 
     Saves(
@@ -64,6 +66,7 @@ final class Saves {
         this.resources = resources;
         this.server = server;
         this.replicas = replicas;
+        this.downloader = new Downloader(transport);
         this.writers = new Semaphore(threads);
         transport.serve(STAGE, (from, stage) -> {
             downloading.add(stage);
@@ -153,10 +156,10 @@ final class Saves {
 
     private CompletableFuture<Boolean> ask(NodeId follower, Stage stage) {
         long bytes = stage.offer().files().getFirst().bytes();
-        return transport
-                .call(follower, STAGE, stage)
-                .thenApply(Staged::holds)
-                .orTimeout(PATIENCE_MILLIS + bytes / SLOWEST_BYTES_EACH_MILLISECOND, TimeUnit.MILLISECONDS)
+        return whileItReads(
+                        follower,
+                        transport.call(follower, STAGE, stage).thenApply(Staged::holds),
+                        Duration.ofMillis(PATIENCE_MILLIS + bytes / SLOWEST_BYTES_EACH_MILLISECOND))
                 .exceptionally(failure -> {
                     LOG.info(
                             "{} did not stage {} of {}: {}",
@@ -168,9 +171,20 @@ final class Saves {
                 });
     }
 
+    /** All shards' files share the link, so a follower is not late for as long as it goes on fetching any of them. */
+    private CompletableFuture<Boolean> whileItReads(
+            NodeId follower, CompletableFuture<Boolean> reply, Duration patience) {
+        return reply.copy()
+                .orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionallyCompose(
+                        failure -> !reply.isCompletedExceptionally() && server.wasReadBy(follower, patience)
+                                ? whileItReads(follower, reply, patience)
+                                : CompletableFuture.failedFuture(failure));
+    }
+
     private Staged follow(NodeId leader, Stage stage) throws IOException, InterruptedException, ExecutionException {
         try (Scratch.Place download = resources.scratch().newPlace()) {
-            new Downloader(transport).download(leader, stage.offer(), download.path());
+            downloader.download(leader, stage.offer(), download.path());
             if (!stage.file().isIntactIn(download.path())) {
                 throw new IOException("The file of " + stage.file().id() + " from " + leader + " is damaged");
             }

@@ -7,6 +7,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.protocol.LoadFile;
 import dev.shunt.protocol.LoadManifest;
 import dev.shunt.topology.NodeId;
+import dev.shunt.transport.Endpoint;
 import dev.shunt.value.SqlException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,20 @@ class LoadCopiesTest {
                 });
 
         assertThat(failureOf(load)).hasMessageContaining("disk is full");
+    }
+
+    @Test
+    void aLoadDoesNotWaitForACopyThatItCanDoWithout() {
+        var hung = new NodeId(2);
+        cluster.network
+                .at(hung)
+                .serve(new Endpoint<>("store-file", Object.class, Void.class), (_, _) -> new CompletableFuture<>());
+
+        LoadManifest load = cluster.world.await("the load's files", Rehearsal.FRESHNESS, loadAndLose(0));
+
+        assertThat(load.files().toList())
+                .singleElement()
+                .satisfies(file -> assertThat(file.holders()).hasSize(2).doesNotContain(hung));
     }
 
     private CompletableFuture<LoadManifest> loadAndLose(int copies) {

@@ -116,7 +116,7 @@ public final class Node {
                 newestShape::get);
         var canaries = new Canaries(
                 new ThreadLoop("canaries"),
-                new LocalHardware(folder.canary()),
+                new LocalHardware(folder.canary(), Node::haltForDisk),
                 transport,
                 () -> newestShape.get().nodes());
         canaries.start();
@@ -229,6 +229,15 @@ public final class Node {
                 transport.addPeer(place.peer());
                 log.addPeer(place.peer().id());
             }
+        }
+    }
+
+    /** A voter's log would stop it. Any other node would live on, and its replicas would never be placed elsewhere. */
+    private static void haltForDisk(IOException failure) {
+        try {
+            LOG.error("stopping, because its disk has failed: {}", failure.toString());
+        } finally {
+            Runtime.getRuntime().halt(EXIT_ON_BUG);
         }
     }
 

@@ -28,13 +28,15 @@ final class GenerationWorkers {
     private final Roster roster;
     private final Generation generation;
     private final SortedMap<NodeId, ToWorker.Fence> fences = new TreeMap<>();
+    private final FailingDisks disks;
     private Optional<String> failure = Optional.empty();
     private Optional<EpochFailure> epochFailure = Optional.empty();
     private boolean lackedNodes;
 
-    GenerationWorkers(LeaderTerm term, Roster roster, Generation generation) {
+    GenerationWorkers(LeaderTerm term, Roster roster, FailingDisks disks, Generation generation) {
         this.term = term;
         this.roster = roster;
+        this.disks = disks;
         this.generation = generation;
         generation.members().forEach(node -> fences.put(node, roster.fence(node)));
     }
@@ -68,8 +70,27 @@ final class GenerationWorkers {
     /** Gives each member an order, and goes on once all have answered. */
     <Q, R> void order(Endpoint<Q, R> endpoint, BiFunction<NodeId, ToWorker.Fence, Q> request, Consumer<List<R>> then) {
         var calls = new ArrayList<CompletableFuture<R>>();
-        fences.forEach((node, fence) -> calls.add(term.transport().call(node, endpoint, request.apply(node, fence))));
+        fences.forEach((node, fence) -> {
+            CompletableFuture<R> call = term.transport().call(node, endpoint, request.apply(node, fence));
+            boolean usesDisk = endpoint.equals(ToWorker.START) || endpoint.equals(ToWorker.SAVED);
+            calls.add(usesDisk ? watchDisk(node, fence, call) : call);
+        });
         proceed(Futures.all(calls), endpoint.name(), then);
+    }
+
+    /** An order that was refused, or whose connection broke, says nothing of the disk. Nor does one that the generation's end cut short. */
+    private <R> CompletableFuture<R> watchDisk(NodeId node, ToWorker.Fence fence, CompletableFuture<R> call) {
+        var judged = new CompletableFuture<R>();
+        long broken = term.transport().brokenConnections(node);
+        term.await(call, judged::complete, cause -> {
+            boolean connected = term.transport().brokenConnections(node) == broken
+                    && !term.transport().silentPeers().contains(node);
+            if (failure.isEmpty() && connected && !(cause instanceof SqlException)) {
+                disks.failed(node, fence.incarnation());
+            }
+            judged.completeExceptionally(cause);
+        });
+        return judged;
     }
 
     /** Present if it ended in an epoch that would fail again. */

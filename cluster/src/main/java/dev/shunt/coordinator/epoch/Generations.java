@@ -37,6 +37,7 @@ public final class Generations {
     private final Roster roster;
     private final Pace pace;
     private final EpochFailureHandler failures;
+    private final FailingDisks disks;
     private Optional<EpochDriver> running = Optional.empty();
     private boolean starting;
 
@@ -44,6 +45,7 @@ public final class Generations {
         this.term = term;
         this.roster = roster;
         this.pace = pace;
+        disks = new FailingDisks(term, roster);
         failures = new EpochFailureHandler(term);
     }
 
@@ -61,6 +63,7 @@ public final class Generations {
 
     public boolean isBalanced() {
         return running.isPresent()
+                && disks.isEmpty()
                 && bestLeaders(roster::isSlow)
                         .equals(Optional.of(running.get().workers().generation().leaders()));
     }
@@ -99,6 +102,7 @@ public final class Generations {
         if (running.isPresent()
                 && running.get().isAtCheckpoint()
                 && !term.ledger().hasLargeLoad()
+                && disks.isEmpty()
                 && allReplicasAreReady()
                 && !isBalanced()) {
             abandon("its leaders are no longer the best placed");
@@ -160,7 +164,7 @@ public final class Generations {
     private void start(List<NodeId> leaders) {
         ClusterState state = term.state();
         var workers = new GenerationWorkers(
-                term, roster, new Generation(state.generation().number() + 1, leaders));
+                term, roster, disks, new Generation(state.generation().number() + 1, leaders));
         Checkpoint from = state.checkpoint();
         LOG.info(
                 "starting generation {} on {} nodes, from checkpoint {} at point {}",
@@ -197,7 +201,7 @@ public final class Generations {
         List<NodeId> placed = term.state().placement().of(shard);
         List<NodeId> holders =
                 roster.holders(shard, placed.stream().filter(usable::contains).toList());
-        return holders.isEmpty() && !placed.isEmpty() ? roster.holders(shard, usable) : holders;
+        return disks.bestOf(holders.isEmpty() && !placed.isEmpty() ? roster.holders(shard, usable) : holders);
     }
 
     /** Whether every replica could take a leader now, but for those on slow nodes, which get none. */

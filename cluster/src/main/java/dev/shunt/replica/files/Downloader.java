@@ -9,17 +9,21 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 
-/** Copies another node's offer to this disk, with a few chunks in flight. It blocks. */
+/** Copies another node's offer to this disk, with a few chunks in flight. It blocks, and any number of threads may use it. */
 public final class Downloader {
     private static final int CHUNK_BYTES = 512 * 1024;
     private static final int GENTLE_CHUNK_BYTES = 32 * 1024;
     private static final int WINDOW_CHUNKS = 8;
+    /** For all downloads together. On a thin link more would only wait in a queue, where they would seem lost. */
+    private static final int CHUNKS_FROM_EACH_NODE = 16;
     /** A large file is flushed as it comes, so that no flush of the log has to wait behind all of it. */
     private static final int CHUNKS_EACH_FLUSH = 32;
 
@@ -27,6 +31,7 @@ public final class Downloader {
 
     private final Transport transport;
     private final BooleanSupplier gently;
+    private final Map<NodeId, Semaphore> turns = new ConcurrentHashMap<>();
 
     public Downloader(Transport transport) {
         this(transport, () -> false);
@@ -61,7 +66,7 @@ public final class Downloader {
                 while (requested < bytes && window.size() < (gentle ? 1 : WINDOW_CHUNKS)) {
                     int length = (int) Math.min(gentle ? GENTLE_CHUNK_BYTES : CHUNK_BYTES, bytes - requested);
                     var read = new FileServer.Read(offer.id(), index, requested, length);
-                    window.addLast(transport.call(from, FileServer.READ, read));
+                    window.addLast(askInTurn(from, read));
                     requested += length;
                 }
                 file.write(receive(from, window.removeFirst()));
@@ -73,12 +78,24 @@ public final class Downloader {
         }
     }
 
+    private CompletableFuture<FileServer.Chunk> askInTurn(NodeId from, FileServer.Read read)
+            throws InterruptedException {
+        Semaphore turn = turns.computeIfAbsent(from, _ -> new Semaphore(CHUNKS_FROM_EACH_NODE, true));
+        turn.acquire();
+        CompletableFuture<FileServer.Chunk> reply = transport
+                .call(from, FileServer.READ, read)
+                .copy()
+                .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+        var _ = reply.whenComplete((_, _) -> turn.release());
+        return reply;
+    }
+
     private static byte[] receive(NodeId from, CompletableFuture<FileServer.Chunk> reply)
             throws IOException, InterruptedException {
         FileServer.Chunk chunk;
         try {
-            chunk = reply.get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
-        } catch (ExecutionException | TimeoutException e) {
+            chunk = reply.get();
+        } catch (ExecutionException e) {
             throw new IOException("Cannot read a file from " + from, e);
         }
         if (FileServer.checksum(chunk.bytes()) != chunk.checksum()) {

@@ -1,5 +1,6 @@
 package dev.shunt.replica.files;
 
+import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.Transport;
 import java.io.IOException;
@@ -25,9 +26,18 @@ public final class FileServer {
     private static final Duration LEASE = Duration.ofSeconds(60);
 
     private final Map<Long, Offered> offers = new ConcurrentHashMap<>();
+    private final Map<NodeId, Long> lastReadNanos = new ConcurrentHashMap<>();
 
     public FileServer(Transport transport, Executor executor) {
-        transport.serve(READ, (from, read) -> CompletableFuture.supplyAsync(() -> read(read), executor));
+        transport.serve(READ, (from, read) -> {
+            lastReadNanos.put(from, System.nanoTime());
+            return CompletableFuture.supplyAsync(() -> read(read), executor);
+        });
+    }
+
+    /** Whether a node has asked for a piece of any offer so recently. */
+    public boolean wasReadBy(NodeId node, Duration within) {
+        return lastReadNanos.containsKey(node) && System.nanoTime() - lastReadNanos.get(node) < within.toNanos();
     }
 
     /** Offers the files in a scratch folder, and takes it over. */
