@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Views that use the time equal PostgreSQL's answer for the same time, as the clock moves and rows change. */
 class ClockTest {
@@ -127,6 +128,30 @@ INSERT INTO events SELECT n, n % 5, t, t, t FROM (SELECT n, nullif(TIMESTAMPTZ '
                     .extracting(TableChange::changeClass)
                     .containsExactly(ChangeClass.METADATA);
         }
+    }
+
+    /** Each has a condition that would be moved or checked, were it not for the time. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM (SELECT id, age, 1 / kind FROM ages UNION ALL SELECT id, age, 1 FROM ages) u WHERE age < INTERVAL '1 hour'",
+                "SELECT a.id FROM ages a LEFT JOIN kinds k ON k.kind = a.id + 1 WHERE age IS NULL",
+                "SELECT id, n FROM (SELECT *, now() - at AS age FROM events) e, LATERAL (SELECT count(*) AS n FROM kinds WHERE kind = e.id) k WHERE age < INTERVAL '1 hour'",
+                "SELECT (SELECT count((SELECT kind FROM kinds WHERE name = k.name)) FROM kinds k WHERE k.kind = e.id) FROM events e WHERE now() - at < INTERVAL '1 hour'",
+                "SELECT k.name FROM kinds k LEFT JOIN events e ON e.id = length(k.name) JOIN kinds o ON o.kind = coalesce(e.kind, 0) WHERE coalesce(now() - at < INTERVAL '1 hour', true)",
+                "SELECT d.id, body ->> 'a' FROM documents d JOIN events e ON e.kind::text = body ->> 'kind' WHERE now() - e.at < d.at - e.at"
+            })
+    void aConditionThatChangesEverySecondIsKeptOutOfTheStores(String query) {
+        List<SourceFile> graph = graph("""
+CREATE TABLE documents (id INT PRIMARY KEY, at TIMESTAMPTZ, body JSON);
+CREATE VIEW ages AS SELECT id, kind, now() - at AS age FROM events;
+CREATE VIEW v AS\s""" + query);
+
+        assertThat(new Planner()
+                        .plan(GraphVersion.EMPTY, graph, PlannerRig.USUAL, 1)
+                        .next()
+                        .views())
+                .containsKey("v");
     }
 
     @Test

@@ -150,7 +150,9 @@ final class JoinOrder {
 
     /** The lookups on which nothing else hangs. */
     Stream<Instance> freeLookups() {
-        return attachments.stream().filter(each -> each.isLookup() && canComeLast(each) && !givesJoinKey(each));
+        return attachments.stream()
+                .filter(each ->
+                        each.isLookup() && canComeLast(each) && (!givesJoinKey(each) || isTestedEachSecond(each)));
     }
 
     /** Those of two or more, the largest first. */
@@ -188,6 +190,16 @@ final class JoinOrder {
                 .filter(Terms::isEquality)
                 .map(condition -> List.copyOf(Terms.leaves(condition)))
                 .anyMatch(leaves -> holdsOneOf(Set.of(lookup), leaves) && !supplies(near, leaves));
+    }
+
+    /** No store can hold rows by such a test, unless it only compares them with the time. So the lookup must come last. */
+    private boolean isTestedEachSecond(Instance lookup) {
+        return rows.conditions().stream()
+                .filter(condition -> holdsOneOf(Set.of(lookup), List.copyOf(Terms.leaves(condition))))
+                .anyMatch(condition -> condition instanceof Term.Call call
+                        && call.arguments().stream()
+                                .anyMatch(side -> Terms.usesClock(side)
+                                        && !Terms.leaves(side).isEmpty()));
     }
 
     private boolean canComeLast(Instance attachment) {

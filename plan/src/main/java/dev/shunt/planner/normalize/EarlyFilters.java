@@ -8,6 +8,7 @@ import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.expression.logic.Facts;
+import dev.shunt.planner.form.Terms;
 import dev.shunt.sql.decorrelate.Relations;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -26,6 +27,11 @@ import java.util.function.UnaryOperator;
  */
 final class EarlyFilters {
     private final Map<Relation, Boolean> needGuards = new IdentityHashMap<>();
+    private final Map<String, NormalRelation> readable;
+
+    EarlyFilters(Map<String, NormalRelation> readable) {
+        this.readable = readable;
+    }
 
     Relation applyTo(Relation written) {
         if (!needsGuard(written)) {
@@ -37,7 +43,7 @@ final class EarlyFilters {
         if (relation instanceof Relation.Filter filter) {
             Relation input = filter.input();
             for (Expression conjunct : Expressions.conjuncts(filter.condition())) {
-                Optional<Relation> lowered = isMovable(conjunct) ? lower(input, conjunct) : Optional.empty();
+                Optional<Relation> lowered = isMovable(conjunct, filter) ? lower(input, conjunct) : Optional.empty();
                 input = lowered.orElse(input);
                 if (lowered.isEmpty()) {
                     staying.add(conjunct);
@@ -48,7 +54,7 @@ final class EarlyFilters {
         if (relation instanceof Relation.Join join && join.kind() != JoinKind.FULL) {
             Relation.Join current = join;
             for (Expression conjunct : Expressions.conjuncts(join.condition())) {
-                Optional<Relation> lowered = isMovable(conjunct) ? lowerOwn(current, conjunct) : Optional.empty();
+                Optional<Relation> lowered = isMovable(conjunct, join) ? lowerOwn(current, conjunct) : Optional.empty();
                 current = (Relation.Join) lowered.orElse(current);
                 if (lowered.isEmpty()) {
                     staying.add(conjunct);
@@ -59,13 +65,41 @@ final class EarlyFilters {
         return relation;
     }
 
-    private static boolean isMovable(Expression condition) {
-        return !Clock.isIn(condition) && !Expressions.columns(condition).isEmpty();
+    private boolean isMovable(Expression condition, Relation operator) {
+        return !Expressions.columns(condition).isEmpty() && !usesTime(condition, operator);
+    }
+
+    /** For one of the operator's expressions, counting the formulas that its columns stand for. */
+    private boolean usesTime(Expression expression, Relation operator) {
+        return Clock.isIn(expression)
+                || Expressions.columns(expression).stream().anyMatch(column -> inputShowsTime(operator, column));
+    }
+
+    private boolean inputShowsTime(Relation operator, int column) {
+        Relation first = operator.inputs().getFirst();
+        int width = Relations.width(first);
+        return column < width
+                ? showsTime(first, column)
+                : operator instanceof Relation.Join join && showsTime(join.right(), column - width);
+    }
+
+    private boolean showsTime(Relation relation, int column) {
+        return switch (relation) {
+            case Relation.Scan scan ->
+                Terms.usesClock(readable.get(scan.name()).columns().get(column));
+            case Relation.Values values -> values.rows().stream().anyMatch(row -> Clock.isIn(row.get(column)));
+            case Relation.Project project -> usesTime(project.columns().get(column), project);
+            case Relation.Aggregate groups ->
+                column < groups.keys().size() && usesTime(groups.keys().get(column), groups);
+            case Relation.SetOperation set -> showsTime(set.left(), column) || showsTime(set.right(), column);
+            case Relation.Filter _, Relation.Join _, Relation.Sort _ -> inputShowsTime(relation, column);
+            case Relation.Rank _, Relation.Window _, Relation.Expand _ -> inputShowsTime(relation, column);
+        };
     }
 
     /** The relation's rows that pass the condition. Empty if no operator in it would gain by seeing fewer. */
     private Optional<Relation> lower(Relation relation, Expression condition) {
-        if (Clock.isIn(condition) || !needsGuard(relation)) {
+        if (!needsGuard(relation)) {
             return Optional.empty();
         }
         return switch (relation) {
@@ -124,7 +158,8 @@ final class EarlyFilters {
     private Optional<Relation> acrossJoin(Relation side, Expression condition) {
         boolean joins = condition instanceof Expression.Call call
                 && call.function() == Function.EQUAL
-                && call.arguments().stream().allMatch(EarlyFilters::isMovable);
+                && call.arguments().stream()
+                        .noneMatch(value -> Expressions.columns(value).isEmpty());
         return joins || !Relations.canFailOver(side, condition) ? lower(side, condition) : Optional.empty();
     }
 
@@ -140,7 +175,6 @@ final class EarlyFilters {
             Relation operator, List<Expression> columns, Expression below, Expression above) {
         Relation input = operator.inputs().getFirst();
         return readsOnly(above, column -> Facts.equalMeansSame(columns.get(column)))
-                        && !Clock.isIn(below)
                         && !Relations.canFailOver(input, below)
                 ? Optional.of(over(operator, place(input, below)))
                 : Optional.empty();

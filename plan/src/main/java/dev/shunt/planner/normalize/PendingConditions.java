@@ -166,7 +166,9 @@ final class PendingConditions {
     private List<Term> conjunctsWithin(Set<Instance> instances) {
         Rows rows = draft.block().rows();
         Predicate<Term> isWithin = term -> instances.containsAll(manyRowsIn(term));
-        boolean untimed = draft.pending().stream().anyMatch(Terms::usesClock);
+        // Beside these, a check that depends on the time could have the view refused.
+        boolean untimed =
+                draft.pending().stream().anyMatch(each -> Terms.usesClock(each) || Risks.failsOnlyInJson(each));
         var conjuncts = new ArrayList<Term>();
         rows.classes()
                 .forEach(members -> conjuncts.addAll(

@@ -48,7 +48,7 @@ final class ViewNormalizer {
     }
 
     NormalView normalize() {
-        NormalRelation block = evaluated(new EarlyFilters().applyTo(view.query()));
+        NormalRelation block = evaluated(new EarlyFilters(readable).applyTo(view.query()));
         hazards.addAll(LimitChecks.of(block, inputs.stream().map(readable::get).toList(), hazards));
         if (ClockTables.isNeededBy(view.query())) {
             // No store may show it, yet a change that drops the clock must not run beside one that adds this view.

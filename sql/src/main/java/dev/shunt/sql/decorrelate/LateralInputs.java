@@ -1,5 +1,6 @@
 package dev.shunt.sql.decorrelate;
 
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.algebra.Relation;
 import dev.shunt.expression.Clock;
@@ -86,7 +87,9 @@ public final class LateralInputs {
                 && call.function() == Function.EQUAL
                 && call.arguments().stream()
                         .noneMatch(side -> Expressions.columns(side).isEmpty());
-        return !Clock.isIn(condition) && (joins || !Relations.canFailOver(input, condition));
+        return !Clock.isIn(condition)
+                && !ClockTables.isNeededBy(input)
+                && (joins || !Relations.canFailOver(input, condition));
     }
 
     private static Relation replaced(Relation within, Relation old, Relation replacement) {

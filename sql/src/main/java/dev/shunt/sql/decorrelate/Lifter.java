@@ -5,6 +5,7 @@ import static dev.shunt.sql.decorrelate.Relations.width;
 import static dev.shunt.value.Lists.concatenate;
 
 import dev.shunt.algebra.AggregateCall;
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.Relation;
@@ -101,7 +102,7 @@ final class Lifter {
         var local = new ArrayList<Expression>();
         var lifted = new ArrayList<>(input.conditions());
         for (Expression conjunct : Expressions.conjuncts(input.overRows(condition))) {
-            (correlation.isUsedBy(conjunct) || takesOneRow(conjunct) ? lifted : local).add(conjunct);
+            (correlation.isUsedBy(conjunct) || needsDomain(conjunct) ? lifted : local).add(conjunct);
         }
         return new Lifted(Relations.filter(input.rows(), local), input.columns(), lifted);
     }
@@ -231,10 +232,10 @@ final class Lifter {
         Lifted lifted = lift(input);
         Optional<Keyed> keyed = Keyed.of(lifted.conditions(), correlation);
         if (keyed.isPresent()
-                && lifted.conditions().stream().noneMatch(Lifter::takesOneRow)
+                && lifted.conditions().stream().noneMatch(this::needsDomain)
                 && operator.expressions().stream()
                         .map(lifted::overRows)
-                        .noneMatch(own -> correlation.isUsedBy(own) || takesOneRow(own))) {
+                        .noneMatch(own -> correlation.isUsedBy(own) || needsDomain(own))) {
             return new Partitioned(lifted, keyed.get(), lifted::overRows);
         }
         int count = width(input);
@@ -245,7 +246,14 @@ final class Lifter {
                 expression -> correlation.overDomainAt(count, expression));
     }
 
-    /** Whether it can fail with "more than one row", and so must meet only the rows that some outer value asks for. */
+    /**
+     * What can fail with "more than one row" must meet only the rows that some outer value asks for. But a view stores those
+     * values, which it cannot if they change every second.
+     */
+    private boolean needsDomain(Expression expression) {
+        return takesOneRow(expression) && !ClockTables.isNeededBy(correlation.enclosing());
+    }
+
     private static boolean takesOneRow(Expression expression) {
         return expression instanceof Expression.Call call
                 && (call.function() == Function.SINGLE_VALUE
