@@ -50,8 +50,27 @@ public final class LocalCluster implements AutoCloseable {
         return start(LAUNCHER, folder, nodes, upOptions);
     }
 
+    /** Starts this release on a copy of the folder of a cluster's only node, which had two shards. */
+    public static LocalCluster startFrom(Path archive, String clusterName, Path folder) throws IOException {
+        var cluster = new LocalCluster(folder, 1, List.of("--shards", "2", "--memory", "2g"));
+        Files.createDirectories(cluster.data());
+        require(cluster.run(List.of(
+                "tar",
+                "xzf",
+                archive.toAbsolutePath().toString(),
+                "--no-same-owner",
+                "-C",
+                cluster.data().toString())));
+        Files.writeString(cluster.data().resolve("cluster.json"), """
+                {"name":"%s","founders":1,"nodes":1,"port":%d,"shards":2,"started":true}""".formatted(clusterName, cluster.port));
+        return started(cluster, LAUNCHER);
+    }
+
     private static LocalCluster start(Path launcher, Path folder, int nodes, String... upOptions) {
-        var cluster = new LocalCluster(folder, nodes, List.of(upOptions));
+        return started(new LocalCluster(folder, nodes, List.of(upOptions)), launcher);
+    }
+
+    private static LocalCluster started(LocalCluster cluster, Path launcher) {
         try {
             cluster.up(launcher);
         } catch (AssertionError failure) {

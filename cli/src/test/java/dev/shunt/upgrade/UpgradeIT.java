@@ -81,6 +81,33 @@ class UpgradeIT {
         }
     }
 
+    /** Each delete retracts a row that the other release may have added, and would have put in the other group. */
+    @Test
+    @EnabledIfSystemProperty(named = "upgrade.from", matches = ".+")
+    void showsNoWrongRowOfAMendedFunctionWhileTheNodesAreMixed() {
+        try (var cluster = LocalCluster.start(Path.of(System.getProperty("upgrade.from")), folder, NODES)) {
+            cluster.apply("""
+                    CREATE TABLE notes (id INT PRIMARY KEY, note TEXT);
+                    CREATE MATERIALIZED VIEW total AS SELECT count(*) AS n FROM notes;
+                    CREATE MATERIALIZED VIEW spaced AS SELECT note ~ '\\s' AS spaced, count(*) AS n FROM notes GROUP BY 1;
+                    """);
+            persist(cluster, "INSERT INTO notes SELECT n, chr(11) FROM generate_series(1, 100) n; FLUSH");
+            for (int node = 0; node < NODES; node++) {
+                restart(cluster, node, THIS_RELEASE);
+                int left = 100 - 20 * (node + 1);
+                persist(cluster, "DELETE FROM notes WHERE id > " + left);
+                assertThat(persist(cluster, "FLUSH; TABLE total")).containsExactly("" + left);
+                try {
+                    assertThat(persist(cluster, "SELECT n FROM spaced")).containsExactly("" + left);
+                } catch (IllegalStateException refused) {
+                    assertThat(refused).hasMessageContaining("set aside");
+                }
+            }
+            eventually(() -> assertThat(cluster.status().setAside()).isEmpty());
+            assertThat(persist(cluster, "TABLE spaced")).containsExactly("t|40");
+        }
+    }
+
     @Test
     void restoresABackupFromBeforeFeatureLevels() throws SQLException {
         try (var cluster = LocalCluster.start(folder, 1)) {
@@ -181,7 +208,7 @@ class UpgradeIT {
     }
 
     /** The rows of the last statement, if it has any. */
-    private static List<String> query(LocalCluster cluster, int node, String sql) throws SQLException {
+    static List<String> query(LocalCluster cluster, int node, String sql) throws SQLException {
         var rows = new ArrayList<String>();
         try (Connection connection = cluster.connect(node);
                 Statement statement = connection.createStatement()) {

@@ -6,6 +6,7 @@ import dev.shunt.coordinator.command.Monitor;
 import dev.shunt.coordinator.command.Upgrades;
 import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.epoch.Pace;
+import dev.shunt.coordinator.epoch.SemanticsKeeper;
 import dev.shunt.coordinator.migration.Admissions;
 import dev.shunt.coordinator.migration.BulkFallback;
 import dev.shunt.coordinator.migration.Explanations;
@@ -50,6 +51,7 @@ final class Coordinator {
     private final LeadKeeper lead;
     private final Membership membership;
     private final Pace pace;
+    private final SemanticsKeeper semantics;
     private final Generations generations;
     private final WriteIntake writes;
     private final LoadKeeper loads;
@@ -72,7 +74,8 @@ final class Coordinator {
         files = new FileKeeper(term, roster);
         pace = new Pace(surroundings.limits(), term.loop().now());
         layouts = new Layouts(term, surroundings.background());
-        generations = new Generations(term, roster, pace);
+        semantics = new SemanticsKeeper(term, roster, surroundings.planner());
+        generations = new Generations(term, roster, pace, semantics);
         writes = new WriteIntake(term, roster, pace, generations);
         loads = new LoadKeeper(term, roster, pace);
         reads = new ReadPoints(term, generations);
@@ -82,14 +85,14 @@ final class Coordinator {
         var starter = new Starter(term);
         queue = new QueueRunner(term, admissions, starter);
         var intake = new MigrationIntake(term, admissions, starter, migrations);
-        rebuilds = new SetAsideRebuilds(term, intake::apply);
+        rebuilds = new SetAsideRebuilds(term, semantics, intake::apply);
         fallback = new BulkFallback(term, generations, admissions, starter);
         retention = new RetentionTimer(term);
         monitor = new Monitor(term, roster, generations, pace);
         voters = new VoterKeeper(term, roster);
         lead = new LeadKeeper(term, roster);
         membership = new Membership(term, roster, replicas, generations);
-        upgrades = new Upgrades(term);
+        upgrades = new Upgrades(term, roster, semantics);
         administration = new Administration(
                 term,
                 intake,
@@ -184,8 +187,11 @@ final class Coordinator {
         voters.review();
         membership.review();
         upgrades.review();
-        migrations.review();
-        queue.review();
+        semantics.review();
+        if (semantics.isAdopted()) {
+            migrations.review();
+            queue.review();
+        }
         rebuilds.review(generations.isServing());
         fallback.review();
         retention.review();

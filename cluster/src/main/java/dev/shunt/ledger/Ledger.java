@@ -5,6 +5,7 @@ import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.SourceOffset;
+import dev.shunt.dataflow.Semantics;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.log.LogApplier;
 import dev.shunt.planner.GraphVersion;
@@ -18,6 +19,7 @@ import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.security.Users;
 import dev.shunt.topology.ClusterShape;
+import dev.shunt.value.Since;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -45,12 +47,14 @@ public final class Ledger implements LogApplier {
             Chronicle chronicle,
             SetAsides setAside,
             long publishedAtMillis,
-            Optional<Interim> interim) {}
+            Optional<Interim> interim,
+            @Since(2) Optional<Semantics> semantics) {}
 
     private final Leadership leadership;
     private volatile ClusterState state = ClusterState.EMPTY;
     private Chronicle chronicle = Chronicle.EMPTY;
     private SetAsides setAside = SetAsides.NONE;
+    private Optional<Semantics> semantics = Optional.empty();
     private long publishedAtMillis;
     private CommitTimes commitTimes = new CommitTimes();
     /** Present only while it is beyond the frontier. */
@@ -76,6 +80,11 @@ public final class Ledger implements LogApplier {
     /** Like the chronicle, it is never behind {@link #state}. */
     public synchronized SetAsides setAside() {
         return setAside;
+    }
+
+    /** Those under which the stores were computed. */
+    public synchronized Semantics semantics() {
+        return semantics.orElse(Semantics.UNRECORDED);
     }
 
     /** When the frontier last moved, by the clock of the coordinator that moved it. */
@@ -295,6 +304,10 @@ public final class Ledger implements LogApplier {
             case Step.Place(Placement placement) -> moveTo(Optional.of(state.placed(placement)));
             case Step.StartGeneration step -> moveTo(state.start(step));
             case Step.SkipGenerations(long upTo) -> moveTo(state.skipGenerations(upTo));
+            case Step.AdoptSemantics step -> {
+                semantics = Optional.of(step.semantics());
+                yield Verdict.APPLIED;
+            }
             case Step.RecordCheckpoint step -> moveTo(state.record(step));
             case Step.Publish step -> moveTo(state.publish(step));
             case Step.Enqueue(QueuedMigration queued) ->
@@ -374,7 +387,7 @@ public final class Ledger implements LogApplier {
 
     @Override
     public synchronized Snapshot snapshot() {
-        var saved = new Saved(state, transactions.save(), chronicle, setAside, publishedAtMillis, interim);
+        var saved = new Saved(state, transactions.save(), chronicle, setAside, publishedAtMillis, interim, semantics);
         return output -> Codec.write(saved, output);
     }
 
@@ -386,6 +399,7 @@ public final class Ledger implements LogApplier {
         setAside = saved.setAside;
         publishedAtMillis = saved.publishedAtMillis;
         interim = saved.interim;
+        semantics = saved.semantics;
         transactions = new Transactions(saved.transactions);
         commitTimes = new CommitTimes();
         noteCommitTime();

@@ -117,7 +117,8 @@ public record Migration(
 
     /** The same, for some views' checks. */
     public Optional<String> obstacle(Map<String, List<StoreId>> checks, List<RowFailure> failures) {
-        if (submission.token().startsWith(Backup.RESTORE_TOKEN_PREFIX)) {
+        // One that edits nothing only builds live views again. If such a view fails, it does so on read.
+        if (edits.isEmpty() || submission.token().startsWith(Backup.RESTORE_TOKEN_PREFIX)) {
             return Optional.empty();
         }
         return checks.entrySet().stream()

@@ -2,6 +2,7 @@ package dev.shunt.ledger;
 
 import dev.shunt.change.Phase;
 import dev.shunt.database.SetAside;
+import dev.shunt.dataflow.Semantics;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.protocol.Interim;
 import dev.shunt.protocol.KeyBounds;
@@ -52,6 +53,10 @@ public sealed interface Step {
     /** Ends the generation, and leaves the numbers up to this one unused. */
     @Since(2)
     record SkipGenerations(long upTo) implements Step {}
+
+    /** Says that every store that is not set aside is as these semantics would have computed it. */
+    @Since(2)
+    record AdoptSemantics(Semantics semantics) implements Step {}
 
     record RecordCheckpoint(Checkpoint checkpoint, List<FillProgress> progress, long atMillis) implements Step {}
 

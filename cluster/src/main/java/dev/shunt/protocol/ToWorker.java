@@ -3,6 +3,7 @@ package dev.shunt.protocol;
 import dev.shunt.database.ShardWork;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.Semantics;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
@@ -21,6 +22,7 @@ import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Endpoint;
+import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,6 +39,10 @@ public interface ToWorker {
 
     /** The newest that the node's release supports. */
     Endpoint<Void, Integer> FEATURE_LEVEL = new Endpoint<>("feature-level", Void.class, Integer.class);
+
+    /** That it was asked also tells the node that this term's coordinator compares them. */
+    @Since(2)
+    Endpoint<Fence, Semantics> SEMANTICS = new Endpoint<>("semantics", Fence.class, Semantics.class);
 
     Endpoint<StartGeneration, Void> START = new Endpoint<>("start", StartGeneration.class, Void.class);
     Endpoint<RunEpoch, EpochReport> RUN = new Endpoint<>("run", RunEpoch.class, EpochReport.class);

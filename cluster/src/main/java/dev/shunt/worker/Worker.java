@@ -1,5 +1,6 @@
 package dev.shunt.worker;
 
+import dev.shunt.dataflow.Semantics;
 import dev.shunt.engine.build.BuildResources;
 import dev.shunt.health.Resource;
 import dev.shunt.health.SpeedGauge;
@@ -48,7 +49,9 @@ public final class Worker {
     private final ScanService scans;
     private volatile Optional<GenerationRun> run = Optional.empty();
     private CompletableFuture<Void> earlierRunsEnded = CompletableFuture.completedFuture(null);
+    private final Semantics semantics = Semantics.ofThisProcess();
     private long term;
+    private long termThatCompares = -1;
     private long newestGeneration;
     private int staleOrders;
     private Optional<Resource> slowIn = Optional.empty();
@@ -78,6 +81,13 @@ public final class Worker {
         transport.serve(
                 ToWorker.PROBE,
                 (from, probe) -> loop.submit(() -> CompletableFuture.completedFuture(probed(from, probe))));
+        transport.serve(
+                ToWorker.SEMANTICS,
+                (_, fence) -> loop.submit(() -> {
+                    check(fence);
+                    termThatCompares = fence.term();
+                    return CompletableFuture.completedFuture(semantics);
+                }));
         transport.serve(ToWorker.START, (_, order) -> loop.submit(() -> startGeneration(order)));
         transport.serve(
                 ToWorker.RUN,
@@ -156,7 +166,7 @@ public final class Worker {
         newestGeneration = order.generation();
         endRun();
         upkeep.learn(order.checkpoint());
-        var next = new GenerationRun(order, threads, transport, replicas, loadFiles, epochs);
+        var next = new GenerationRun(order, termThatCompares == term, threads, transport, replicas, loadFiles, epochs);
         run = Optional.of(next);
         return next.begin(earlierRunsEnded);
     }

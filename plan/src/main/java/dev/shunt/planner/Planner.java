@@ -65,7 +65,9 @@ public final class Planner {
             List<SourceFile> desired,
             PlanOptions options,
             int firstFreeNumber) {
-        if (!desired.equals(live.sources())) {
+        boolean sameText = desired.equals(live.sources());
+        // A full refresh of the same text brings up to date what another release has planned.
+        if (!sameText || options.fullRefresh()) {
             var graph = new ClockedGraph(reader.read(desired), live.catalog(), Instant.now());
             Function<Set<String>, Plan> planning = stopping -> withoutStoredClock(
                     graph,
@@ -74,7 +76,7 @@ public final class Planner {
                                     written,
                                     planned,
                                     normalizer,
-                                    sharing -> formsOf(live, sharing),
+                                    sharing -> sameText ? List.of() : formsOf(live, sharing),
                                     options,
                                     precautions,
                                     stopping,

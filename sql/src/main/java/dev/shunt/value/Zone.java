@@ -7,10 +7,12 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -31,6 +33,7 @@ public final class Zone {
     private static final String REGION = ":";
 
     private static final int SECONDS_PER_HOUR = 3600;
+    private static final long HASH_FACTOR = 0x9E3779B97F4A7C15L;
 
     /** Minutes east of Greenwich. An abbreviation never changes with the season. */
     private static final Map<String, Integer> ABBREVIATIONS = Stream.of("""
@@ -99,6 +102,32 @@ public final class Zone {
             return Optional.of(ofOffset(60 * ABBREVIATIONS.get(lower)));
         }
         return region(lower.startsWith(REGION) ? lower.substring(1) : lower).or(() -> posix(lower));
+    }
+
+    /** The region on whose history a zone of this name depends, if it has one. For other names it is no region's. */
+    public static String regionOf(String name) {
+        String lower = name.toLowerCase(Locale.ROOT);
+        return lower.equals("msk")
+                ? "europe/moscow"
+                : REGIONS_BY_ABBREVIATION.getOrDefault(lower, lower.startsWith(REGION) ? lower.substring(1) : lower);
+    }
+
+    /** For each region whose offset has ever changed, a number that changes with its rules. */
+    public static Map<String, Long> hashesOfRules() {
+        var hashes = new TreeMap<String, Long>();
+        Regions.BY_LOWER_CASE.forEach((region, id) -> {
+            ZoneRules rules = ZoneId.of(id).getRules();
+            if (!rules.isFixedOffset()) {
+                long hash = rules.getTransitionRules().toString().hashCode();
+                for (ZoneOffsetTransition change : rules.getTransitions()) {
+                    hash = hash * HASH_FACTOR + change.toEpochSecond();
+                    hash = hash * HASH_FACTOR + change.getOffsetBefore().getTotalSeconds();
+                    hash = hash * HASH_FACTOR + change.getOffsetAfter().getTotalSeconds();
+                }
+                hashes.put(region, hash);
+            }
+        });
+        return Collections.unmodifiableMap(hashes);
     }
 
     /** {@link #named} gives the same zone for this. */
@@ -185,7 +214,7 @@ public final class Zone {
         return Optional.of(ofOffset(parts.group(1).equals("-") ? seconds : -seconds));
     }
 
-    /** A class of its own, so that a process that keeps to UTC never loads the JDK's database. */
+    /** A class of its own, so that a client that keeps to UTC never loads the JDK's database. */
     private static final class Regions {
         static final Map<String, String> BY_LOWER_CASE = ZoneId.getAvailableZoneIds().stream()
                 .collect(Collectors.toMap(id -> id.toLowerCase(Locale.ROOT), id -> id));

@@ -42,7 +42,7 @@ public final class Administration {
             Upgrades upgrades,
             Monitor monitor) {
         this.term = term;
-        serveMigrations(intake, migrations, explanations);
+        serveMigrations(intake, migrations, explanations, upgrades);
         serveSources();
         serveAtOnce(StatusApi.STATUS, _ -> monitor.status());
         serveAtOnce(StatusApi.VITALS, monitor::vitals);
@@ -86,10 +86,14 @@ public final class Administration {
         return handlers.get(name).apply(json);
     }
 
-    private void serveMigrations(MigrationIntake intake, Migrations migrations, Explanations explanations) {
+    private void serveMigrations(
+            MigrationIntake intake, Migrations migrations, Explanations explanations, Upgrades upgrades) {
         serve(MigrationApi.PLAN, request -> explanations.plan(checked(request)));
         serve(MigrationApi.EXPLAIN, request -> explanations.explain(checked(request)));
-        serve(MigrationApi.APPLY, request -> intake.apply(checked(request)));
+        serve(MigrationApi.APPLY, request -> {
+            var valid = checked(request);
+            return upgrades.settled().thenCompose(_ -> intake.apply(valid));
+        });
         serve(MigrationApi.WATCH, request -> migrations.watch(request.migration()));
         serve(MigrationApi.CANCEL, migrations::cancel);
         serve(MigrationApi.PROMOTE, request -> migrations.promote(request.migration()));

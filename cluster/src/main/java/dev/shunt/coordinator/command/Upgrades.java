@@ -4,10 +4,14 @@ import dev.shunt.admin.MembershipApi.NodeLevel;
 import dev.shunt.admin.MembershipApi.Upgrade;
 import dev.shunt.admin.MembershipApi.UpgradeReply;
 import dev.shunt.admin.Problem;
+import dev.shunt.coordinator.epoch.SemanticsKeeper;
 import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.coordinator.term.Roster;
+import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.Format;
+import dev.shunt.topology.MembershipState;
 import dev.shunt.topology.NodeId;
 import java.util.List;
 import java.util.Optional;
@@ -23,20 +27,57 @@ public final class Upgrades {
     private static final Logger LOG = LoggerFactory.getLogger(Upgrades.class);
 
     private final LeaderTerm term;
+    private final Roster roster;
+    private final SemanticsKeeper semantics;
     private boolean raising;
+    private boolean heldBack;
 
-    public Upgrades(LeaderTerm term) {
+    public Upgrades(LeaderTerm term, Roster roster, SemanticsKeeper semantics) {
         this.term = term;
+        this.roster = roster;
+        this.semantics = semantics;
     }
 
     public void review() {
-        if (!raising
-                && term.state().journal().lastMigration() == 0
-                && term.shape().featureLevel() < Format.featureLevel()) {
+        if (!raising && isNewAndBehind() && roster.isSettled()) {
             raising = true;
-            var _ = run(new Upgrade(true))
+            ClusterShape shape = term.shape();
+            var _ = Futures.all(
+                            roster.reports().keySet().stream().map(this::ask).toList())
+                    .thenComposeAsync(nodes -> raiseUnasked(shape, nodes), term.loop())
                     .whenComplete((_, _) -> term.loop().schedule(LeaderTerm.TICK, () -> raising = false));
         }
+    }
+
+    /** Completes once a migration may begin. A new cluster's first would leave it at the level that it then has. */
+    CompletableFuture<Void> settled() {
+        if (term.hasEnded()) {
+            return CompletableFuture.failedFuture(LeaderTerm.notCoordinator());
+        }
+        if ((heldBack || !isNewAndBehind()) && semantics.isAdopted()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        var later = new CompletableFuture<Void>();
+        term.loop().schedule(LeaderTerm.TICK, () -> Futures.forward(settled(), later));
+        return later;
+    }
+
+    private boolean isNewAndBehind() {
+        return term.state().journal().lastMigration() == 0 && term.shape().featureLevel() < Format.featureLevel();
+    }
+
+    /** A founder that is down is not waited for. Should it come with an older release, it stops, and says why. */
+    private CompletableFuture<Void> raiseUnasked(ClusterShape shape, List<NodeLevel> nodes) {
+        List<Integer> levels =
+                nodes.stream().flatMap(node -> node.supports().stream()).toList();
+        heldBack = (levels.isEmpty() && !nodes.isEmpty())
+                || levels.stream().anyMatch(level -> level < Format.featureLevel());
+        return heldBack
+                        || !isNewAndBehind()
+                        || 2 * levels.size()
+                                < shape.nodes(MembershipState.MEMBER).size()
+                ? CompletableFuture.completedFuture(null)
+                : Membership.record(term, shape.atFeatureLevel(Format.featureLevel()));
     }
 
     CompletableFuture<UpgradeReply> run(Upgrade request) {

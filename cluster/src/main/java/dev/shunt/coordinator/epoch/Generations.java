@@ -36,12 +36,14 @@ public final class Generations {
     private final LeaderTerm term;
     private final Roster roster;
     private final Pace pace;
+    private final SemanticsKeeper semantics;
     private final EpochFailureHandler failures;
     private final FailingDisks disks;
     private Optional<EpochDriver> running = Optional.empty();
     private boolean starting;
 
-    public Generations(LeaderTerm term, Roster roster, Pace pace) {
+    public Generations(LeaderTerm term, Roster roster, Pace pace, SemanticsKeeper semantics) {
+        this.semantics = semantics;
         this.term = term;
         this.roster = roster;
         this.pace = pace;
@@ -110,9 +112,13 @@ public final class Generations {
         if (mayRepeatALostGeneration()) {
             skipGenerations();
         } else if (running.isPresent()) {
-            running.get().review(urgent);
+            if (semantics.admits(running.get().workers().generation().members())) {
+                running.get().review(urgent);
+            }
         } else if (!starting && roster.isSettled() && roster.isCurrent()) {
-            bestLeaders(node -> roster.isSlow(node) || roster.isSuspect(node)).ifPresent(this::start);
+            bestLeaders(node -> roster.isSlow(node) || roster.isSuspect(node))
+                    .filter(semantics::admits)
+                    .ifPresent(this::start);
         }
     }
 

@@ -6,6 +6,7 @@ import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.admin.Problem;
 import dev.shunt.change.Edits;
 import dev.shunt.change.PlanOptions;
+import dev.shunt.coordinator.epoch.SemanticsKeeper;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.SetAside;
@@ -16,6 +17,7 @@ import dev.shunt.ledger.SetAsides;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Submission;
 import dev.shunt.planner.Downstream;
+import dev.shunt.planner.OutdatedViews;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -44,6 +46,7 @@ public final class SetAsideRebuilds {
     private static final int MOST_DOUBLINGS = 6;
 
     private final LeaderTerm term;
+    private final SemanticsKeeper semantics;
     private final Function<ApplyRequest, CompletableFuture<ApplyReply>> apply;
     private int attempts;
     private int requestsUnderWay;
@@ -51,7 +54,9 @@ public final class SetAsideRebuilds {
 
     private CommitPoint triedAt = CommitPoint.START;
 
-    public SetAsideRebuilds(LeaderTerm term, Function<ApplyRequest, CompletableFuture<ApplyReply>> apply) {
+    public SetAsideRebuilds(
+            LeaderTerm term, SemanticsKeeper semantics, Function<ApplyRequest, CompletableFuture<ApplyReply>> apply) {
+        this.semantics = semantics;
         this.term = term;
         this.apply = apply;
         idleSince = term.loop().now();
@@ -64,6 +69,9 @@ public final class SetAsideRebuilds {
             attempts = 0;
             triedAt = term.state().published().point();
         }
+        if (serving && setAside.withViewsIn(journal.live()).isEmpty() && semantics.hasOutdatedViews()) {
+            planAgain(journal);
+        }
         Optional<RunningMigration> own = journal.running().stream()
                 .filter(running -> isOwn(running.migration().submission()))
                 .findFirst();
@@ -72,11 +80,28 @@ public final class SetAsideRebuilds {
                 || own.isPresent()
                 || journal.queue().entries().stream().anyMatch(queued -> isOwn(queued.submission()))
                 || isAboutToBeReplaced(setAside, journal)
+                || semantics.isDisputed()
                 || requestsUnderWay > 0) {
             idleSince = term.loop().now();
         } else if (serving && isDue(setAside.all())) {
             begin(journal, setAside.withViewsIn(journal.live()));
         }
+    }
+
+    /** For the views that another release has planned differently, and that have no state to be set aside. */
+    private void planAgain(Journal journal) {
+        semantics.plannedAgain();
+        requestsUnderWay++;
+        term.afterwards(apply.apply(request(journal, OutdatedViews.OPTIONS)), () -> requestsUnderWay--);
+    }
+
+    /** With no edits, it keeps whatever goes live while it is planned or queued. */
+    private static ApplyRequest request(Journal journal, PlanOptions options) {
+        return ApplyRequest.of(
+                        new PlanRequest(List.of(), options).with(Edits.tracked(List.of())),
+                        TOKEN_PREFIX + (journal.lastMigration() + 1),
+                        AUTHOR)
+                .following(journal.revision());
     }
 
     private void makeWay(RunningMigration rebuild, Journal journal) {
@@ -134,14 +159,8 @@ public final class SetAsideRebuilds {
         attempts++;
         requestsUnderWay++;
         triedAt = term.state().published().point();
-        // With no edits, it keeps whatever goes live while it is planned or queued.
-        ApplyRequest request = ApplyRequest.of(
-                        new PlanRequest(List.of(), OPTIONS).with(Edits.tracked(List.of())),
-                        TOKEN_PREFIX + (journal.lastMigration() + 1),
-                        AUTHOR)
-                .following(journal.revision());
         term.await(
-                apply.apply(request),
+                apply.apply(request(journal, OPTIONS)),
                 reply -> {
                     requestsUnderWay--;
                     if (term.state().journal().lastMigration() == journal.lastMigration()) {

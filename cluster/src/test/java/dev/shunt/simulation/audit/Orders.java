@@ -14,7 +14,7 @@ public final class Orders {
             case ToWorker.CutCheckpoint order -> Optional.of(order.fence());
             case ToWorker.AwaitCheckpoint order -> Optional.of(order.fence());
             case ToWorker.Discard order -> Optional.of(order.fence());
-            default -> Optional.empty();
+            case null, default -> Optional.empty();
         };
     }
 }

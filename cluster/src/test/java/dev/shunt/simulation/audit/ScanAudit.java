@@ -90,7 +90,7 @@ public final class ScanAudit implements Observer {
                         order.checkpoint().equals(startByGeneration.get(order.generation())),
                         "%s is not from the newest checkpoint",
                         order);
-            default -> {}
+            case null, default -> {}
         }
     }
 

@@ -16,7 +16,7 @@ public final class StoreFailure extends RuntimeException {
         this(stores, "too much work for " + stores, null, null);
     }
 
-    StoreFailure(List<StoreId> stores, Throwable cause) {
+    public StoreFailure(List<StoreId> stores, Throwable cause) {
         this(stores, "could not compute " + stores, cause, null);
     }
 

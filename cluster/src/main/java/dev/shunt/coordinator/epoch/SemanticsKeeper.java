@@ -1,0 +1,249 @@
+package dev.shunt.coordinator.epoch;
+
+import dev.shunt.change.TableChange;
+import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.coordinator.term.Roster;
+import dev.shunt.database.SetAside;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Semantics;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.RunningMigration;
+import dev.shunt.ledger.Step;
+import dev.shunt.planner.Downstream;
+import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.OutdatedViews;
+import dev.shunt.planner.Planner;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.topology.Format;
+import dev.shunt.topology.NodeId;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sees to it that no store is kept under other {@link Semantics} than built it.
+ *
+ * <p>A new coordinator first adopts its own: it sets aside whatever those in the ledger may have computed differently, and
+ * then records its own in their place. At feature level 1 they cannot be recorded, so every coordinator assumes the worst.
+ * After that, whatever some shard's leader would compute differently stays set aside until the nodes agree.
+ */
+public final class SemanticsKeeper {
+    private static final Logger LOG = LoggerFactory.getLogger(SemanticsKeeper.class);
+    private static final String CHANGED = "it was computed by another release, or with other rules for its time zone";
+    private static final String MIXED = "the nodes run different releases, or have different rules for its time zone";
+
+    /** {@code differing} is empty if the process has this one's semantics. */
+    private record Answer(long incarnation, Optional<Semantics> differing) {}
+
+    /** Of the journal as it was at one revision. */
+    private record Outdated(long revision, OutdatedViews live, Set<Long> migrations) {}
+
+    private final LeaderTerm term;
+    private final Roster roster;
+    private final Planner planner;
+    private final Semantics own = Semantics.ofThisProcess();
+    private final Map<NodeId, Answer> answers = new HashMap<>();
+    private final Set<NodeId> beingAsked = new HashSet<>();
+    private Optional<Outdated> outdated = Optional.empty();
+    private boolean busy;
+    private boolean adopted;
+    private boolean recorded;
+    private boolean disputed;
+
+    public SemanticsKeeper(LeaderTerm term, Roster roster, Planner planner) {
+        this.term = term;
+        this.roster = roster;
+        this.planner = planner;
+    }
+
+    /** Until then, nothing may be computed or built. */
+    public boolean isAdopted() {
+        return adopted && (recorded || !canRecord());
+    }
+
+    /** Whether some views are set aside that could not be built again by the nodes as they are. */
+    public boolean isDisputed() {
+        return disputed;
+    }
+
+    public void review() {
+        roster.reports().keySet().stream().filter(node -> !hasAnswered(node)).forEach(this::ask);
+        if (!busy && !adopted) {
+            adopt();
+        }
+        if (!busy && adopted && !recorded && canRecord()) {
+            busy = true;
+            term.afterwards(term.append(new Step.AdoptSemantics(own)), () -> {
+                busy = false;
+                recorded = term.ledger().semantics().equals(own);
+            });
+        }
+    }
+
+    /** Whether these nodes may compute the dataflow that is in force. If not, it takes a step toward that. */
+    boolean admits(Collection<NodeId> leaders) {
+        if (busy || !isAdopted() || !leaders.stream().allMatch(this::hasAnswered)) {
+            return false;
+        }
+        var stores = new LinkedHashSet<StoreId>();
+        leaders.stream()
+                .flatMap(node -> answers.get(node).differing.stream())
+                .distinct()
+                .forEach(other -> stores.addAll(disputedWith(other)));
+        disputed = !stores.isEmpty();
+        return isRidOf(stores, Set.of(), MIXED);
+    }
+
+    private boolean canRecord() {
+        return term.shape().featureLevel() > Format.FIRST_FEATURE_LEVEL;
+    }
+
+    private void adopt() {
+        Semantics before = term.ledger().semantics();
+        Journal journal = term.state().journal();
+        recorded = before.equals(own);
+        if (recorded || journal.lastMigration() == 0) {
+            adopted = true;
+        } else if (outdated.isPresent() && outdated.get().revision == journal.revision()) {
+            Set<StoreId> stores = disputedWith(before);
+            stores.addAll(outdated.get().live.stores());
+            if (before.equals(Semantics.UNRECORDED)) {
+                stores.addAll(OutdatedViews.perhapsPatchedWrongly(journal.live()));
+            }
+            adopted = isRidOf(stores, outdated.get().migrations, CHANGED);
+        } else {
+            busy = true;
+            term.await(
+                    term.inBackground(() -> findOutdated(journal)),
+                    found -> {
+                        busy = false;
+                        outdated = Optional.of(found);
+                    },
+                    _ -> busy = false);
+        }
+    }
+
+    /** Whether some view is still read as another release has planned it, so that the live text must be planned again. */
+    public boolean hasOutdatedViews() {
+        return outdated.filter(found -> !found.live.views().isEmpty()).isPresent();
+    }
+
+    public void plannedAgain() {
+        outdated = Optional.empty();
+    }
+
+    private Outdated findOutdated(Journal journal) {
+        var migrations = new HashSet<Long>();
+        for (RunningMigration current : journal.inTransition()) {
+            List<String> views = outdatedIn(current.plan().next(), journal).views();
+            if (current.plan().tables().stream().map(TableChange::name).anyMatch(views::contains)) {
+                migrations.add(current.migration().id());
+            }
+        }
+        return new Outdated(journal.revision(), outdatedIn(journal.live(), journal), migrations);
+    }
+
+    private OutdatedViews outdatedIn(GraphVersion version, Journal journal) {
+        try {
+            return OutdatedViews.of(version, planner, journal.firstFreeNumber());
+        } catch (RuntimeException failure) {
+            LOG.warn(
+                    "this release cannot plan version {}, so its views stay as they were planned",
+                    version.number(),
+                    failure);
+            return OutdatedViews.NONE;
+        }
+    }
+
+    private Set<StoreId> disputedWith(Semantics other) {
+        Journal journal = term.state().journal();
+        var stores = new LinkedHashSet<>(own.disputedWith(other, journal.live().dataflow()));
+        stores.addAll(own.disputedWith(other, journal.dataflow()));
+        return stores;
+    }
+
+    /** Whether the stores are computed no more, and nothing is built on them. If not, it appends the next step to that end. */
+    private boolean isRidOf(Set<StoreId> stores, Set<Long> migrations, String reason) {
+        if (stores.isEmpty() && migrations.isEmpty()) {
+            return true;
+        }
+        Journal journal = term.state().journal();
+        Dataflow dataflow = journal.dataflow();
+        Map<StoreId, Store> live = journal.live().dataflow().storesById();
+        Map<StoreId, Store> planned = dataflow.storesById();
+        List<StoreId> built = Downstream.of(stores, List.of(dataflow)).stream()
+                .filter(store -> !Objects.equals(live.get(store), planned.get(store)))
+                .toList();
+        long now = term.loop().wallMillis();
+        for (RunningMigration current : journal.inTransition()) {
+            long id = current.migration().id();
+            if (!current.isUndoing()
+                    && (migrations.contains(id)
+                            || built.stream().anyMatch(current.migration().footprint()::owns))) {
+                return append(new Step.RollBack(id, "a view could not be built, because " + reason, now));
+            }
+        }
+        // A group with a freeze is still computed up to that, in a replay. Setting it aside again takes the freeze
+        // away.
+        var left = new LinkedHashSet<>(stores);
+        term.ledger().setAside().all().stream()
+                .filter(group -> group.isCatchingUp() && group.freeze().isEmpty())
+                .forEach(group -> group.stores().forEach(left::remove));
+        if (left.isEmpty()) {
+            return true;
+        }
+        LOG.warn(
+                "setting aside the views {}, each because {}",
+                Downstream.views(
+                        Downstream.of(left, List.of(dataflow)), journal.live().catalog()),
+                reason);
+        return append(new Step.SetAsideStores(List.copyOf(left), SetAside.Cause.HEAVY_WRITE, reason, now));
+    }
+
+    private boolean append(Step step) {
+        busy = true;
+        term.afterwards(term.append(step), () -> busy = false);
+        return false;
+    }
+
+    private boolean hasAnswered(NodeId node) {
+        return answers.containsKey(node)
+                && roster.reports().containsKey(node)
+                && answers.get(node).incarnation == roster.fence(node).incarnation();
+    }
+
+    private void ask(NodeId node) {
+        if (!beingAsked.add(node)) {
+            return;
+        }
+        ToWorker.Fence fence = roster.fence(node);
+        CompletableFuture<Boolean> isTooOldToSay = canRecord()
+                ? CompletableFuture.completedFuture(false)
+                : term.transport()
+                        .call(node, ToWorker.FEATURE_LEVEL, null)
+                        .handle((level, _) -> Objects.equals(level, Format.FIRST_FEATURE_LEVEL));
+        term.await(
+                isTooOldToSay.thenCompose(old -> old
+                        ? CompletableFuture.completedFuture(Semantics.UNRECORDED)
+                        : term.transport().call(node, ToWorker.SEMANTICS, fence)),
+                semantics -> {
+                    beingAsked.remove(node);
+                    answers.put(
+                            node,
+                            new Answer(
+                                    fence.incarnation(), Optional.of(semantics).filter(its -> !its.equals(own))));
+                },
+                _ -> term.loop().schedule(LeaderTerm.TICK, () -> beingAsked.remove(node)));
+    }
+}

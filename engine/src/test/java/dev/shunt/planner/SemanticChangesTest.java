@@ -1,0 +1,55 @@
+package dev.shunt.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.dataflow.Semantics;
+import java.util.HashMap;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Which views must be built again when what computes them changes. */
+class SemanticChangesTest {
+    private static final Semantics OWN = Semantics.ofThisProcess();
+    private static final List<SourceFile> GRAPH = List.of(new SourceFile("graph.sql", """
+            CREATE TABLE t (id INT PRIMARY KEY, k INT, at TIMESTAMPTZ, s TEXT, m NUMERIC);
+            CREATE MATERIALIZED VIEW plain AS SELECT k, date_trunc('day', at), sum(m * id) FROM t GROUP BY 1, 2;
+            CREATE MATERIALIZED VIEW coarse AS SELECT k, count(*) FROM plain GROUP BY 1;
+            CREATE MATERIALIZED VIEW recent AS SELECT count(*) FROM t WHERE at > now() - INTERVAL '1 hour';
+            CREATE MATERIALIZED VIEW almaty AS SELECT DISTINCT at AT TIME ZONE 'asia/almaty' FROM t;
+            CREATE MATERIALIZED VIEW paris AS SELECT DISTINCT date_trunc('day', at, 'Europe/Paris') FROM t;
+            CREATE MATERIALIZED VIEW any_zone AS SELECT DISTINCT at AT TIME ZONE s FROM t;
+            CREATE MATERIALIZED VIEW parsed AS SELECT DISTINCT s::timestamptz FROM t;
+            CREATE MATERIALIZED VIEW matched AS SELECT count(*) FROM t WHERE s ~ 'a';
+            CREATE MATERIALIZED VIEW squared AS SELECT sum(m * m) FROM t;
+            """));
+
+    private final Plan plan = new Planner().plan(GraphVersion.EMPTY, GRAPH, PlannerRig.USUAL, 1);
+
+    @Test
+    void aZonesNewRulesTouchTheViewsThatMayUseIt() {
+        var zones = new HashMap<>(OWN.zones());
+        zones.put("asia/almaty", zones.get("asia/bishkek"));
+
+        assertThat(disputedWith(new Semantics(OWN.version(), zones))).containsExactly("almaty", "any_zone", "parsed");
+    }
+
+    @Test
+    void aReleaseThatRecordedNothingLeavesOnlyWhatUsesNoZoneAndNothingMended() {
+        assertThat(disputedWith(Semantics.UNRECORDED))
+                .containsExactly("almaty", "any_zone", "matched", "paris", "parsed", "squared");
+    }
+
+    @Test
+    void nothingThatThisReleasePlannedIsOutdated() {
+        assertThat(OutdatedViews.of(plan.next(), new Planner(), plan.nextFreeNumber()))
+                .isEqualTo(OutdatedViews.NONE);
+    }
+
+    private List<String> disputedWith(Semantics other) {
+        GraphVersion version = plan.next();
+        return Downstream.views(
+                Downstream.of(OWN.disputedWith(other, version.dataflow()), List.of(version.dataflow())),
+                version.catalog());
+    }
+}

@@ -1,0 +1,42 @@
+# K4: state was retracted under other rules than built it
+
+**How it showed.** A view grouped by a day in `Asia/Almaty`. After a Java update had moved that zone, deletes left groups with a
+count of -1, and the view was called fresh. An upgrade that mends a function, or the way in which some text is planned, did the same:
+the folder in `cli/src/test/folders` has six such views.
+
+**Cause.** A row is retracted by computing it again, and nothing said under which rules a store had been computed.
+
+**Fix.** `Semantics` is a release's version of its functions and plans, with a hash of the rules of each zone. `SemanticsKeeper` compares
+them before any generation starts:
+
+- The ledger has those that built the stores. A coordinator with others sets aside each store that uses anything in which they
+  differ, with no freeze, and then records its own. The cluster builds those views again from their text. A running migration that
+  builds on such a store is rolled back.
+- It also plans the live text again. A view that would now be planned otherwise loses its own stores, and so does
+  every store with a `CHAR` column that a patch may have touched (S2). One with no such store is replaced by a migration of the cluster's.
+- Each node says its own. While a shard's leader differs from the coordinator, the stores that use the difference stay set aside.
+- A coordinator of the last release asks nobody. A newer node that was not asked blames those stores in its first epoch, so that the
+  old coordinator sets them aside.
+
+A check that such a rebuild adds is no obstacle to it: the view then fails on read, as its SQL does.
+
+We first thought of a stamp on each store, which would have spared clusters at level 1 the cost below. The last release could not have read it.
+
+A new cluster now takes its feature level from the founders that answer, and its first migration waits for that. Before, one founder
+that was down, or a quick `apply`, left it at level 1 until somebody ran `upgrade --finish`.
+
+**Tests.** `OldFolderIT`, `SemanticsTest`, `SemanticChangesTest`, and with `-Dupgrade.from` one more in `UpgradeIT`.
+
+**Costs.**
+- Format: `Step.AdoptSemantics`, a component of the ledger's snapshot and one endpoint, at feature level 2.
+- Those views cannot be read from the first mixed generation until they have been built again. While nodes differ over some view, no
+  view that is set aside is built again.
+- More is built again than has to be: any view with a regular expression, `to_date`, a cast from text to a time, a decimal or JSON, a
+  region's zone, or a product of decimals if some table has a `NUMERIC` without a scale.
+- At level 1 nothing can be recorded. Until `upgrade --finish`, each new coordinator plans the graph once before its first generation,
+  and builds those views again.
+- A node reads all zones when it starts.
+
+**Not covered.** A view with no state that is planned otherwise now is read in its old form for the moment until that migration has
+swapped, and keeps it if the coordinator is lost just then, at level 2. `apply --full-refresh` mends it.
+If *all* nodes go back to the last release at once, it does not know what was built since.
