@@ -1,6 +1,8 @@
 package dev.shunt.differential;
 
+import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.testing.LocalCluster;
@@ -70,6 +72,25 @@ CREATE VIEW ages AS SELECT id, at <= now() AS is_past, now() AS seen FROM events
             try (Connection shunt = restored.connect(0)) {
                 watchUntil(shunt, 8, 0);
             }
+        }
+    }
+
+    @Test
+    void theFirstClockTicksWhileItIsHeld(@TempDir Path folder) throws Exception {
+        try (var cluster = LocalCluster.start(folder, 1);
+                Connection shunt = cluster.connect(0)) {
+            cluster.apply(TABLE);
+            cluster.apply(TABLE + VIEWS, "--hold");
+            Postgres.execute(shunt, "INSERT INTO events VALUES (1, now()); FLUSH");
+
+            eventually(() -> assertThatCode(
+                            () -> assertThat(Postgres.query(shunt, "SELECT events, is_past FROM held.past, held.ages"))
+                                    .containsExactly(List.of("1", "t")))
+                    .doesNotThrowAnyException());
+            assertThat(cluster.shunt("promote").exit()).isZero();
+
+            assertThat(Postgres.query(shunt, "TABLE past")).containsExactly(List.of("1"));
+            assertThat(cluster.shunt("verify").exit()).isZero();
         }
     }
 

@@ -1,6 +1,8 @@
 package dev.shunt.ledger;
 
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.database.CommitPoint;
+import dev.shunt.dataflow.Catalog;
 import dev.shunt.protocol.Publication;
 import dev.shunt.security.Users;
 import dev.shunt.storage.CheckpointId;
@@ -25,6 +27,23 @@ public record ClusterState(
             new Checkpoint(CheckpointId.ORIGIN, CommitPoint.START),
             Publication.NONE,
             Journal.EMPTY);
+
+    /** The catalog that has the table of ticks, if any has. The first version with a clock needs them before its swap. */
+    public Catalog catalogOfTheClock() {
+        Catalog live = journal.live().catalog();
+        if (live.tables().containsKey(ClockTables.TICKS) || !isAtLevel(2)) {
+            return live;
+        }
+        return journal.inTransition().stream()
+                .map(current -> current.plan().next().catalog())
+                .filter(next -> next.tables().containsKey(ClockTables.TICKS))
+                .findFirst()
+                .orElse(live);
+    }
+
+    boolean isAtLevel(int featureLevel) {
+        return shape.filter(known -> known.featureLevel() >= featureLevel).isPresent();
+    }
 
     Optional<ClusterState> reshape(ClusterShape next) {
         if (next.version() != shape.map(ClusterShape::version).orElse(0L) + 1) {

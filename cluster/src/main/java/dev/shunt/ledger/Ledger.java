@@ -1,10 +1,12 @@
 package dev.shunt.ledger;
 
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.codec.Codec;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.SourceOffset;
+import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Semantics;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.log.LogApplier;
@@ -24,9 +26,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -285,7 +289,7 @@ public final class Ledger implements LogApplier {
                 new Verdict(
                         true,
                         parts.stream()
-                                .map(part -> transactions.accept(part, liveTables.keySet(), this::isDurable, largeRows))
+                                .map(part -> transactions.accept(part, writableTables(), this::isDurable, largeRows))
                                 .toList());
             case Step.AdvanceLoad(long rows) -> {
                 transactions.advanceLoad(rows);
@@ -350,6 +354,18 @@ public final class Ledger implements LogApplier {
             transactions.advanceLoad(Long.MAX_VALUE);
         }
         return moveTo(state.journal().begin(step, committed()).map(state::journalled));
+    }
+
+    /** By their fingerprints. */
+    private Set<Long> writableTables() {
+        Catalog withClock = state.catalogOfTheClock();
+        if (withClock.tables().containsKey(ClockTables.TICKS)
+                && state.journal().live().catalog().table(ClockTables.TICKS).isEmpty()) {
+            var tables = new HashSet<>(liveTables.keySet());
+            tables.add(WritePart.fingerprint(withClock.tables().get(ClockTables.TICKS)));
+            return tables;
+        }
+        return liveTables.keySet();
     }
 
     /** The gateway has checked this too, and that is enough for as long as the nodes have never changed. */

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The groups of stores that are set aside, oldest first. They lie over whichever dataflow the journal has in force.
@@ -221,7 +222,13 @@ public record SetAsides(List<SetAside> all) {
             if (all.stream().noneMatch(earlier -> earlier.affects(view))
                     && view.stores().map(stores::get).allMatch(Store.Derived.class::isInstance)) {
                 views.add(name);
-                view.stores()
+                // A voter of the release before would not take these images, so they wait for the feature level.
+                Stream<StoreId> clock = live.catalog()
+                        .clockStoresOf(view)
+                        .filter(store -> state.isAtLevel(2)
+                                && all.stream()
+                                        .noneMatch(earlier -> earlier.stores().contains(store)));
+                Stream.concat(view.stores(), clock)
                         .filter(store -> !added.stores().contains(store))
                         .forEach(store -> images.putIfAbsent(
                                 store, new StoreId(state.journal().firstFreeNumber() + images.size())));

@@ -3,6 +3,7 @@ package dev.shunt.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.Milestone;
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.PlanOptions;
@@ -10,6 +11,7 @@ import dev.shunt.codec.Codec;
 import dev.shunt.coordinator.CoordinatorService;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
+import dev.shunt.database.SetAside;
 import dev.shunt.database.SourceOffset;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Dataflow;
@@ -29,6 +31,7 @@ import dev.shunt.protocol.WriteResult;
 import dev.shunt.sql.text.DefinitionEdit;
 import dev.shunt.sql.text.GraphText;
 import dev.shunt.storage.CheckpointId;
+import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -69,6 +72,28 @@ class LedgerTest {
         Submission logged =
                 ledger.state().journal().running().getFirst().migration().submission();
         assertThat(List.of(logged.token(), logged.author())).containsOnly("");
+    }
+
+    @Test
+    void aViewThatIsSetAsideKeepsAnImageOfTheClock() {
+        apply(TERM, new Step.Reshape(new ClusterShape(List.of(), 1).atFeatureLevel(2)));
+        startGeneration();
+        migrate(ORDERS + TOTALS + "CREATE VIEW seen AS SELECT amount, now() FROM totals;", 1);
+        var relations = ledger.state().journal().live().catalog().relations();
+
+        apply(
+                TERM,
+                new Step.SetAsideStores(relations.get("totals").stores().toList(), SetAside.Cause.HEAVY_WRITE, "", 0));
+
+        assertThat(ledger.setAside()
+                        .all()
+                        .getFirst()
+                        .freeze()
+                        .orElseThrow()
+                        .images()
+                        .keySet())
+                .containsExactlyInAnyOrderElementsOf(
+                        relations.get(ClockTables.LATEST).stores().distinct().toList());
     }
 
     @Test

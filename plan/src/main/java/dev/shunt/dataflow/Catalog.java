@@ -1,5 +1,6 @@
 package dev.shunt.dataflow;
 
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Schema;
 import dev.shunt.algebra.TableDefinition;
@@ -53,6 +54,11 @@ public record Catalog(Map<String, Writable> tables, Map<String, Readable> relati
             return Stream.concat(flows.stream().flatMap(flow -> flow.source().stores()), checks.stream());
         }
 
+        /** Whether a read must put the time into its flows. */
+        public boolean readsClock() {
+            return flows.stream().anyMatch(flow -> !flow.clockReaders().isEmpty());
+        }
+
         /** The same, from other stores of the same shapes. */
         public Readable over(UnaryOperator<StoreId> stores) {
             return new Readable(
@@ -60,6 +66,13 @@ public record Catalog(Map<String, Writable> tables, Map<String, Readable> relati
                     flows.stream().map(flow -> flow.over(stores)).toList(),
                     checks.stream().map(stores).toList());
         }
+    }
+
+    /** The stores from which a read of this view takes the time, if it has formulas that use that. */
+    public Stream<StoreId> clockStoresOf(Readable view) {
+        return relations.containsKey(ClockTables.LATEST) && view.readsClock()
+                ? relations.get(ClockTables.LATEST).stores()
+                : Stream.empty();
     }
 
     /** The name under which a table or view of a held version is read. */

@@ -2,7 +2,6 @@ package dev.shunt.planner;
 
 import dev.shunt.change.ChangeClass;
 import dev.shunt.change.TableChange;
-import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -122,7 +121,7 @@ final class RebuildPlanning {
     private Set<StoreId> readBy(Collection<String> relations) {
         return relations.stream()
                 .map(live.catalog().relations()::get)
-                .flatMap(Catalog.Readable::stores)
+                .flatMap(view -> Stream.concat(view.stores(), live.catalog().clockStoresOf(view)))
                 .collect(Collectors.toSet());
     }
 

@@ -148,7 +148,7 @@ public final class Node {
                 new Sources(
                         gateway,
                         coordinator.ledger()::sourceOffsets,
-                        () -> coordinator.ledger().state().journal().live().catalog()));
+                        () -> coordinator.ledger().state().catalogOfTheClock()));
 
         CompletableFuture<Void> removed = new Directory(settings, new ThreadLoop("directory"), transport, known -> {
                     connect(known, transport, log);

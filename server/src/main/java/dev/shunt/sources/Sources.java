@@ -38,19 +38,19 @@ public final class Sources implements SourceHost {
     private final Register register;
     private final Map<String, Runner> runners = new ConcurrentHashMap<>();
 
-    private final Supplier<Catalog> live;
+    private final Supplier<Catalog> withClock;
     private Optional<Ticker> ticker = Optional.empty();
 
-    /** {@code sourceOffsets} and {@code live} are those of this node's ledger. */
-    public Sources(Database database, Supplier<List<SourceOffset>> sourceOffsets, Supplier<Catalog> live) {
-        this.live = live;
+    /** {@code sourceOffsets} and {@code withClock} are those of this node's ledger. */
+    public Sources(Database database, Supplier<List<SourceOffset>> sourceOffsets, Supplier<Catalog> withClock) {
+        this.withClock = withClock;
         this.database = database;
         register = new Register(database, sourceOffsets);
     }
 
     @Override
     public void review() {
-        tickInto(Optional.ofNullable(live.get().tables().get(ClockTables.TICKS)));
+        tickInto(Optional.ofNullable(withClock.get().tables().get(ClockTables.TICKS)));
         runners.values().removeIf(Runner::hasEnded);
         for (String name : register.names()) {
             runners.computeIfAbsent(name, _ -> Runner.start(name, database, register));

@@ -55,12 +55,11 @@ final class Ticker implements AutoCloseable {
         boolean knowsLog = false;
         while (!Thread.currentThread().isInterrupted()) {
             try {
-                if (knowsLog) {
-                    tick(logged, System.currentTimeMillis() / 1000 * 1_000_000);
-                } else {
+                tick(logged, System.currentTimeMillis() / 1000 * 1_000_000);
+                // This fails until the table is live, so earlier coordinators' ticks are deleted only then.
+                if (!knowsLog) {
                     readInto(logged);
                     knowsLog = true;
-                    continue;
                 }
             } catch (SqlException failure) {
                 LOG.debug("the clock missed a second", failure);

@@ -11,7 +11,7 @@ public final class ClockTables {
 
     public static final Relation SCAN = new Relation.Scan(LATEST, List.of(Type.TIMESTAMPTZ));
 
-    /** Until the first tick, which comes after the swap, its own call stands for the time of planning. */
+    /** Until the first tick, its own call stands for the time of planning. */
     public static final ViewDefinition VIEW = new ViewDefinition(
             LATEST, List.of(new Field("now", Type.TIMESTAMPTZ)), latestTick(), "-- The time that views use.");
 

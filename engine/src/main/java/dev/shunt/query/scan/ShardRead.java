@@ -80,12 +80,12 @@ public final class ShardRead implements RowCursor {
                 });
         var read = new ShardRead(snapshot, readable.flows(), List.of(), freeze.isPresent());
         String clock = name.startsWith(Catalog.held("")) ? Catalog.held(ClockTables.LATEST) : ClockTables.LATEST;
-        if (!snapshot.catalog().relations().containsKey(clock)
-                || readable.flows().stream()
-                        .allMatch(flow -> flow.clockReaders().isEmpty())) {
+        if (!snapshot.catalog().relations().containsKey(clock) || !readable.readsClock()) {
             return read;
         }
-        Expression time = timeIn(clock, snapshot);
+        Expression time = freeze.filter(frozen -> !frozen.views().contains(clock))
+                .map(frozen -> timeAt(frozen, name, clock, snapshot))
+                .orElseGet(() -> timeIn(clock, snapshot));
         List<TimeFormulas> formulas = readable.flows().stream()
                 .map(flow -> TimeFormulas.of(name, flow, time))
                 .toList();
@@ -96,6 +96,21 @@ public final class ShardRead implements RowCursor {
     /** The time of the snapshot's point. */
     public static Expression timeIn(String clock, Snapshot snapshot) {
         try (ShardRead row = of(clock, snapshot)) {
+            return new Expression.Constant(row.next()[0], Type.TIMESTAMPTZ);
+        }
+    }
+
+    /** The time stands still with the rows. A freeze of an earlier release has not kept it. */
+    private static Expression timeAt(Freeze freeze, String view, String clock, Snapshot snapshot) {
+        Catalog.Readable running = snapshot.catalog().relations().get(clock);
+        if (!running.stores().allMatch(freeze.images()::containsKey)) {
+            throw new SqlException(
+                    SqlState.NOT_IN_PREREQUISITE_STATE,
+                    "view \"%s\" uses the time, and has stopped. It is catching up, and can be read again once it has."
+                            .formatted(view));
+        }
+        try (var row =
+                new ShardRead(snapshot, running.over(freeze.images()::get).flows(), List.of(), true)) {
             return new Expression.Constant(row.next()[0], Type.TIMESTAMPTZ);
         }
     }
