@@ -18,6 +18,8 @@ partners, a batch of padded texts. A slow expression stopped all views for as lo
   cuts its batch into parts when its results pass 4 MB.
 - **Time** is the thread's processor time, sampled every 2 ms and charged to the store that is running. It adds up over the slices of a
   transaction. The limit is twice what `Pace` and `BuildPace` aim at, or a costly view would end generations under a steady backlog.
+- The long values of a table's changed rows are charged to the stores that read their columns. A join fetches partners for fewer keys at once if they are long.
+- A cluster whose writes have waited for 30 s with nothing published is not healthy.
 - An epoch's messages wait for room (`SendWindow`), where they used to overflow the connection.
 - A rebuild that passes the limit fails its view, with `53100` and the reason.
 

@@ -10,6 +10,7 @@ import dev.shunt.engine.EpochOutcome;
 import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.engine.build.ScanGrant;
+import dev.shunt.engine.guard.Trail;
 import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.estimate.sample.Depth;
 import dev.shunt.estimate.sample.EntryRun;
@@ -115,7 +116,8 @@ public interface ToWorker {
             int staleOrders,
             List<Long> openLoads,
             Latencies latencies,
-            Optional<Resource> slowIn) {}
+            Optional<Resource> slowIn,
+            @Since(2) Optional<List<Trail.Death>> deaths) {}
 
     record StartGeneration(Fence fence, long generation, List<NodeId> leaders, CheckpointId checkpoint) {}
 

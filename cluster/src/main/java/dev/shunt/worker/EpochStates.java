@@ -44,6 +44,17 @@ final class EpochStates {
                 .forEach(this::release);
     }
 
+    /**
+     * Lets go of the epochs that ended generations computed beyond the last that was published. The newest of those generations
+     * is spared, as {@code latest} may have been read before it ended.
+     */
+    void releaseUnpublished(EpochId latest, long generation) {
+        states.tailMap(latest, false).keySet().stream()
+                .filter(epoch -> epoch.generation() < generation - 1)
+                .toList()
+                .forEach(this::release);
+    }
+
     /** A long read is the one to fail when memory runs short. */
     void releaseOldestBefore(EpochId limit, EpochId published) {
         states.headMap(limit, false).keySet().stream()

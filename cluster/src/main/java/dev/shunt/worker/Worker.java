@@ -130,6 +130,7 @@ public final class Worker {
         upkeep.follow(probe);
         loadFiles.sweep(probe.files());
         epochs.retain(probe.retention());
+        epochs.releaseUnpublished(probe.latest(), probe.generation());
         scans.cancelOrphans();
         ShardReplicas.Pressure pressure = replicas.pressure();
         if (pressure.pinned() > 1) {
@@ -152,7 +153,8 @@ public final class Worker {
                 staleOrders,
                 readers.openLoads(),
                 speed.read(probe.slowIn()),
-                slowIn);
+                slowIn,
+                Optional.of(threads.builds.limit().trail().deaths()).filter(deaths -> !deaths.isEmpty()));
         slowIn = probe.slowIn();
         staleOrders = 0;
         return report;

@@ -18,8 +18,11 @@ import dev.shunt.simulation.model.Put;
 import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.World;
+import dev.shunt.storage.StorageException;
+import dev.shunt.topology.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -70,16 +73,7 @@ class OverrunTest {
         start(Setup.steady());
         stopTraffic();
         cluster.audits.migrations().expectSetAside(SetAside.Cause.HEAVY_WRITE, SetAside.Cause.TOO_LARGE);
-        int heavy = cluster.state()
-                .journal()
-                .live()
-                .catalog()
-                .relations()
-                .get("by_customer")
-                .stores()
-                .findFirst()
-                .orElseThrow()
-                .number();
+        int heavy = storeOf("by_customer");
 
         world.watch(new Observer() {
             @Override
@@ -106,6 +100,46 @@ class OverrunTest {
                 });
     }
 
+    /** The simulated nodes count no bytes, so only what they leave behind can end this. */
+    @Test
+    void aViewThatKillsNodesIsSetAsideAndReturns() {
+        start(Setup.steady());
+        stopTraffic();
+        cluster.audits.migrations().expectSetAside(SetAside.Cause.HEAVY_WRITE);
+        int fatal = storeOf("by_customer");
+        var dying = new HashSet<NodeId>();
+        world.watch(new Observer() {
+            @Override
+            public void writing(int space) {
+                if (space == fatal) {
+                    NodeId node = cluster.nodes().stream()
+                            .filter(each -> cluster.trailOf(each).isComputing())
+                            .findFirst()
+                            .orElseThrow();
+                    if (dying.add(node)) {
+                        cluster.trailOf(node).runOutOfMemory();
+                        world.after(Duration.ZERO, () -> cluster.crash(node));
+                        world.after(Duration.ofSeconds(2), () -> {
+                            dying.remove(node);
+                            cluster.revive(node);
+                        });
+                    }
+                    throw new StorageException("the node is dead");
+                }
+            }
+        });
+        rehearsal.await(rehearsal.write(List.of(new Put("orders", 1_000, List.of(1, 90, 2), 1))));
+        world.runFor(Duration.ofSeconds(60));
+
+        assertThat(steps)
+                .filteredOn(Step.SetAsideStores.class::isInstance)
+                .singleElement()
+                .asString()
+                .contains("ran out of memory twice");
+        assertThat(cluster.log.witness().setAside().all()).isEmpty();
+        Calm.settle(cluster, CompletableFuture.completedFuture(null));
+    }
+
     /** The audit fails the run if any view is set aside. */
     @Test
     void aLongEpochBlamesNoView() {
@@ -123,6 +157,11 @@ class OverrunTest {
                 }
             }
         });
+
+        world.runFor(Duration.ofSeconds(2));
+        var _ = cluster.operator.writeSome(cluster.rows);
+        world.runFor(Duration.ofSeconds(33));
+        assertThat(rehearsal.await(cluster.operator.status()).healthy()).isFalse();
 
         MigrationReport ended = world.await("the migration", Duration.ofMinutes(3), cluster.operator.follow(begun));
 
@@ -151,6 +190,19 @@ class OverrunTest {
                 }
             }
         });
+    }
+
+    private int storeOf(String view) {
+        return cluster.state()
+                .journal()
+                .live()
+                .catalog()
+                .relations()
+                .get(view)
+                .stores()
+                .findFirst()
+                .orElseThrow()
+                .number();
     }
 
     private void stopTraffic() {

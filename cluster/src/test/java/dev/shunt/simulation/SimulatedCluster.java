@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import dev.shunt.coordinator.CoordinatorService;
 import dev.shunt.engine.build.BuildResources;
 import dev.shunt.engine.build.MemorySpillFile;
+import dev.shunt.engine.guard.NodeLimit;
 import dev.shunt.gateway.EventDrivenGateway;
 import dev.shunt.health.Canaries;
 import dev.shunt.health.Latencies;
@@ -57,6 +58,7 @@ final class SimulatedCluster implements Observer {
     record Member(NodeProcess process, SimulatedThread coordinatorThread, SimulatedReplicas replicas, Client client) {}
 
     final World world;
+    private final Map<NodeId, SimulatedTrail> trails = new HashMap<>();
     final Setup setup;
     final Network network;
     final LogGroup log;
@@ -146,6 +148,10 @@ final class SimulatedCluster implements Observer {
     }
 
     /** The machine stays up, so peers hear at once that their connections are gone. */
+    SimulatedTrail trailOf(NodeId node) {
+        return trails.computeIfAbsent(node, _ -> new SimulatedTrail());
+    }
+
     void crash(NodeId node) {
         cutPower(node);
         network.resetConnectionsTo(node);
@@ -191,7 +197,8 @@ final class SimulatedCluster implements Observer {
                 process.newThread(),
                 process.newPool(setup.slowestTask()),
                 background,
-                new BuildResources(process.newPool(setup.slowestTask()), 2, 64 << 10, MemorySpillFile::new));
+                new BuildResources(process.newPool(setup.slowestTask()), 2, 64 << 10, MemorySpillFile::new)
+                        .within(NodeLimit.NONE.leaving(trailOf(node))));
         new Worker(
                         process.incarnation(),
                         threads,

@@ -7,6 +7,7 @@ import dev.shunt.engine.build.BuildResources;
 import dev.shunt.engine.build.DiskSpillFile;
 import dev.shunt.engine.guard.NodeLimit;
 import dev.shunt.engine.guard.ThreadMeter;
+import dev.shunt.engine.guard.Trail;
 import dev.shunt.gateway.Gateway;
 import dev.shunt.health.Canaries;
 import dev.shunt.health.LocalHardware;
@@ -88,12 +89,15 @@ public final class Node {
         ExecutorService background = Executors.newCachedThreadPool(Urgency.PROMPT.daemons("background-"));
         ExecutorService compute = Executors.newFixedThreadPool(cores, Urgency.BULK.daemons("shard-"));
 
+        var newestShape = new AtomicReference<>(shape);
+        Trail trail = FileTrail.open(folder.path(), () -> newestShape.get().featureLevel() >= 2);
         var builds = new BuildResources(
                         Executors.newFixedThreadPool(cores, Urgency.BACKGROUND.daemons("build-")),
                         cores,
                         memory.buildBytes(),
                         () -> new DiskSpillFile(folder.path()))
-                .within(NodeLimit.of(memory.epochBytes(), ThreadMeter.ofThisProcess()));
+                .within(NodeLimit.of(memory.epochBytes(), ThreadMeter.ofThisProcess())
+                        .leaving(trail));
         var transport = new NettyTransport(
                 settings.self(),
                 settings.peers(),
@@ -103,7 +107,7 @@ public final class Node {
                 settings.credentials());
         var replicas =
                 new DiskReplicas(folder.shards(), transport, memory.shardHeapBytes(), memory.shardNativeBytes(), cores);
-        var newestShape = new AtomicReference<>(shape);
+
         replicas.startScrubbing(() -> newestShape.get().replicaCount() > 1);
         var loadFiles = new LoadFiles(transport, new FolderLoadDisk(folder.loads()), background);
         var gateway = new Gateway(

@@ -27,6 +27,8 @@ import java.util.stream.Stream;
 
 /** Describes the cluster for {@code shunt status}. */
 final class StatusReporter {
+    private static final Duration STUCK = Duration.ofSeconds(30);
+
     private final LeaderTerm term;
     private final Roster roster;
     private final Generations generations;
@@ -39,6 +41,12 @@ final class StatusReporter {
         this.term = term;
         this.roster = roster;
         this.generations = generations;
+    }
+
+    /** The slices of a large load are published as they go, though its lag grows. */
+    private boolean isStuck(double lagSeconds) {
+        return lagSeconds > STUCK.toSeconds()
+                && term.loop().wallMillis() - term.ledger().publishedAtMillis() > STUCK.toMillis();
     }
 
     Status report() {
@@ -57,6 +65,7 @@ final class StatusReporter {
                 && term.log().votersCaughtUp().size() == term.shape().voterCount()
                 && state.placement().replicas().stream()
                         .allMatch(placed -> placed.size() == term.shape().replicaCount())
+                && !isStuck(lagSeconds)
                 && generations.isServing()
                 && generations.isBalanced();
         return new Status(

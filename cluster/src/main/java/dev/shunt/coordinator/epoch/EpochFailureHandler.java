@@ -18,6 +18,8 @@ import dev.shunt.planner.Downstream;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.protocol.EpochFailure;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.topology.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,7 +40,7 @@ import org.slf4j.event.Level;
  * epochs or smaller pieces, building in bulk what was to be patched, rolling back the migration whose stores are to blame,
  * and setting the live ones aside.
  *
- * <p>A node that dies in an epoch blames no store. So if no epoch can finish while a migration waits, the
+ * <p>A node that runs out of memory says afterwards which stores it was computing. Other faults blame no store. So if no epoch can finish while a migration waits, the
  * stores that only its views need are set aside too, and dropping or redefining a view always works.
  */
 final class EpochFailureHandler {
@@ -73,6 +75,7 @@ final class EpochFailureHandler {
     private record Split(CommitPoint until, long transactionsEach) {}
 
     private final LeaderTerm term;
+    private final Deaths deaths = new Deaths();
     private final PieceLimit pieces = new PieceLimit();
     private Optional<Epoch> running = Optional.empty();
     private boolean withinTransaction;
@@ -165,8 +168,9 @@ final class EpochFailureHandler {
         List<RunningMigration> migrations = buildingOn(stores);
         List<Long> ids =
                 migrations.stream().map(current -> current.migration().id()).toList();
-        boolean patches = !migrations.isEmpty() && migrations.stream().allMatch(EpochFailureHandler::canGoOnInBulk);
-        boolean triedSmaller = epoch.pieceRows <= 1 || (patches && ids.stream().allMatch(pieces::hasOverrun));
+
+        boolean triedSmaller = epoch.pieceRows <= 1
+                || (canGoOnInBulk(migrations) && ids.stream().allMatch(pieces::hasOverrun));
         boolean mayBeTheWrites = epoch.rowsWritten > 0 && epoch.pieceRows > 0;
         if (whyIndivisible.isEmpty() && (mayBeTheWrites || !triedSmaller)) {
             pieces.shrink(ids, epoch.pieceRows);
@@ -176,9 +180,16 @@ final class EpochFailureHandler {
                     pieces.mostRows());
             return CompletableFuture.completedFuture(null);
         }
-        String reason = whyIndivisible.orElse(
-                "one row changes too many of its rows at once, or takes too long or too much memory");
-        if (patches) {
+        return cannotGoOn(
+                stores,
+                whyIndivisible.orElse(
+                        "one row changes too many of its rows at once, or takes too long or too much memory"));
+    }
+
+    /** For stores that their migrations cannot build as they were planned. */
+    private CompletableFuture<?> cannotGoOn(List<StoreId> stores, String reason) {
+        List<RunningMigration> migrations = buildingOn(stores);
+        if (canGoOnInBulk(migrations)) {
             migrations.forEach(current ->
                     pieces.awaitPlan(current.migration().id(), couldNotBuild(stores, current.plan(), reason)));
             return CompletableFuture.completedFuture(null);
@@ -192,8 +203,11 @@ final class EpochFailureHandler {
                         term.loop());
     }
 
-    private static boolean canGoOnInBulk(RunningMigration current) {
-        return current.canBeReplanned() && current.plan().transition().forks() > 0;
+    private static boolean canGoOnInBulk(List<RunningMigration> migrations) {
+        return !migrations.isEmpty()
+                && migrations.stream()
+                        .allMatch(current -> current.canBeReplanned()
+                                && current.plan().transition().forks() > 0);
     }
 
     /** The stores that are set aside, and that these were to replace. Their views must not go on saying that they catch up. */
@@ -227,6 +241,23 @@ final class EpochFailureHandler {
 
     private static String couldNotBuild(List<StoreId> stores, Plan plan, String reason) {
         return "%s could not be built, because %s".formatted(String.join(", ", viewsOf(stores, plan)), reason);
+    }
+
+    /** Call it with every review. */
+    void watchForDeaths(Map<NodeId, ToWorker.Report> reports) {
+        List<StoreId> culprits = deaths.culprits(
+                reports,
+                store -> term.state().journal().dataflow().storesById().containsKey(store)
+                        && term.ledger().setAside().all().stream()
+                                .noneMatch(group -> group.stores().contains(store)),
+                this::isBuilt);
+        if (!culprits.isEmpty()) {
+            String reason = "nodes ran out of memory twice while computing it";
+            List<StoreId> built = culprits.stream().filter(this::isBuilt).toList();
+            term.afterwards(
+                    built.isEmpty() ? blame(culprits, SetAside.Cause.HEAVY_WRITE, reason) : cannotGoOn(built, reason),
+                    () -> {});
+        }
     }
 
     /** Call it with every review. */

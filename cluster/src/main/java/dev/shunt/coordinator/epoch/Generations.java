@@ -97,6 +97,7 @@ public final class Generations {
     }
 
     public void review(boolean urgent) {
+        failures.watchForDeaths(roster.reports());
         failures.watchForStall();
         running.flatMap(driver -> driver.workers().trouble()).ifPresent(this::abandon);
         running.flatMap(_ -> slowLeader()).ifPresent(node -> abandon(node + " is slow"));

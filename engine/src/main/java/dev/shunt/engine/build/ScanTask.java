@@ -112,6 +112,10 @@ final class ScanTask implements BuildTask {
         var served = new AtomicInteger();
         Runnable all = () -> flows.forEach(flow -> {
             evaluating = flow.owner();
+            builder.resources
+                    .limit()
+                    .trail()
+                    .mark(List.of(evaluating.backfill.target().store().id()), true);
             List<WeightedRows> made = flow.evaluate(rows);
             Supervision.nextRow();
             for (int output = 0; output < made.size(); output++) {

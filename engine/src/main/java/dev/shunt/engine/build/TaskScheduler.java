@@ -1,5 +1,6 @@
 package dev.shunt.engine.build;
 
+import dev.shunt.engine.guard.Trail;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -79,11 +80,19 @@ final class TaskScheduler {
     }
 
     private void step(BuildTask task) {
+        Trail trail = resources.limit().trail();
         boolean more = false;
         try {
+            trail.mark(
+                    task.owners().stream()
+                            .map(owner -> owner.backfill.target().store().id())
+                            .toList(),
+                    true);
             more = !isClosed() && task.step();
         } catch (RuntimeException failure) {
             task.owners().forEach(owner -> owner.fail(failure));
+        } finally {
+            trail.mark(List.of(), true);
         }
         if (!more) {
             task.close();

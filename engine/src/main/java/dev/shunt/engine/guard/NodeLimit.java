@@ -9,8 +9,16 @@ import java.time.Duration;
  * @param epochTime the processor time that one shard may spend on a transaction, beyond what its rows explain
  * @param rowTime the processor time for one row outside an epoch, where nobody waits for it
  */
-public record NodeLimit(long bytes, Duration epochTime, Duration rowTime, ThreadMeter meter) {
+public record NodeLimit(long bytes, Duration epochTime, Duration rowTime, ThreadMeter meter, Trail trail) {
     public static final NodeLimit NONE = of(Long.MAX_VALUE, ThreadMeter.NONE);
+
+    public NodeLimit(long bytes, Duration epochTime, Duration rowTime, ThreadMeter meter) {
+        this(bytes, epochTime, rowTime, meter, Trail.NONE);
+    }
+
+    public NodeLimit leaving(Trail other) {
+        return new NodeLimit(bytes, epochTime, rowTime, meter, other);
+    }
 
     /** Two such epochs and their replays still leave the other views fresh. */
     public static NodeLimit of(long bytes, ThreadMeter meter) {

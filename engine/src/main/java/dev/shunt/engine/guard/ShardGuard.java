@@ -59,6 +59,7 @@ public final class ShardGuard implements Supervision.Supervisor {
             chargeTime();
         }
         current = shares.computeIfAbsent(stores, Share::new);
+        epoch.node.trail().mark(stores, false);
         try {
             runUntimed(stores, () -> {
                 if (outer == null) {
@@ -71,6 +72,7 @@ public final class ShardGuard implements Supervision.Supervisor {
         } finally {
             release();
             current = outer;
+            epoch.node.trail().mark(outer == null ? List.of() : outer.stores, false);
         }
     }
 
@@ -123,6 +125,13 @@ public final class ShardGuard implements Supervision.Supervisor {
         current.account.addSteps(steps);
         current.time.add(-steps * NANOS_PER_STEP);
         chargeTime();
+    }
+
+    /** Outside {@link #run}, counts bytes until the epoch ends. */
+    public void keep(List<StoreId> stores, long bytes) {
+        if (!stores.isEmpty()) {
+            epoch.accountOf(stores).addBytes(bytes);
+        }
     }
 
     void keep(long bytes) {

@@ -13,6 +13,12 @@ import java.util.function.Consumer;
 
 /** Sorts one epoch's changes of a join's sides by join key, and fetches the untouched rows that each key needs. */
 final class JoinDelta {
+    /** Partners are fetched for ever more keys at once, for as long as their values turn out to be short. */
+    private static final int FIRST_KEYS = 32;
+
+    private static final int GROWTH = 32;
+    private static final long MOST_FETCHED_BYTES = 8 << 20;
+
     private final Join join;
     private final StateReader state;
 
@@ -31,9 +37,20 @@ final class JoinDelta {
     void run(List<Change> leftChanges, List<Change> rightChanges) {
         collect(join.left, leftChanges);
         collect(join.right, rightChanges);
-        findUntouched(join.left, join.right);
-        findUntouched(join.right, join.left);
-        for (Touched key : touched.values()) {
+        List<Touched> keys = touched.values();
+        for (int start = 0, size = FIRST_KEYS; start < keys.size(); ) {
+            List<Touched> some = keys.subList(start, start + Math.min(size, keys.size() - start));
+            start += some.size();
+            long bytes = findUntouched(some, join.left, join.right) + findUntouched(some, join.right, join.left);
+            join(some);
+            size = Math.clamp(MOST_FETCHED_BYTES * some.size() / Math.max(1, bytes), 1, (int)
+                    Math.min(Integer.MAX_VALUE, (long) GROWTH * size));
+        }
+        EpochGuard.giveBack(held);
+    }
+
+    private void join(List<Touched> keys) {
+        for (Touched key : keys) {
             try (Bucket _ = key.left.untouched;
                     Bucket _ = key.right.untouched) {
                 for (Pass pass : join.passes) {
@@ -46,7 +63,6 @@ final class JoinDelta {
             key.left.untouched = null;
             key.right.untouched = null;
         }
-        EpochGuard.giveBack(held);
     }
 
     private void collect(Side side, List<Change> changes) {
@@ -76,13 +92,13 @@ final class JoinDelta {
 
     /**
      * A unique side that changed has no other row. Where the other side changed, the rows will be needed, and are
-     * fetched for all keys at once. The rest are read only if someone asks.
+     * fetched for these keys at once. The rest are read only if someone asks. Returns the bytes of the long values among them.
      */
-    private void findUntouched(Side side, Side other) {
+    private long findUntouched(List<Touched> some, Side side, Side other) {
         boolean searched = join.searches(side);
         List<byte[]> keys = new ArrayList<>();
         List<KeyDelta.Input> inputs = new ArrayList<>();
-        for (Touched key : touched.values()) {
+        for (Touched key : some) {
             KeyDelta.Input input = inputOf(key, side);
             if (side.unique && !input.changes.isEmpty()) {
                 continue;
@@ -95,9 +111,7 @@ final class JoinDelta {
                 input.untouched = Bucket.untouchedBy(input.changes, side, state, key.key);
             }
         }
-        if (!keys.isEmpty()) {
-            side.fetchUntouched(state, keys, inputs);
-        }
+        return keys.isEmpty() ? 0 : side.fetchUntouched(state, keys, inputs);
     }
 
     private KeyDelta.Input inputOf(Touched key, Side side) {

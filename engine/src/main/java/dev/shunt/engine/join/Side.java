@@ -11,6 +11,7 @@ import dev.shunt.engine.store.MultisetLayout;
 import dev.shunt.engine.store.StoreReader;
 import dev.shunt.expression.Expression;
 import dev.shunt.storage.StateReader;
+import dev.shunt.value.LongValues;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -51,31 +52,44 @@ final class Side {
         this.fetchable = unique || (layout instanceof MultisetLayout index && index.hasHeadsBy(keyWidth));
     }
 
-    /** Reads the rows of some join keys at once, but for those that their changes put there. For a fetchable side. */
-    void fetchUntouched(StateReader state, List<byte[]> keys, List<KeyDelta.Input> inputs) {
+    /**
+     * Reads the rows of some join keys at once, but for those that their changes put there. For a fetchable side. Returns the
+     * bytes of their long values.
+     */
+    long fetchUntouched(StateReader state, List<byte[]> keys, List<KeyDelta.Input> inputs) {
+        long bytes = 0;
         if (layout instanceof EntryLayout entries) {
             byte[][] values = entries.getAll(state, keys);
             BiFunction<byte[], byte[], Object[]> decoder = entries.decoder();
             for (int index = 0; index < values.length; index++) {
                 Object[] row = values[index] == null ? null : row(decoder.apply(keys.get(index), values[index]));
                 if (row != null) {
+                    bytes += LongValues.bytesIn(row);
                     inputs.get(index).untouched = Bucket.of(new Bucket.Copies(row, 1));
                 }
             }
-            return;
+            return bytes;
         }
         IntFunction<RowScan> scans = ((MultisetLayout) layout).fetch(state, keys);
         for (int index = 0; index < keys.size(); index++) {
             KeyDelta.Input input = inputs.get(index);
             try (RowScan rows = input.changes.size() > MOST_FETCHED_ROWS ? null : scans.apply(index)) {
-                Bucket few = rows == null ? null : untouched(rows, input.changes);
-                input.untouched = few == null ? Bucket.untouchedBy(input.changes, this, state, keys.get(index)) : few;
+                List<Bucket.Copies> few = rows == null ? null : untouched(rows, input.changes);
+                if (few == null) {
+                    input.untouched = Bucket.untouchedBy(input.changes, this, state, keys.get(index));
+                } else if (!few.isEmpty()) {
+                    input.untouched = Bucket.of(few);
+                    for (Bucket.Copies copies : few) {
+                        bytes += LongValues.bytesIn(copies.row());
+                    }
+                }
             }
         }
+        return bytes;
     }
 
     /** Null if the key has too many rows to read before anyone asks. */
-    private Bucket untouched(RowScan stored, List<Change> changes) {
+    private List<Bucket.Copies> untouched(RowScan stored, List<Change> changes) {
         List<Bucket.Copies> rows = null;
         for (int read = 0; stored.next(); read++) {
             if (read == MOST_FETCHED_ROWS) {
@@ -88,7 +102,7 @@ final class Side {
                 rows.add(new Bucket.Copies(row, count));
             }
         }
-        return rows == null ? Bucket.EMPTY : Bucket.of(rows);
+        return rows == null ? List.of() : rows;
     }
 
     private static long added(byte[] position, List<Change> changes) {

@@ -1,6 +1,9 @@
 package dev.shunt.engine.program;
 
 import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.join.Join;
+import dev.shunt.engine.row.ColumnMask;
 import java.util.List;
 
 /**
@@ -28,6 +31,23 @@ public record Program(List<StoreNode> stores, List<Level> levels, List<Backfill>
 
     public static Program compile(Dataflow dataflow) {
         return new Compiler(dataflow).compile();
+    }
+
+    /** The stores that are fed from a column of this one, directly or through a join. */
+    public List<StoreId> readersOf(StoreNode store, int column) {
+        return levels.stream()
+                .flatMap(level -> level.sources().stream())
+                .flatMap(source -> source.inputs().stream().filter(input -> switch (source.input()) {
+                    case SourceNode.Input.Unit _, SourceNode.Input.Values _ -> false;
+                    case SourceNode.Input.Stored(int read) ->
+                        read == store.index() && (input.mask() & ColumnMask.of(column)) != 0;
+                    case SourceNode.Input.Joined(int left, int right, Join join) ->
+                        (left == store.index() && join.leftInputs().get(column))
+                                || (right == store.index() && join.rightInputs().get(column));
+                }))
+                .map(input -> input.target().store().id())
+                .distinct()
+                .toList();
     }
 
     public int lastLevel() {

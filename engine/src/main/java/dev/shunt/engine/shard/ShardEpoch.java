@@ -17,6 +17,7 @@ import dev.shunt.engine.program.SourceNode.Input;
 import dev.shunt.engine.program.StoreNode;
 import dev.shunt.engine.row.Change;
 import dev.shunt.engine.store.PartialAggregate;
+import dev.shunt.value.LongValues;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -86,12 +87,25 @@ public final class ShardEpoch {
                 List<Change> made = new ArrayList<>();
                 int written = table.readerLevels().isEmpty()
                         ? table.operator().overwrite(shard.state, own)
-                        : table.operator().apply(shard.state, own, made);
+                        : table.operator().apply(shard.state, own, made, weigher(table));
                 shard.rowsWrittenByTable.merge(table.store().id(), (long) written, Long::sum);
                 publish(table, made);
             }
         }
         runSources(0);
+    }
+
+    /** A table cannot be set aside, so a long value that was decoded is charged to the stores that read its column. */
+    private Consumer<Object[]> weigher(StoreNode.Table table) {
+        var readers = new HashMap<Integer, List<StoreId>>();
+        return row -> {
+            for (int column = 0; column < row.length; column++) {
+                long bytes = LongValues.bytesOf(row[column]);
+                if (bytes > 0) {
+                    guard.keep(readers.computeIfAbsent(column, its -> program.readersOf(table, its)), bytes);
+                }
+            }
+        };
     }
 
     /** Any other level, given all that the shards sent to this one for it. */

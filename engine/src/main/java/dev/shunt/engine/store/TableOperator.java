@@ -5,8 +5,10 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.engine.row.Change;
 import dev.shunt.engine.table.TableWriter;
 import dev.shunt.storage.ShardState;
+import dev.shunt.value.LongValues;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Applies clients' writes to a base table. */
 public final class TableOperator {
@@ -23,13 +25,19 @@ public final class TableOperator {
         return new TableWriter(table, state).overwrite(writes);
     }
 
-    /** Adds to {@code changes} how the needed columns changed, and returns the rows written. */
-    public int apply(ShardState state, List<RowChange> writes, List<Change> changes) {
+    /** Adds to {@code changes} how the needed columns changed, and returns the rows written. Long rows are shown to {@code weigh} too. */
+    public int apply(ShardState state, List<RowChange> writes, List<Change> changes, Consumer<Object[]> weigh) {
         return new TableWriter(table, state).write(writes, (write, old) -> {
             Change change =
                     new Change(write.key(), decode(write, old), decode(write, write.deletes() ? null : write.row()), 1);
             if (!change.isEmpty()) {
                 changes.add(change);
+                if (old != null && old.length > LongValues.ORDINARY_BYTES) {
+                    weigh.accept(change.before());
+                }
+                if (!write.deletes() && write.row().length > LongValues.ORDINARY_BYTES) {
+                    weigh.accept(change.after());
+                }
             }
         });
     }

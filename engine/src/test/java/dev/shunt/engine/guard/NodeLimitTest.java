@@ -106,6 +106,22 @@ class NodeLimitTest {
     }
 
     @Test
+    void theOldRowsOfADeleteAreChargedToThoseWhoReadTheirLongValues() {
+        engine.within(SMALL);
+        apply("SELECT (SELECT sum(length(body)) FROM t) AS a, (SELECT count(DISTINCT n) FROM t) AS b");
+        for (int id = 0; id < 100; id++) {
+            engine.write(live.dataflow(), List.of(row(id, 0, "x".repeat(50_000))));
+        }
+
+        assertStopped(() -> write(
+                        100,
+                        id -> EngineRig.delete(live.catalog().tables().get("t").store(), (long) id)))
+                .isInstanceOfSatisfying(
+                        StoreFailure.class,
+                        failure -> assertThat(failure.stores()).hasSize(1));
+    }
+
+    @Test
     void aValueIsCountedBeforeItIsMade() {
         engine.within(SMALL);
         apply("SELECT sum(length(repeat(body, n))) FROM t");

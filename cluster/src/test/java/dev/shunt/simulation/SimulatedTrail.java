@@ -1,0 +1,30 @@
+package dev.shunt.simulation;
+
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.guard.Trail;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One node's trail, over all its runs. The simulation has one thread. */
+final class SimulatedTrail implements Trail {
+    private final List<Death> deaths = new ArrayList<>();
+    private List<StoreId> marked = List.of();
+
+    @Override
+    public void mark(List<StoreId> stores, boolean inBackfill) {
+        marked = stores;
+    }
+
+    @Override
+    public List<Death> deaths() {
+        return List.copyOf(deaths);
+    }
+
+    boolean isComputing() {
+        return !marked.isEmpty();
+    }
+
+    void runOutOfMemory() {
+        deaths.add(new Death(deaths.size(), marked, List.of()));
+    }
+}

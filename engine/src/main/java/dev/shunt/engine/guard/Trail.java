@@ -1,0 +1,26 @@
+package dev.shunt.engine.guard;
+
+import dev.shunt.dataflow.StoreId;
+import java.util.List;
+
+/** Records which stores each thread is computing, in a way that outlasts the process. No count of bytes is complete. */
+public interface Trail {
+    Trail NONE = new Trail() {
+        @Override
+        public void mark(List<StoreId> stores, boolean inBackfill) {}
+
+        @Override
+        public List<Death> deaths() {
+            return List.of();
+        }
+    };
+
+    /** What the node's threads were computing when it ran out of memory. */
+    record Death(long atMillis, List<StoreId> inEpoch, List<StoreId> inBackfill) {}
+
+    /** For the calling thread. No stores means that it computes none. */
+    void mark(List<StoreId> stores, boolean inBackfill);
+
+    /** Those of this node's last runs. */
+    List<Death> deaths();
+}
