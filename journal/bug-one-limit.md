@@ -21,6 +21,7 @@ partners, a batch of padded texts. A slow expression stopped all views for as lo
 - The long values of a table's changed rows are charged to the stores that read their columns. A join fetches partners for fewer keys at once if they are long.
 - A cluster whose writes have waited for 30 s with nothing published is not healthy.
 - An epoch's messages wait for room (`SendWindow`), where they used to overflow the connection.
+- The estimate knows that a running concatenation grows with its partition, so a budget refuses it (`CostModelTest`).
 - A rebuild that passes the limit fails its view, with `53100` and the reason.
 
 [setting-views-aside.md](setting-views-aside.md) chose steps because a timer would blame a pause. Processor time does not grow in one.

@@ -1,11 +1,13 @@
 package dev.shunt.estimate;
 
+import dev.shunt.algebra.WindowCall;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.estimate.sample.KeyCounts;
 import dev.shunt.estimate.sample.Sample;
+import dev.shunt.expression.Expression;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -191,9 +193,32 @@ final class WorkCount {
             edges.add(edge);
             charge(edge, work);
         }
+        if (holder.isEmpty() && store instanceof Store.Ranking ranking) {
+            work.entryBytes += concatenatedBytes(ranking);
+        }
         holder.ifPresent(live -> work.traffic = trafficOf(live));
         work.changesPerSecond = work.traffic.rows();
         stores.put(store.id(), work);
+    }
+
+    /** A running concatenation gives each row the values of half its partition, on average. */
+    private double concatenatedBytes(Store.Ranking ranking) {
+        List<Expression> arguments = ranking.window().stream()
+                .flatMap(window -> window.calls().stream())
+                .filter(call -> call.kind() == WindowCall.Kind.CONCATENATE)
+                .filter(call ->
+                        call.frame().start().isBounded() != call.frame().end().isBounded())
+                .map(WindowCall::argument)
+                .toList();
+        Sample rows = contents.of(ranking.id());
+        if (arguments.isEmpty() || rows.size() < 1) {
+            return 0;
+        }
+        var partitions = new KeyCounts(rows, ranking.keyColumns().subList(0, ranking.keyWidth()));
+        double hottest = partitions.rowsOfHottestKey();
+        double partitionRows =
+                Math.max(rows.size() / Math.max(1, partitions.distinct()), hottest * hottest / rows.size());
+        return rows.select(arguments).rowBytes() * partitionRows / 2;
     }
 
     private InputWork workOf(Store.Derived store, StoreInput input, long sharers) {

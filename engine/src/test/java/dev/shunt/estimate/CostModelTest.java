@@ -81,6 +81,19 @@ class CostModelTest {
     }
 
     @Test
+    void aRunningConcatenationGrowsWithItsPartitions() {
+        String query = "SELECT id, string_agg(amount::TEXT, '>') OVER (PARTITION BY %s ORDER BY id) FROM orders";
+
+        assertThat(rig.forecast(rig.plan(with(query.formatted("customer"))))
+                        .estimate()
+                        .diskBytes())
+                .isGreaterThan(20
+                        * rig.forecast(rig.plan(with(query.formatted("amount"))))
+                                .estimate()
+                                .diskBytes());
+    }
+
+    @Test
     void aGlanceIsRoughlyRightToo() {
         rig.glanceOnly();
         assertFits(
