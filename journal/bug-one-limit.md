@@ -12,7 +12,7 @@ partners, a batch of padded texts. A slow expression stopped all views for as lo
 ## The fix
 `ShardGuard` is the supervisor in epochs, and `BackgroundGuard` outside them. Both take their figures from the node's `NodeLimit`.
 
-- **Bytes.** What a row's functions reserve counts until the next row. Long keys and accumulators count until the epoch ends, and the rows of
+- **Bytes.** What a row's functions reserve counts until the next row, and so do the parts into which they take a text. Long keys and accumulators count until the epoch ends, and the rows of
   windows and rankings until their readers have run. Entries of ordinary size are left to the count of steps.
 - **Values that only pass through** are not held: shared calls are dropped after each batch, or each row if they are long. A backfill
   cuts its batch into parts when its results pass 4 MB.

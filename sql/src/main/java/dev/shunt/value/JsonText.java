@@ -47,11 +47,12 @@ public final class JsonText {
     private JsonText() {}
 
     public static Jsonb parse(String text) {
-        return new Jsonb(read(text, parser -> node(parser, NumberText::parseNumeric)));
+        return new Jsonb(read(text, parser -> node(parser, NumberText::parseNumeric, new PartCounter())));
     }
 
     static Jsonb parseStored(String text) {
-        return new Jsonb(read(WITHOUT_LIMITS, text, parser -> node(parser, NumberText::parseAnyNumeric)));
+        return new Jsonb(
+                read(WITHOUT_LIMITS, text, parser -> node(parser, NumberText::parseAnyNumeric, new PartCounter())));
     }
 
     static String validatedStored(String text) {
@@ -68,8 +69,10 @@ public final class JsonText {
     public static List<Member> members(String text) {
         return read(text, parser -> {
             var members = new ArrayList<Member>();
+            var parts = new PartCounter();
             boolean container = parser.currentToken().isStructStart();
             while (container && !parser.nextValue().isStructEnd()) {
+                parts.count();
                 String key = parser.currentName();
                 int start = (int) parser.currentTokenLocation().getCharOffset();
                 parser.skipChildren().finishToken();
@@ -133,19 +136,21 @@ public final class JsonText {
         }
     }
 
-    private static Object node(JsonParser parser, Function<String, BigDecimal> number) throws IOException {
+    private static Object node(JsonParser parser, Function<String, BigDecimal> number, PartCounter nodes)
+            throws IOException {
+        nodes.count();
         JsonToken token = parser.currentToken();
         if (token == JsonToken.START_ARRAY) {
             var elements = new ArrayList<>();
             while (parser.nextToken() != JsonToken.END_ARRAY) {
-                elements.add(node(parser, number));
+                elements.add(node(parser, number, nodes));
             }
             return elements;
         }
         if (token == JsonToken.START_OBJECT) {
             Map<String, Object> members = Jsonb.newObject();
             while (parser.nextValue() != JsonToken.END_OBJECT) {
-                members.put(storable(parser.currentName()), node(parser, number));
+                members.put(storable(parser.currentName()), node(parser, number, nodes));
             }
             return members;
         }

@@ -129,6 +129,20 @@ class NodeLimitTest {
         assertStopped(() -> write(1, _ -> row(1, 9_000_000, "x")));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "cardinality(string_to_array(body, NULL))",
+                "cardinality(regexp_split_to_array(body, ''))",
+                "jsonb_array_length(body::JSONB)"
+            })
+    void thePartsOfATextAreCountedAsTheyAreMade(String parts) {
+        engine.within(SMALL);
+        apply("SELECT sum(%s) FROM t".formatted(parts));
+
+        assertStopped(() -> write(1, _ -> row(1, 0, "[" + "{},".repeat(40_000) + "1]")));
+    }
+
     @Test
     void longValuesThatAreOnlyPassedThroughNeedRoomForOneRow() {
         engine.within(SMALL);

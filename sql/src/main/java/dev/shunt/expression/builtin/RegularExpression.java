@@ -3,6 +3,7 @@ package dev.shunt.expression.builtin;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.shunt.value.ArrayValue;
+import dev.shunt.value.PartCounter;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Supervision;
@@ -147,8 +148,12 @@ public final class RegularExpression {
     /** For each match an array of its groups, or of the whole if there are none. */
     public ArrayValue matches(String text) {
         var matches = new ArrayList<>();
+        var counter = new PartCounter();
         var matcher = matcher(text);
         while ((global || matches.isEmpty()) && matcher.find()) {
+            for (int group = 0; group <= matcher.groupCount(); group++) {
+                counter.count();
+            }
             matches.add(ArrayValue.of(IntStream.rangeClosed(Math.min(1, matcher.groupCount()), matcher.groupCount())
                     .mapToObj(matcher::group)));
         }
@@ -182,9 +187,11 @@ public final class RegularExpression {
     /** An empty match splits nothing at either end of the text, or just after another match. */
     public ArrayValue split(String text) {
         var parts = new ArrayList<>();
+        var counter = new PartCounter();
         int start = 0;
         for (var matcher = matcher(text); matcher.find(); ) {
             if (matcher.start() < text.length() && matcher.end() > start) {
+                counter.count();
                 parts.add(text.substring(start, matcher.start()));
                 start = matcher.end();
             }

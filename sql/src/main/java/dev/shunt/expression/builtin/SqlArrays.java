@@ -2,14 +2,14 @@ package dev.shunt.expression.builtin;
 
 import dev.shunt.value.ArrayValue;
 import dev.shunt.value.Lists;
+import dev.shunt.value.PartCounter;
 import dev.shunt.value.Supervision;
 import dev.shunt.value.ValueText;
 import dev.shunt.value.Values;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Functions of arrays. Where PostgreSQL's takes NULL, so does the one here. */
 public final class SqlArrays {
@@ -76,10 +76,18 @@ public final class SqlArrays {
         if (text == null || text.isEmpty()) {
             return text == null ? null : ArrayValue.EMPTY;
         }
-        Stream<String> parts = separator == null
-                ? text.codePoints().mapToObj(Character::toString)
-                : separator.isEmpty() ? Stream.of(text) : Stream.of(text.split(Pattern.quote(separator), -1));
-        return ArrayValue.of(parts.map(part -> part.equals(forNull) ? null : part));
+        var parts = new ArrayList<>();
+        var counter = new PartCounter();
+        for (int start = 0; start < text.length() + (separator == null ? 0 : 1); ) {
+            counter.count();
+            int found = separator == null
+                    ? text.offsetByCodePoints(start, 1)
+                    : separator.isEmpty() ? -1 : text.indexOf(separator, start);
+            String part = text.substring(start, found < 0 ? text.length() : found);
+            parts.add(part.equals(forNull) ? null : part);
+            start = found < 0 ? text.length() + 1 : found + (separator == null ? 0 : separator.length());
+        }
+        return new ArrayValue(parts);
     }
 
     private static boolean same(Object first, Object second) {
