@@ -14,6 +14,9 @@ import java.util.Optional;
  * @param freeze present if some of their views can be read as they stood at one point. Reading any other is an error
  */
 public record SetAside(List<StoreId> stores, Cause cause, String reason, long sinceMillis, Optional<Freeze> freeze) {
+    /** How the reason ends if the stores were found by the deaths of nodes. */
+    public static final String KILLED_NODES = "nodes ran out of memory twice while computing it";
+
     public enum Cause {
         /** One write changed too many of their rows for an epoch. They are being built again. */
         HEAVY_WRITE(SqlState.NOT_IN_PREREQUISITE_STATE),
@@ -32,6 +35,11 @@ public record SetAside(List<StoreId> stores, Cause cause, String reason, long si
     /** If not, the views have failed, and somebody must mend the rows or the definitions. */
     public boolean isCatchingUp() {
         return cause == Cause.HEAVY_WRITE;
+    }
+
+    /** Whether even its rebuild has killed nodes, so that only a person should try again. */
+    public boolean isDangerous() {
+        return !isCatchingUp() && reason.endsWith(KILLED_NODES);
     }
 
     public boolean affects(Catalog.Readable view) {

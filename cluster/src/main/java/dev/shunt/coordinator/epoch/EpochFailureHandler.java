@@ -252,7 +252,7 @@ final class EpochFailureHandler {
                                 .noneMatch(group -> group.stores().contains(store)),
                 this::isBuilt);
         if (!culprits.isEmpty()) {
-            String reason = "nodes ran out of memory twice while computing it";
+            String reason = SetAside.KILLED_NODES;
             List<StoreId> built = culprits.stream().filter(this::isBuilt).toList();
             term.afterwards(
                     built.isEmpty() ? blame(culprits, SetAside.Cause.HEAVY_WRITE, reason) : cannotGoOn(built, reason),

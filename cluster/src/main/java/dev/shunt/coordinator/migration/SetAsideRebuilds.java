@@ -148,7 +148,8 @@ public final class SetAsideRebuilds {
         boolean catchingUp = groups.stream().anyMatch(SetAside::isCatchingUp);
         Duration pause = (catchingUp ? FIRST_PAUSE : FIRST_PAUSE_AFTER_FAILURE)
                 .multipliedBy(1L << Math.min(attempts, MOST_DOUBLINGS));
-        return term.loop().since(idleSince).compareTo(pause) >= 0 && (catchingUp || !triedAt.covers(published));
+        return term.loop().since(idleSince).compareTo(pause) >= 0
+                && (catchingUp || (!triedAt.covers(published) && groups.stream().noneMatch(SetAside::isDangerous)));
     }
 
     private void begin(Journal journal, List<SetAside> groups) {
