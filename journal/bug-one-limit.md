@@ -15,7 +15,7 @@ partners, a batch of padded texts. A slow expression stopped all views for as lo
 - **Bytes.** What a row's functions reserve counts until the next row, and so do the parts into which they take a text. Long keys and accumulators count until the epoch ends, and the rows of
   windows and rankings until their readers have run. Entries of ordinary size are left to the count of steps.
 - **Values that only pass through** are not held: shared calls are dropped after each batch, or each row if they are long. A backfill
-  cuts its batch into parts when its results pass 4 MB.
+  cuts its batch into parts when its results pass 4 MB. It fails if its rows are so long that the index of its segment would not fit.
 - **Time** is the thread's processor time, sampled every 2 ms and charged to the store that is running. It adds up over the slices of a
   transaction. The limit is twice what `Pace` and `BuildPace` aim at, or a costly view would end generations under a steady backlog.
 - The long values of a table's changed rows are charged to the stores that read their columns. A join fetches partners for fewer keys at once if they are long.

@@ -1,15 +1,20 @@
 package dev.shunt.engine.build;
 
+import dev.shunt.engine.guard.StoreFailure;
 import dev.shunt.engine.program.Backfill;
+import dev.shunt.engine.segment.SegmentIndex;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
+import dev.shunt.value.LongValues;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** One node's part in one backfill, from the epoch that starts it to the one that attaches it. Safe from any thread. */
 final class RunningBackfill {
@@ -33,6 +38,7 @@ final class RunningBackfill {
     private final Chunks chunks;
     private final Map<NodeId, Link> links = new TreeMap<>();
     private final Map<ShardId, List<SegmentSort>> sorts = new TreeMap<>();
+    private final AtomicLong longFenceBytes = new AtomicLong();
     private int scansLeft;
     private boolean sorting;
     private volatile boolean ended;
@@ -160,6 +166,21 @@ final class RunningBackfill {
             sorting = true;
         }
         sorts.values().forEach(own -> own.forEach(SegmentSort::start));
+    }
+
+    /** An index stays in memory, and has a whole position for each block. Long rows have a block each, so it would hold them all. */
+    SegmentIndex counted(SegmentIndex index) {
+        long bytes = Arrays.stream(index.fences())
+                .mapToLong(fence -> LongValues.beyondOrdinary(fence.length))
+                .sum();
+        // A merge makes each again.
+        long most = builder.resources.limit().bytes() / 2;
+        if (longFenceBytes.addAndGet(bytes) > most) {
+            throw StoreFailure.indivisible(
+                    List.of(backfill.target().store().id()),
+                    "its rows are so long that their index needs over %d MB of a node's memory".formatted(most >> 20));
+        }
+        return index;
     }
 
     List<BuiltSegment> segments(ShardId shard) {

@@ -123,7 +123,9 @@ final class ScanTask implements BuildTask {
             }
             served.incrementAndGet();
         });
-        guard.within(rows.size() == 1 ? Long.MAX_VALUE : MOST_BYTES_OF_A_PART, all);
+        long mostBytes =
+                Math.min(MOST_BYTES_OF_A_PART, builder.resources.limit().bytes() / 4);
+        guard.within(rows.size() == 1 ? Long.MAX_VALUE : mostBytes, all);
         evaluating = null;
         return served.get();
     }

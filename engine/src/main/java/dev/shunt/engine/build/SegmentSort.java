@@ -92,13 +92,13 @@ final class SegmentSort {
         if (runsWanted == 1) {
             var writer = new SegmentWriter(shape.order(), result::add);
             write(sorted, writer);
-            result.finish(writer.finish());
+            result.finish(owner.counted(writer.finish()));
             return;
         }
         var blocks = new ArrayList<Chunks.Chunk>();
         var writer = new SegmentWriter(shape.order(), block -> blocks.add(chunks.put(block)));
         writer.add(sorted);
-        if (addRun(new SortedRun(writer.finish(), blocks))) {
+        if (addRun(new SortedRun(owner.counted(writer.finish()), blocks))) {
             builder.scheduler.add(task(new Merge()::step));
         }
     }

@@ -120,14 +120,19 @@ final class WindowPartition {
             }
         }
         for (WindowPage page : pages.values()) {
+            long resultBytes = 0;
             for (Row row : page.rows) {
                 if (!Arrays.equals(row.storedResults, row.results)) {
+                    resultBytes = Math.max(resultBytes, LongValues.bytesIn(row.results));
                     report(row, row.results);
                     page.dirty = true;
                 }
             }
             if (page.dirty) {
+                // Encoding takes a buffer that doubles, and then a copy.
+                EpochGuard.hold(3 * resultBytes);
                 write(page);
+                EpochGuard.giveBack(3 * resultBytes);
             }
         }
         EpochGuard.giveBack(heldBytes);

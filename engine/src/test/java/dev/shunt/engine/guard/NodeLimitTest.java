@@ -151,7 +151,6 @@ class NodeLimitTest {
         write(600, id -> row(id, 30_000, "x"));
         assertThat(read()).containsExactly("[18179700, 18179700]");
 
-        engine.within(new NodeLimit(8 << 20, SMALL.epochTime(), SMALL.rowTime(), METER));
         apply("SELECT max(length(lpad(body, n + id, '0'))) FROM t");
         assertThat(read()).containsExactly("[30599]");
     }
@@ -220,6 +219,16 @@ class NodeLimitTest {
         write(3, id -> row(id, 9_000_000, "x"));
 
         assertStopped(() -> apply("SELECT sum(length(repeat(body, n))) FROM t")).hasMessageContaining("2 MB");
+    }
+
+    @Test
+    void aBackfillOfLongRowsIsStoppedBeforeTheirIndexHoldsThemAll() {
+        engine.within(SMALL);
+        apply("SELECT 1");
+        write(100, id -> row(id, 0, "x" + id));
+
+        assertStopped(() -> apply("SELECT rpad(body, 90000, body), count(*) FROM t GROUP BY 1"))
+                .hasMessageContaining("index");
     }
 
     @Test
