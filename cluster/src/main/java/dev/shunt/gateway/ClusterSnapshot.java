@@ -157,7 +157,7 @@ final class ClusterSnapshot implements Snapshot {
                         leaders.get(shards.getFirst().number()),
                         new ToWorker.OpenScan(publication.epoch(), shards, flow, stores, prefix, work, ticket)))
                 .toList();
-        return new RemoteScan(transport, requests, ticket);
+        return new RemoteScan(transport, requests, ticket, pins::isRelieved);
     }
 
     @Override

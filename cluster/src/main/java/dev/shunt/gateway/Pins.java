@@ -3,9 +3,11 @@ package dev.shunt.gateway;
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToWorker;
+import dev.shunt.topology.NodeId;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -18,6 +20,7 @@ final class Pins {
     private final TreeMap<EpochId, Integer> pinned = new TreeMap<>();
     private EpochId published = EpochId.NONE;
     private EpochId newest = EpochId.NONE;
+    private Set<NodeId> relieved = Set.of();
 
     /** What is held for a read that is asking. During a large load it may be given the published epoch beside a newer one. */
     record Asking(EpochId floor, EpochId published) {}
@@ -25,6 +28,12 @@ final class Pins {
     synchronized void observe(ToWorker.Probe probe) {
         published = Collections.max(List.of(published, probe.published()));
         newest = Collections.max(List.of(newest, published, probe.latest()));
+        relieved = probe.relieved().orElse(Collections.emptySortedSet());
+    }
+
+    /** Whether the node is slow and others have taken over its shards, so that a read there is better begun again. */
+    synchronized boolean isRelieved(NodeId node) {
+        return relieved.contains(node);
     }
 
     synchronized Asking beginAsking() {

@@ -16,10 +16,15 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 
 /** Takes pages from the shards' leaders in turn, with one request out to each, so that they all work at once. */
 final class RemoteScan implements RowCursor {
     private static final MemoryAllowance MEMORY = MemoryAllowance.OF_PROCESS;
+
+    private static final long MILLIS_BETWEEN_LOOKS = 50;
 
     record Request(NodeId node, ToWorker.OpenScan scan) {}
 
@@ -28,12 +33,14 @@ final class RemoteScan implements RowCursor {
 
     private final Transport transport;
     private final long ticket;
+    private final Predicate<NodeId> isRelieved;
     private final Deque<Pending> pending = new ArrayDeque<>();
     private ByteReader rows;
     private int rowsLeft;
     private long heldBytes;
 
-    RemoteScan(Transport transport, List<Request> requests, long ticket) {
+    RemoteScan(Transport transport, List<Request> requests, long ticket, Predicate<NodeId> isRelieved) {
+        this.isRelieved = isRelieved;
         this.transport = transport;
         this.ticket = ticket;
         requests.forEach(
@@ -91,20 +98,30 @@ final class RemoteScan implements RowCursor {
         return page.rows().length;
     }
 
-    private static Page await(Pending next) {
+    private Page await(Pending next) {
         try {
-            return next.counted.get();
+            while (true) {
+                try {
+                    return next.counted.get(MILLIS_BETWEEN_LOOKS, TimeUnit.MILLISECONDS);
+                } catch (TimeoutException _) {
+                    if (isRelieved.test(next.node)) {
+                        throw lost(next.node, "it is slow, and its shards have moved");
+                    }
+                }
+            }
         } catch (InterruptedException _) {
             throw CoordinatorLink.cancelled();
         } catch (ExecutionException failure) {
             if (Futures.cause(failure) instanceof SqlException refusal && !isLoss(refusal.state())) {
                 throw refusal;
             }
-            throw new SqlException(
-                    SqlState.SERIALIZATION_FAILURE,
-                    "the read lost its point on " + next.node + ": "
-                            + Futures.cause(failure).getMessage() + "; run it again");
+            throw lost(next.node, Futures.cause(failure).getMessage());
         }
+    }
+
+    private static SqlException lost(NodeId node, String why) {
+        return new SqlException(
+                SqlState.SERIALIZATION_FAILURE, "the read lost its point on " + node + ": " + why + "; run it again");
     }
 
     /** A shard cancels a scan by itself only when its epoch is released. */

@@ -83,6 +83,7 @@ public interface ToWorker {
      * @param repairs for those of them that it lacks, a node to copy from
      * @param lagging those of them of which some replica is behind or away
      * @param slowIn why this node counts as slow, if it does
+     * @param relieved the slow nodes that have lost all their leaders, if there are any
      */
     record Probe(
             long term,
@@ -96,7 +97,8 @@ public interface ToWorker {
             Map<ShardId, NodeId> repairs,
             SortedSet<ShardId> lagging,
             Optional<Resource> slowIn,
-            KeptFiles files) {}
+            KeptFiles files,
+            @Since(2) Optional<SortedSet<NodeId>> relieved) {}
 
     /**
      * @param held the shards that this node can restore to {@code checkpoint}

@@ -40,6 +40,7 @@ public final class Worker {
     private final long incarnation;
     private final Threads threads;
     private final Transport transport;
+    private final UnsteadyLinks links;
     private final ShardReplicas replicas;
     private final LoadFiles loadFiles;
     private final Readers readers;
@@ -68,6 +69,7 @@ public final class Worker {
         this.incarnation = incarnation;
         this.threads = threads;
         this.transport = transport;
+        links = new UnsteadyLinks(transport);
         this.replicas = replicas;
         this.loadFiles = loadFiles;
         this.readers = readers;
@@ -146,7 +148,7 @@ public final class Worker {
                 upkeep.recorded(),
                 held,
                 new TreeSet<>(replicas.present()),
-                new TreeSet<>(transport.silentPeers()),
+                links.unreachable(threads.loop().now()),
                 broken,
                 readers.retention(),
                 pressure,
@@ -166,6 +168,7 @@ public final class Worker {
             throw refusal("generation " + order.generation() + " is not new");
         }
         newestGeneration = order.generation();
+        links.watch(order.leaders(), threads.loop().now());
         endRun();
         upkeep.learn(order.checkpoint());
         var next = new GenerationRun(order, termThatCompares == term, threads, transport, replicas, loadFiles, epochs);

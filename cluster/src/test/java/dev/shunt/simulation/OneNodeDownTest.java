@@ -9,6 +9,7 @@ import dev.shunt.simulation.model.Definition;
 import dev.shunt.topology.NodeId;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -53,6 +54,16 @@ class OneNodeDownTest {
         assertThat(cluster.state().journal().history().reports().getLast())
                 .returns(begun.id(), MigrationReport::id)
                 .returns(Phase.DONE, MigrationReport::phase);
+        rehearsal.finish();
+    }
+
+    @Test
+    void onTwoHostsTheClusterGoesOnWithOne() {
+        var rehearsal = new Rehearsal(1, Setup.steady().withNodes(3, 2), Definition.PLAIN);
+        NodeId aloneOnItsHost = new NodeId(1);
+        rehearsal.cluster.crash(aloneOnItsHost);
+        assertThat(rehearsal.migrate(Change.FORK.target()).phase()).isEqualTo(Phase.DONE);
+        rehearsal.cluster.revive(aloneOnItsHost);
         rehearsal.finish();
     }
 

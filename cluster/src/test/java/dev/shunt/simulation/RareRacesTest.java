@@ -213,7 +213,8 @@ class RareRacesTest {
                 repairs,
                 new TreeSet<>(),
                 Optional.empty(),
-                KeptFiles.ALL);
+                KeptFiles.ALL,
+                Optional.empty());
 
         cluster.crash(node);
         cluster.revive(node);

@@ -42,8 +42,12 @@ record Setup(
     }
 
     Setup withNodes(int nodes) {
+        return withNodes(nodes, nodes);
+    }
+
+    Setup withNodes(int nodes, int hosts) {
         return new Setup(
-                shape(nodes, nodes, shape.shardCount()),
+                shape(nodes, hosts, shape.shardCount()),
                 limits,
                 hardware,
                 slowestTask,

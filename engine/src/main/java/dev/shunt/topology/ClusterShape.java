@@ -122,10 +122,16 @@ public record ClusterShape(
         return voters.stream().anyMatch(voter -> neighbours(voter, voters) > mostOnOneHost(voters.size()));
     }
 
-    /** Whether copies on these nodes outlive the loss of any one node, and of any one host, if members are on several. */
+    /**
+     * Whether copies on these nodes outlive the loss of any one node, and of any one host if members are on three or more. On
+     * two, one of them has most voters anyway, and to insist on both would let one dead node stop all writes.
+     */
     public boolean isDurable(Collection<NodeId> copies) {
         List<NodeId> members = nodes(MembershipState.MEMBER);
-        return copies.size() >= Math.min(2, members.size()) && hostCount(copies) >= Math.min(2, hostCount(members));
+        // The ledger judges loads by this, so all voters must change their minds at the same entry.
+        long fewestHostsToSpread = featureLevel == Format.FIRST_FEATURE_LEVEL ? 2 : 3;
+        return copies.size() >= Math.min(2, members.size())
+                && (hostCount(members) < fewestHostsToSpread || hostCount(copies) >= 2);
     }
 
     /** How many of {@code others} share a host with {@code node}. */

@@ -41,6 +41,7 @@ final class Checkpointer {
     private final Roster roster;
     private final GenerationWorkers workers;
     private boolean saving;
+    private boolean onOneHost;
     /** The time that a replay would take, to the power of {@link #CONSOLIDATION}. */
     private double unsavedWork;
 
@@ -146,6 +147,7 @@ final class Checkpointer {
             workers.fail("too few copies of a checkpoint were flushed");
             return;
         }
+        warnIfOnOneHost(holders);
         var step = new Step.RecordCheckpoint(
                 checkpoint,
                 FillProgress.savedIn(filled, saved.migrationBytesByNode()),
@@ -157,6 +159,15 @@ final class Checkpointer {
             pressureAfterEpoch = 0;
             recordedAt = term.loop().now();
         });
+    }
+
+    private void warnIfOnOneHost(Map<ShardId, SortedSet<NodeId>> holders) {
+        boolean before = onOneHost;
+        onOneHost = term.shape().hostCount(term.shape().staying()) > 1
+                && holders.values().stream().anyMatch(nodes -> term.shape().hostCount(nodes) == 1);
+        if (onOneHost && !before) {
+            LOG.warn("Going on with one of the two hosts. New writes are on that one only, until the other is back.");
+        }
     }
 
     private boolean canBeDurable() {
@@ -185,7 +196,10 @@ final class Checkpointer {
             all.removeIf(roster::isSlow);
             sufficient.removeIf(roster::isSlow);
         }
-        return new Followers(all, sufficient);
+        // A cluster on two hosts may go on with one, but waits for the other for as long as that is there.
+        var elsewhere = new TreeSet<>(sufficient);
+        elsewhere.removeIf(follower -> term.shape().hostCount(List.of(leader, follower)) == 1);
+        return new Followers(all, roster.holders(shard, elsewhere).isEmpty() ? sufficient : elsewhere);
     }
 
     /** A replica that is being moved stays up to date in its old place until the new ones have caught up. */

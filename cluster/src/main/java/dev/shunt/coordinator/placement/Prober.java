@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -116,7 +117,15 @@ public final class Prober {
                 repairs,
                 lagging,
                 roster.slowIn(node),
-                term.ledger().keptFiles());
+                term.ledger().keptFiles(),
+                relieved());
+    }
+
+    private Optional<SortedSet<NodeId>> relieved() {
+        var relieved = new TreeSet<>(term.shape().nodes());
+        relieved.removeIf(node ->
+                !roster.isSlow(node) || term.state().generation().leaders().contains(node));
+        return relieved.isEmpty() || term.shape().featureLevel() < 2 ? Optional.empty() : Optional.of(relieved);
     }
 
     /** The last replica is the least likely to be busy leading. */

@@ -57,6 +57,11 @@ public final class Network {
         });
     }
 
+    public void resetLink(NodeId one, NodeId other) {
+        transports.get(one).linkTo(other).reset();
+        transports.get(other).linkTo(one).reset();
+    }
+
     /** Stops what goes one way. */
     public void cut(NodeId from, NodeId to) {
         if (!from.equals(to)) {

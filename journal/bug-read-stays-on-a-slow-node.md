@@ -1,0 +1,11 @@
+# K15, A13: a read that had begun stayed on a slow node
+
+**How it showed.** A read of 1.4 s on a healthy node took 24 s, though the slow follower had lost its shards after 5 s.
+
+**Cause.** `RemoteScan` waited for its pages whatever became of their node.
+
+**Fix.** The coordinator's heartbeat names the slow nodes that no longer lead any shard. A read that waits for one fails with `40001`, as for a dead node.
+
+**Test.** `RemoteScanTest`.
+
+**Cost.** A long read or a backup that meets a slow node must be run again. The heartbeat has a new field, from feature level 2.
