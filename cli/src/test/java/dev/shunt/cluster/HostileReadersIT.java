@@ -38,7 +38,8 @@ class HostileReadersIT {
     @BeforeAll
     static void start(@TempDir Path folder) throws SQLException {
         cluster = LocalCluster.start(folder, 1, "--shards", "2", "--memory", "1g");
-        cluster.apply("CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE wide (id INT PRIMARY KEY, body TEXT);");
+        cluster.apply("CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE wide (id INT PRIMARY KEY, body TEXT);"
+                + "CREATE TABLE broad (id INT PRIMARY KEY, " + list(400, "c%d INT") + ");");
         String rows = IntStream.range(0, 100_000).mapToObj(id -> "(" + id + ")").collect(Collectors.joining(","));
         assertThat(outcome(
                         "INSERT INTO t VALUES " + rows + "; INSERT INTO wide VALUES (1, repeat('x', 1900000)); FLUSH"))
@@ -86,6 +87,25 @@ class HostileReadersIT {
         assertThat(outcome("SET statement_timeout = 300; " + query)).isEqualTo("57014");
 
         awaitNoQueryWork();
+    }
+
+    static Stream<String> smallStatementsThatSwell() {
+        return Stream.of(
+                "SELECT length(regexp_replace(repeat('x', 1000000), '.*', repeat('\\&', 10000)))",
+                "SELECT cardinality(string_to_array(repeat('x', 1000), NULL)::char(10000000)[])",
+                "SELECT cardinality(string_to_array(repeat('x', 200000), NULL)::char(16000)[])",
+                "SELECT " + "quote_ident(".repeat(18) + "current_user" + ")".repeat(18),
+                "SELECT " + "*,".repeat(100_000) + "1 FROM (SELECT " + list(1600, "1 AS c%d") + ") s",
+                "SELECT 1 FROM (SELECT 1 AS a) s GROUP BY ROLLUP (" + "a,".repeat(40_000) + "a)",
+                "DELETE FROM broad WHERE id IN (" + list(400_000, "%d") + ")",
+                "INSERT INTO broad (id) VALUES " + list(400_000, "(%d)"));
+    }
+
+    @ParameterizedTest(name = "{index}")
+    @MethodSource("smallStatementsThatSwell")
+    void aStatementThatSwellsFailsAndTheNodeLives(String statement) {
+        assertThat(outcome(statement)).isIn("53200", "54000");
+        assertThat(outcome("SELECT 1 FROM wide")).isEqualTo("ok");
     }
 
     @Test

@@ -43,7 +43,9 @@ final class ArrayText {
         refuseIf(accept('{'), "an array of more than one dimension");
         var items = new ArrayList<String>();
         if (!accept('}')) {
+            var counter = new PartCounter();
             do {
+                counter.count();
                 items.add(accept('"') ? quotedItem() : bareItem());
             } while (accept(','));
             require(accept('}'));

@@ -11,8 +11,10 @@ import java.util.regex.Pattern;
 /** Reads and prints numbers. The plain forms that a bulk load sends never reach a regular expression. */
 final class NumberText {
     private static final long NOT_PLAIN = Long.MIN_VALUE;
+    private static final int DIGITS_OF_LONG = 19;
     private static final Pattern INTEGER = Pattern.compile("[+-]?[0-9]+");
-    private static final Pattern DECIMAL = Pattern.compile("[+-]?([0-9]+\\.?[0-9]*|\\.[0-9]+)(?:[eE][+-]?[0-9]+)?");
+    private static final Pattern DECIMAL =
+            Pattern.compile("[+-]?([0-9]++\\.?+[0-9]*+|\\.[0-9]++)(?:[eE][+-]?[0-9]++)?");
     private static final Pattern WRITTEN_OUT = Pattern.compile("-?[0-9]++(\\.[0-9]++)?");
     private static final Pattern SPECIAL = Pattern.compile("[+-]?(?:nan|inf|infinity)", Pattern.CASE_INSENSITIVE);
     private static final int LONGEST_FIXED_EXPONENT = 14;
@@ -26,7 +28,9 @@ final class NumberText {
         if (value == NOT_PLAIN) {
             Matcher digits = INTEGER.matcher(text.trim());
             boolean found = digits.lookingAt();
-            if (found && new BigInteger(digits.group()).bitLength() >= bits(type)) {
+            if (found
+                    && (significantDigits(digits.group()) > DIGITS_OF_LONG
+                            || new BigInteger(digits.group()).bitLength() >= bits(type))) {
                 throw outOfRange(text, type);
             }
             if (!found || !digits.matches()) {
@@ -50,8 +54,11 @@ final class NumberText {
         if (SPECIAL.matcher(trimmed).matches()) {
             throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "numeric " + trimmed + " is not supported");
         }
-        if (!DECIMAL.matcher(trimmed).matches()) {
+        Matcher decimal = DECIMAL.matcher(trimmed);
+        if (!decimal.matches()) {
             throw invalid(text, Type.NUMERIC);
+        } else if (significantDigits(decimal.group(1)) > Numerics.MAX_INTEGER_DIGITS + Numerics.MAX_SCALE) {
+            throw outOfRange(text, Type.NUMERIC);
         }
         try {
             var value = new BigDecimal(trimmed);
@@ -59,6 +66,8 @@ final class NumberText {
                     || (long) value.precision() - value.scale() > Numerics.MAX_INTEGER_DIGITS) {
                 throw outOfRange(text, Type.NUMERIC);
             }
+            // A short exponent can stand for many digits.
+            Supervision.reserveText((long) value.precision() - value.scale());
             return value.scale() < 0 ? value.setScale(0) : value;
         } catch (NumberFormatException hugeExponent) {
             throw outOfRange(text, Type.NUMERIC);
@@ -85,7 +94,7 @@ final class NumberText {
         Matcher decimal = DECIMAL.matcher(trimmed);
         if (decimal.matches()) {
             double value = type.equals(Type.REAL) ? Float.parseFloat(trimmed) : Double.parseDouble(trimmed);
-            if (Double.isInfinite(value) || (value == 0 && new BigDecimal(decimal.group(1)).signum() != 0)) {
+            if (Double.isInfinite(value) || (value == 0 && significantDigits(decimal.group(1)) > 0)) {
                 throw outOfRange(text, type);
             }
             return value;
@@ -167,6 +176,14 @@ final class NumberText {
             }
         }
         return start == 1 ? -value : value;
+    }
+
+    /** Making a number takes time quadratic in these, so they are counted first. */
+    private static long significantDigits(String number) {
+        return number.chars()
+                .dropWhile(character -> character < '1' || character > '9')
+                .filter(character -> character != '.')
+                .count();
     }
 
     private static int bits(Type type) {

@@ -17,6 +17,7 @@ public final class Numerics {
     /** PostgreSQL stores digits in groups of four, and that shows in the scale of a quotient. */
     private static final int GROUP_DIGITS = 4;
 
+    private static final int MAX_DIGITS_OF_PRODUCT = 2 * (MAX_INTEGER_DIGITS + MAX_SCALE);
     private static final int MAX_ROUNDING_SCALE = 2000;
     private static final long[] POWERS_OF_TEN =
             LongStream.iterate(1, power -> power * 10).limit(COMPACT_DIGITS + 1).toArray();
@@ -73,6 +74,12 @@ public final class Numerics {
 
     /** Exact, unless that takes more decimals than a value may have. */
     public static BigDecimal multiply(BigDecimal left, BigDecimal right) {
+        if (left.precision() + right.precision() > MAX_DIGITS_OF_PRODUCT) {
+            // One such multiplication could not be stopped. Products count as never failing, so this must not become a
+            // NULL.
+            throw new Supervision.Abort(
+                    new SqlException(SqlState.NUMERIC_OUT_OF_RANGE, "value overflows numeric format"));
+        }
         BigDecimal product = left.multiply(right);
         return product.scale() > MAX_SCALE ? product.setScale(MAX_SCALE, RoundingMode.HALF_UP) : product;
     }

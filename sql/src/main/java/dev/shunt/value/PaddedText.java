@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 public record PaddedText(String padded) implements Datum {
     /** The text must be no longer than the type allows. */
     public static PaddedText of(String text, Type type) {
+        Supervision.reserveText(type.precision());
         return new PaddedText(text + " ".repeat(Math.max(0, type.precision() - text.codePointCount(0, text.length()))));
     }
 

@@ -3,6 +3,7 @@ package dev.shunt.pgwire.format;
 import dev.shunt.value.ArrayValue;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
+import dev.shunt.value.PartCounter;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.nio.ByteBuffer;
@@ -43,7 +44,9 @@ final class BinaryArray {
                         SqlState.FEATURE_NOT_SUPPORTED, "an array must have one dimension, which starts at 1");
             }
             var elements = new ArrayList<>();
+            var counter = new PartCounter();
             while (in.hasRemaining()) {
+                counter.count();
                 int length = in.readInt();
                 elements.add(length == -1 ? null : WireValues.fromBinary(in.readBytes(length), element));
             }

@@ -74,13 +74,15 @@ final class LiteralWriteBinder {
         lexer.expect("values");
         Expression[] defaults =
                 table.columns().stream().map(ColumnDefinition::defaultValue).toArray(Expression[]::new);
-        var rows = new Relation.Values(lexer.list(() -> row(targets, defaults)), types());
+        var made = new WideRows(defaults.length);
+        var rows = new Relation.Values(lexer.list(() -> row(targets, defaults, made)), types());
         OnConflict onConflict = lexer.atEnd() ? new OnConflict.Overwrite() : onConflict();
         lexer.require(lexer.atEnd());
         return new BoundStatement.Insert(table, rows, onConflict, Optional.empty(), operands.parameterTypes(), false);
     }
 
-    private List<Expression> row(List<Integer> targets, Expression[] defaults) {
+    private List<Expression> row(List<Integer> targets, Expression[] defaults, WideRows made) {
+        made.count();
         Expression[] row = defaults.clone();
         char separator = '(';
         for (int target : targets) {

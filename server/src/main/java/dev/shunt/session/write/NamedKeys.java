@@ -4,6 +4,7 @@ import dev.shunt.algebra.TableDefinition;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
+import dev.shunt.session.bind.WideRows;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,10 +22,12 @@ final class NamedKeys {
     private record Choices(Set<Integer> columns, List<Object[]> rows) {}
 
     private final int width;
+    private final WideRows made;
     private final List<Object> parameters;
 
     private NamedKeys(int width, List<Object> parameters) {
         this.width = width;
+        made = new WideRows(width);
         this.parameters = parameters;
     }
 
@@ -60,6 +63,7 @@ final class NamedKeys {
             if (!Expressions.columns(value).isEmpty()) {
                 return Optional.empty();
             }
+            made.count();
             var row = new Object[width];
             row[column] = RowExpressions.valueOf(value, parameters);
             if (row[column] != null) {
@@ -79,6 +83,7 @@ final class NamedKeys {
         var rows = new ArrayList<Object[]>();
         for (Object[] left : first.get().rows()) {
             for (Object[] right : second.get().rows()) {
+                made.count();
                 Object[] row = left.clone();
                 second.get().columns().forEach(column -> row[column] = right[column]);
                 rows.add(row);

@@ -15,6 +15,7 @@ import dev.shunt.value.ZonedTimestamp;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -155,14 +156,15 @@ public final class Jsons {
             }
             return new Jsonb(elements);
         }
-        List<Object> keys = (unwanted instanceof ArrayValue array ? array : SqlArrays.single(unwanted)).elements();
+        var keys =
+                new HashSet<>((unwanted instanceof ArrayValue array ? array : SqlArrays.single(unwanted)).elements());
         if (json.node() instanceof Map<?, ?> members) {
             Map<String, Object> kept = copy(members);
             kept.keySet().removeIf(keys::contains);
             return new Jsonb(kept);
         }
         return new Jsonb(asList(((Jsonb) require(json, "array")).node()).stream()
-                .filter(element -> element == null || !keys.contains(element))
+                .filter(element -> !(element instanceof String && keys.contains(element)))
                 .toList());
     }
 

@@ -14,8 +14,8 @@ import java.util.regex.Matcher;
 import java.util.stream.IntStream;
 
 /**
- * The part of PostgreSQL's regular expressions that means the same in RE2; the rest is refused. RE2 takes linear time
- * and no stack, so a row cannot stall a shard, or fail on one node and pass on another.
+ * The part of PostgreSQL's regular expressions that means the same in RE2; the rest is refused. RE2 takes no stack,
+ * so a row cannot fail on one node and pass on another. One search takes linear time, but finding every match may not.
  */
 public final class RegularExpression {
     /** Escapes, groups and bracket items that RE2 lacks or reads in another way. */
@@ -165,6 +165,7 @@ public final class RegularExpression {
         var out = new StringBuilder();
         var matcher = matcher(text);
         int copied = 0;
+        long counted = 0;
         for (boolean wanted = true; wanted && matcher.find(); wanted = global) {
             out.append(text, copied, matcher.start());
             copied = matcher.end();
@@ -178,7 +179,14 @@ public final class RegularExpression {
                     out.append(Objects.requireNonNullElse(matcher.group(escape), ""));
                 }
                 i += escape < 0 ? 0 : 1;
+                // Each call reserves the whole length anew, so it is made only when that has doubled.
+                if (out.length() > 2 * counted) {
+                    counted = out.length();
+                    Texts.requireLength(counted);
+                }
             }
+        }
+        if (copied > 0) {
             Texts.requireLength(out.length());
         }
         return out.append(text, copied, text.length()).toString();

@@ -37,7 +37,11 @@ final class Expansion {
     }
 
     void check(int offset, Relation query) {
-        if (SourceError.at(offset, () -> sizeOf(query)).columns.size() > MAX_COLUMNS) {
+        checkColumns(offset, SourceError.at(offset, () -> sizeOf(query)).columns.size());
+    }
+
+    void checkColumns(int offset, int columns) {
+        if (columns > MAX_COLUMNS) {
             throw new SourceError(offset, SqlState.LIMIT_EXCEEDED, "a query may have " + MAX_COLUMNS + " columns");
         }
     }

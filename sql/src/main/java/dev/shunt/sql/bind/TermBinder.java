@@ -59,6 +59,7 @@ public final class TermBinder {
         for (Query.Item item : items) {
             if (item.value() instanceof Expr.Star star) {
                 entries.addAll(block.expand(star));
+                binding.expansion().checkColumns(star.offset(), entries.size());
             } else {
                 Expression value = bind(item.value(), clause);
                 entries.add(new Entry(item.alias().orElseGet(() -> ColumnNames.of(item.value(), subqueries)), value));

@@ -4,6 +4,7 @@ import dev.shunt.sql.syntax.Expr;
 import dev.shunt.sql.syntax.Query;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Supervision;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -12,8 +13,14 @@ import java.util.stream.IntStream;
 final class GroupingParser {
     private static final int MOST_CUBED = 12;
 
+    /** Far more than the binder allows. It only keeps sets from being written out that would be refused anyway. */
+    private static final int MOST_WRITTEN_OUT = 500_000;
+
+    private static final int BYTES_PER_KEY = 16;
+
     private final Tokens tokens;
     private final TermParser terms;
+    private long writtenOut;
 
     GroupingParser(Tokens tokens, TermParser terms) {
         this.tokens = tokens;
@@ -58,7 +65,14 @@ final class GroupingParser {
         return key instanceof Expr.Row row ? row.parts() : List.of(key);
     }
 
-    private static List<Expr> chosen(List<List<Expr>> parts, IntPredicate kept) {
+    private List<Expr> chosen(List<List<Expr>> parts, IntPredicate kept) {
+        long keys = parts.size() + parts.stream().mapToLong(List::size).sum();
+        writtenOut += keys;
+        if (writtenOut > MOST_WRITTEN_OUT) {
+            throw new SourceError(
+                    tokens.offset(), SqlState.LIMIT_EXCEEDED, "too many grouping sets, or too many keys in them");
+        }
+        Supervision.reserve(BYTES_PER_KEY * keys);
         return IntStream.range(0, parts.size())
                 .filter(kept)
                 .mapToObj(parts::get)
